@@ -1,0 +1,1 @@
+"""The control log, and the cluster state that every node derives from it."""

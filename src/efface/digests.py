@@ -1,0 +1,33 @@
+"""Keyed digests: the only form in which an id appears outside a custodian."""
+
+import hashlib
+from collections.abc import Iterator
+from typing import Literal
+
+DIGEST_BYTES = 16
+
+Named = Literal["subject", "record", "artifact", "everything"]
+
+
+class Digests:
+    """Maps ids to 16-byte digests under the cluster's audit key."""
+
+    def __init__(self, key: bytes) -> None:
+        self._keyed = hashlib.blake2b(key=key, digest_size=DIGEST_BYTES, person=b"efface-id-v1")
+
+    def tenant(self, name: str) -> bytes:
+        return self._digest(b"tenant\0" + name.encode())
+
+    def of(self, tenant: bytes, kind: Named, name: str = "") -> bytes:
+        """The digest of an id in a tenant. In hex, it is also the id of that target's erasure."""
+        return self._digest(b"%b\0%b%b" % (kind.encode(), tenant, name.encode()))
+
+    def _digest(self, message: bytes) -> bytes:
+        state = self._keyed.copy()
+        state.update(message)
+        return state.digest()
+
+
+def unpack(packed: bytes) -> Iterator[bytes]:
+    """The digests in a concatenation of them."""
+    return (packed[at : at + DIGEST_BYTES] for at in range(0, len(packed), DIGEST_BYTES))

@@ -1,0 +1,17 @@
+"""The two ways in which a request fails. Both keep their meaning across processes and over HTTP."""
+
+
+class Refused(Exception):
+    """The request is wrong and nothing was changed."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(message)
+        self.status, self.code, self.message = status, code, message
+
+
+class Unavailable(Exception):
+    """No answer now; try again. A write may or may not have happened."""
+
+
+class Overloaded(Unavailable):
+    """A bounded queue is full."""

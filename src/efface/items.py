@@ -1,0 +1,57 @@
+"""The item: the one unit that is admitted, stored, replicated, snapshotted and purged.
+
+Its head holds lineage and no personal data. Its body holds the ids and the content.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class Kind(IntEnum):
+    RECORD = 1
+    ARTIFACT = 2
+    SOURCE = 3  # stands for a record of another shard, so that artifacts here can name it
+    MARK = 4  # how far the nightly job has come
+
+
+class Head(Struct, array_like=True, frozen=True, gc=False):
+    key: bytes  # the digest of the id
+    kind: Kind
+    stamp: int = 0  # rises with every change by a primary, and is never used again for this tenant and shard
+    version: int = 0  # what clients see; 0 for an artifact that has never been built
+    number: int = 0  # how lineage names a record or source; never used again for this tenant and shard
+    subjects: bytes = b""  # concatenated digests
+    sources: bytes = b""  # an artifact's flattened lineage: encoded numbers
+    chunks: int = 0  # how many the item has, or had when it was buried
+    job: str = ""  # the recipe of the job that this item waits for
+    buried: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
+
+
+class Chunk(Struct, array_like=True, frozen=True, gc=False):
+    text: str
+    vector: bytes | None = None  # little-endian float32 of length 1
+
+
+class Body(Struct, array_like=True, frozen=True, gc=False):
+    id: str
+    label: str  # the `kind` of its search hits: "chunk" for a record
+    chunks: list[Chunk]
+    detail: bytes  # an encoded RecordDetail or ArtifactDetail
+
+
+class Item(Struct, array_like=True, frozen=True, gc=False):
+    head: Head
+    body: Body | None
+
+
+class RecordDetail(Struct, array_like=True, frozen=True, gc=False):
+    subjects: list[str]
+    suggest: list[str]
+    meta: bytes  # a JSON object with sorted keys
+
+
+class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False):
+    recipe: str
+    records: bytes | None  # encoded numbers of the parent records; None when they are exactly the head's sources
+    artifacts: list[tuple[bytes, int]]  # the key and version of each parent artifact

@@ -1,0 +1,44 @@
+"""What the rules know of the network: typed calls that return, are refused, or end as unknown."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, Generic, Literal, NamedTuple, Protocol, TypeVar
+
+from msgspec import Struct
+
+Reply = TypeVar("Reply")
+
+Role = Literal["supervisor", "log", "steward", "store", "serve"]
+
+ANY = -1
+
+
+class Address(NamedTuple):
+    """One process of a node. `serve` with the slot ANY reaches whichever serving process accepts."""
+
+    node: str
+    role: Role
+    slot: int = 0
+
+
+class Call(Struct, Generic[Reply], array_like=True):
+    """A request. `class Ping(Call[int])` declares that its reply is an int. The class name is its name on the wire."""
+
+
+C = TypeVar("C", bound=Call[Any])
+
+
+class Network(Protocol):
+    """One process's end of the network."""
+
+    def call(self, to: Address, request: Call[Reply], timeout_s: float) -> Awaitable[Reply]:
+        """Sends at once and returns a future.
+
+        The handler's Refused, Overloaded or Unavailable is raised here. Any other failure, and the
+        time-out, raise Unavailable: the handler may have run, or may yet run. Calls are not ordered.
+        """
+
+    def handle(self, kind: type[C], handler: Callable[[C], Any]) -> None:
+        """Registers the handler of a call. It returns the reply, or a coroutine that does."""
+
+    def learn(self, node: str, host: str, port: int) -> None:
+        """Says where a node listens."""
