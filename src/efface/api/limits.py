@@ -1,0 +1,43 @@
+"""Every limit on a request. Input past one is refused whole, with a 4xx that names it."""
+
+KIB = 1 << 10
+MIB = 1 << 20
+
+# One HTTP request
+HEAD_BYTES = 32 * KIB
+BATCH_BODY_BYTES = 64 * MIB  # calls that carry records, artifacts, job results or targets
+BODY_BYTES = 1 * MIB  # all other calls
+BODY_VALUES = 8 * MIB  # a decoded value takes tens of bytes, however short its JSON is
+
+# Names and content
+ID_BYTES = 512
+LABEL_BYTES = 128  # an artifact's kind, a recipe
+REFERENCE_BYTES = 256
+TEXT_BYTES = 64 * KIB
+PHRASE_BYTES = 1 * KIB
+META_BYTES = 64 * KIB
+META_DEPTH = 16
+DIMENSIONS = 4096
+VERSION = 2**63 - 1
+
+# Writes
+BATCH = 1000  # records, artifacts, jobs or job results a call
+CHUNKS = 4096
+SUBJECTS = 1000
+PHRASES = 1000
+PARENTS = 10_000
+SOURCES = 1_000_000  # the records that one artifact descends from
+SHARDS = 4096
+
+# Reads
+HITS = 1000  # k and candidates
+QUERY_TEXT_BYTES = 8 * KIB
+LABELS = 100  # kinds in a search, recipes in a lease
+FILTER_FIELDS = 64
+PAGE = 10_000
+CURSOR_BYTES = 2 * KIB
+
+# Erasures and jobs
+TARGETS = 10_000
+LEASE_S = 3600
+JOB_TOKEN_BYTES = 64 * KIB

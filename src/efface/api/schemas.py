@@ -1,0 +1,593 @@
+"""The shape of every request and reply.
+
+A request that decodes is within every limit that can be judged without stored state, vectors apart (see vectors.py).
+Requests refuse unknown fields, since a mistyped filter or target must not be ignored. Replies accept them, so that an
+older client can read a newer server.
+"""
+
+from collections.abc import Iterable
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from efface.api import limits
+
+Role = Literal["read", "write", "erase", "worker", "audit", "admin"]
+State = Literal["blocked", "purging", "verifying", "complete"]
+TargetKind = Literal["subject", "record", "everything"]
+
+Id = Annotated[str, Meta(min_length=1, max_length=limits.ID_BYTES, description="1 to 512 bytes of UTF-8.")]
+Label = Annotated[str, Meta(min_length=1, max_length=limits.LABEL_BYTES)]
+Labels = Annotated[list[Label], Meta(min_length=1, max_length=limits.LABELS)]
+Text = Annotated[str, Meta(max_length=limits.TEXT_BYTES)]
+Reference = Annotated[str, Meta(max_length=limits.REFERENCE_BYTES, description="A case number. No personal data.")]
+Cursor = Annotated[str, Meta(max_length=limits.CURSOR_BYTES, description="The `next` of the previous page.")]
+PageSize = Annotated[int, Meta(ge=1, le=limits.PAGE)]
+HitCount = Annotated[int, Meta(ge=1, le=limits.HITS)]
+Version = Annotated[int, Meta(ge=0, le=limits.VERSION)]
+Time = Annotated[str, Meta(extra_json_schema={"format": "date-time"})]
+Vector = (
+    Annotated[list[float], Meta(min_length=1, max_length=limits.DIMENSIONS)]
+    | Annotated[bytes, Meta(min_length=4, max_length=4 * limits.DIMENSIONS, description="Little-endian float32.")]
+)
+
+
+def check_size(what: str, text: str | None, limit_bytes: int) -> None:
+    """Raises ValueError if the text's UTF-8 is over the limit. msgspec's own bound counts characters."""
+    if text and len(text) > limit_bytes // 4 and len(text.encode()) > limit_bytes:
+        raise ValueError(f"{what} is longer than {limit_bytes} bytes")
+
+
+def _check_sizes(what: str, texts: Iterable[str | None], limit_bytes: int) -> None:
+    for text in texts:
+        check_size(what, text, limit_bytes)
+
+
+def _check_one_of(**fields: object) -> None:
+    if sum(value is not None for value in fields.values()) != 1:
+        raise ValueError(f"give exactly one of {', '.join(f'`{name}`' for name in fields)}")
+
+
+def _check_meta(meta: dict[str, Any]) -> None:
+    try:
+        size = len(msgspec.msgpack.encode(meta))
+    except OverflowError:
+        raise ValueError("`meta` holds an integer of more than 64 bits") from None
+    if size > limits.META_BYTES:
+        raise ValueError(f"`meta` is larger than {limits.META_BYTES} bytes")
+    level: list[Any] = [meta]
+    for _ in range(limits.META_DEPTH):
+        level = [
+            inner
+            for outer in level
+            for inner in (outer.values() if isinstance(outer, dict) else outer)
+            if isinstance(inner, (dict, list))
+        ]
+        if not level:
+            return
+    raise ValueError(f"`meta` is nested more than {limits.META_DEPTH} deep")
+
+
+class Request(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    pass
+
+
+class Reply(Struct, gc=False):
+    pass
+
+
+class Empty(Request):
+    """An empty object."""
+
+
+class Problem(Reply):
+    code: str
+    message: str
+
+
+class Failure(Reply):
+    error: Problem
+
+
+class Health(Reply):
+    ok: bool
+
+
+# Tenants and records
+
+
+class TenantSettings(Request):
+    shards: Annotated[int, Meta(ge=1, le=limits.SHARDS)] | None = None
+    dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
+
+
+class TenantInfo(Reply):
+    """`urls` are the nodes best asked for this tenant. `dim` is null until its first vector."""
+
+    shards: int
+    dim: int | None
+    urls: list[str]
+
+
+class Chunk(Request):
+    text: Text
+    vector: Vector | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`text`", self.text, limits.TEXT_BYTES)
+
+
+class Record(Request):
+    id: Id
+    subjects: Annotated[list[Id], Meta(min_length=1, max_length=limits.SUBJECTS)]
+    chunks: Annotated[list[Chunk], Meta(max_length=limits.CHUNKS)] = []
+    suggest: Annotated[list[Annotated[str, Meta(min_length=1)]], Meta(max_length=limits.PHRASES)] = []
+    meta: dict[str, Any] = {}
+    if_version: Version | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`id`", self.id, limits.ID_BYTES)
+        _check_sizes("a subject", self.subjects, limits.ID_BYTES)
+        _check_sizes("a suggest phrase", self.suggest, limits.PHRASE_BYTES)
+        if self.meta:
+            _check_meta(self.meta)
+
+
+class WriteRecords(Request):
+    records: Annotated[list[Record], Meta(max_length=limits.BATCH)]
+
+
+WriteStatus = Literal["stored", "erased", "conflict", "unknown_parent", "stale_parent", "cycle", "unavailable"]
+
+
+class WriteResult(Reply):
+    id: str
+    status: WriteStatus
+    version: int | None = None
+
+
+class WriteResults(Reply):
+    results: list[WriteResult]
+
+
+class ChunkText(Reply):
+    text: str
+
+
+class StoredRecord(Reply):
+    id: str
+    version: int
+    subjects: list[str]
+    chunks: list[ChunkText]
+    meta: dict[str, Any]
+
+
+# Artifacts and jobs
+
+
+class Parent(Request):
+    """A record, or an artifact with the version that was read."""
+
+    record: Id | None = None
+    artifact: Id | None = None
+    version: Version | None = None
+
+    def __post_init__(self) -> None:
+        if (self.record is None) == (self.artifact is None):
+            raise ValueError("give exactly one of `record`, `artifact`")
+        if (self.artifact is None) != (self.version is None):
+            raise ValueError("a parent artifact needs the `version` that was read, and a parent record takes none")
+        check_size("a parent's id", self.record or self.artifact, limits.ID_BYTES)
+
+
+class Artifact(Request):
+    """Has content (`text`, `vector` or both), a `recipe` that builds it, or both."""
+
+    id: Id
+    kind: Label
+    parents: Annotated[list[Parent], Meta(min_length=1, max_length=limits.PARENTS)]
+    recipe: Label | None = None
+    text: Text | None = None
+    vector: Vector | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`id`", self.id, limits.ID_BYTES)
+        check_size("`text`", self.text, limits.TEXT_BYTES)
+        _check_sizes("`kind` or `recipe`", (self.kind, self.recipe), limits.LABEL_BYTES)
+        if self.kind == "chunk":
+            raise ValueError('the kind "chunk" is kept for the chunks of records')
+        if self.recipe == "embed":
+            raise ValueError('the recipe "embed" is kept for the chunks of records')
+        if self.recipe is None and self.text is None and self.vector is None:
+            raise ValueError("an artifact needs `text`, a `vector` or a `recipe`")
+
+
+class WriteArtifacts(Request):
+    artifacts: Annotated[list[Artifact], Meta(max_length=limits.BATCH)]
+
+
+class StoredArtifact(Reply):
+    id: str
+    version: int
+    kind: str
+    parents: list[Parent]
+    text: str
+    vector: Vector | None
+
+
+class Condensed(Reply):
+    queued: int
+
+
+class Lease(Request):
+    recipes: Labels
+    max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
+    lease_s: Annotated[float, Meta(gt=0, le=limits.LEASE_S)] = 30.0
+
+
+class JobInput(Reply):
+    text: str
+    vector: Vector | None = None
+
+
+class Job(Reply):
+    token: str
+    recipe: str
+    tenant: str
+    inputs: list[JobInput]
+
+
+class Jobs(Reply):
+    jobs: list[Job]
+
+
+class JobOutput(Request):
+    text: Text | None = None
+    vector: Vector | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`text`", self.text, limits.TEXT_BYTES)
+        if self.text is None and self.vector is None:
+            raise ValueError("an output needs `text` or a `vector`")
+
+
+class JobResult(Request):
+    token: Annotated[str, Meta(min_length=1, max_length=limits.JOB_TOKEN_BYTES)]
+    outputs: Annotated[list[JobOutput], Meta(min_length=1, max_length=limits.CHUNKS)]
+
+
+class CompleteJobs(Request):
+    results: Annotated[list[JobResult], Meta(max_length=limits.BATCH)]
+
+
+JobStatus = Literal["stored", "erased", "expired", "unavailable"]
+
+
+class JobOutcome(Reply):
+    status: JobStatus
+
+
+class JobOutcomes(Reply):
+    results: list[JobOutcome]
+
+
+# Reads
+
+
+class Filter(Request):
+    """Keeps only chunks of records that have this subject and all these `meta` values."""
+
+    subject: Id | None = None
+    meta: Annotated[dict[str, Any], Meta(max_length=limits.FILTER_FIELDS)] | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`subject`", self.subject, limits.ID_BYTES)
+        if self.meta:
+            _check_meta(self.meta)
+
+
+class Search(Request):
+    """A vector, words or both. `candidates` is raised to `k` if it is lower."""
+
+    vector: Vector | None = None
+    text: Annotated[str, Meta(max_length=limits.QUERY_TEXT_BYTES)] | None = None
+    k: HitCount = 10
+    candidates: HitCount = 100
+    kinds: Labels | None = None
+    filter: Filter | None = None
+
+    def __post_init__(self) -> None:
+        if self.text is not None:
+            check_size("`text`", self.text, limits.QUERY_TEXT_BYTES)
+        elif self.vector is None:
+            raise ValueError("a search needs a `vector`, `text` or both")
+        if self.candidates < self.k:
+            self.candidates = self.k
+
+
+class Hit(Reply, omit_defaults=True):
+    """A chunk's hit has `record` and `chunk`; an artifact's has `artifact` and `version`."""
+
+    kind: str
+    score: float
+    text: str
+    record: str | None = None
+    chunk: int | None = None
+    artifact: str | None = None
+    version: int | None = None
+
+
+class Hits(Reply):
+    hits: list[Hit]
+    partial: bool
+    cached: bool
+
+
+class Suggest(Request):
+    prefix: Annotated[str, Meta(max_length=limits.PHRASE_BYTES)] = ""
+    k: HitCount = 10
+
+
+class Suggestion(Reply):
+    text: str
+    count: int
+
+
+class Suggestions(Reply):
+    suggestions: list[Suggestion]
+    partial: bool
+
+
+class LineageQuery(Request):
+    subject: Id | None = None
+    record: Id | None = None
+    artifact: Id | None = None
+    cursor: Cursor | None = None
+    limit: PageSize = 1000
+
+    def __post_init__(self) -> None:
+        _check_one_of(subject=self.subject, record=self.record, artifact=self.artifact)
+        check_size("the id", self.subject or self.record or self.artifact, limits.ID_BYTES)
+
+
+class LineageTotals(Reply):
+    """Over all pages. `copies` counts every replica of each record and artifact."""
+
+    records: int
+    chunks: int
+    artifacts: int
+    copies: int
+
+
+class Lineage(Reply):
+    records: list[str]
+    artifacts: list[str]
+    other_subjects: int
+    totals: LineageTotals
+    next: str | None
+
+
+# Erasures
+
+
+class Target(Request):
+    """Exactly one of a subject, a record or the whole tenant."""
+
+    subject: Id | None = None
+    record: Id | None = None
+    everything: bool | None = None
+
+    def __post_init__(self) -> None:
+        if self.everything is False:
+            raise ValueError("`everything` can only be true")
+        _check_one_of(subject=self.subject, record=self.record, everything=self.everything)
+        check_size("the id", self.name, limits.ID_BYTES)
+
+    @property
+    def kind(self) -> TargetKind:
+        return "subject" if self.subject else "record" if self.record else "everything"
+
+    @property
+    def name(self) -> str:
+        """The subject's or record's id; empty for the whole tenant."""
+        return self.subject or self.record or ""
+
+
+Targets = Annotated[list[Target], Meta(min_length=1, max_length=limits.TARGETS)]
+
+
+class Preview(Request):
+    targets: Targets
+
+
+class Reach(Reply):
+    """What erasing one target would remove now. `erased`: it already has an erasure."""
+
+    records: int
+    chunks: int
+    artifacts: int
+    other_subjects: int
+    erased: bool
+
+
+class Reaches(Reply):
+    results: list[Reach]
+
+
+class Erase(Request):
+    targets: Targets
+    reference: Reference | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`reference`", self.reference, limits.REFERENCE_BYTES)
+
+
+class Accepted(Reply):
+    id: str
+    state: State
+
+
+class Blocked(Reply):
+    erasures: list[Accepted]
+
+
+class Waiting(Reply):
+    name: str
+    kind: str
+    reason: str
+
+
+class Step(Reply):
+    state: State
+    at: Time
+
+
+class Erasure(Reply):
+    id: str
+    state: State
+    tenant: str
+    target: TargetKind
+    reference: str | None
+    requested_by: str
+    blocked_at: Time
+    due_at: Time
+    completed_at: Time | None
+    timeline: list[Step]
+    waiting_on: list[Waiting]
+
+
+class Page(Request):
+    cursor: Cursor | None = None
+    limit: PageSize = 100
+
+
+class ErasureQuery(Page):
+    tenant: Id | None = None
+    state: State | None = None
+    reference: Reference | None = None
+
+
+class Erasures(Reply):
+    erasures: list[Erasure]
+    total: int
+    next: str | None
+
+
+class Event(Reply):
+    erasure: str
+    tenant: str
+    state: State
+    at: Time
+
+
+class Events(Reply):
+    """`next` is never null: ask with it again later for what has happened since."""
+
+    events: list[Event]
+    next: str
+
+
+class AuditEntry(Reply):
+    at: Time
+    token: str
+    action: str
+    tenant: str | None
+    detail: str
+
+
+class AuditTrail(Reply):
+    entries: list[AuditEntry]
+    next: str | None
+
+
+class ConsistencyQuery(Request):
+    first: Version
+    second: Version
+
+
+class Consistency(Reply):
+    """An RFC 9162 proof, in hex, that the log of `second` completions extends the log of `first`."""
+
+    first: int
+    second: int
+    path: list[str]
+
+
+# Operations
+
+
+class SnapshotStarted(Reply):
+    id: str
+
+
+class Snapshot(Reply):
+    id: str
+    state: Literal["running", "ready", "failed"]
+    created_at: Time | None = None
+    detail: str = ""
+
+
+class Snapshots(Reply):
+    snapshots: list[Snapshot]
+
+
+class OperationStarted(Reply):
+    operation: str
+
+
+class Operation(Reply):
+    id: str
+    state: Literal["running", "done", "failed"]
+    detail: str = ""
+
+
+class NewToken(Request):
+    role: Role
+    tenant: Id | None = None
+
+    def __post_init__(self) -> None:
+        check_size("`tenant`", self.tenant, limits.ID_BYTES)
+
+
+class IssuedToken(Reply):
+    """The only time that the token's text is shown."""
+
+    id: str
+    token: str
+
+
+class Grant(Reply, frozen=True):
+    """What a token may do. With a `tenant`, it reaches that tenant alone."""
+
+    id: str
+    role: Role
+    tenant: str | None
+
+
+class Tokens(Reply):
+    tokens: list[Grant]
+
+
+class NewNode(Request):
+    name: Annotated[str, Meta(pattern=r"^[a-z][a-z0-9-]*$", max_length=63)]
+    host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*$", max_length=253)]
+    port: Annotated[int, Meta(ge=1, le=65535 - 49)]
+    zone: Annotated[str, Meta(max_length=63)] = ""
+
+
+class Node(Reply):
+    name: str
+    state: str
+    url: str
+    zone: str
+    control: bool
+
+
+class Cluster(Reply):
+    """`healthy`: every shard has all its replicas in sync. `problems` says in words what is amiss."""
+
+    nodes: list[Node]
+    shards: int
+    healthy: bool
+    problems: list[str] = []
