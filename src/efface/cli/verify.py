@@ -1,0 +1,96 @@
+"""`efface verify`: checks a certificate with no cluster and no network."""
+
+from pathlib import Path
+from typing import BinaryIO
+
+import click
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import load_pem_public_key
+
+from efface.digests import Digests, Named
+from efface.proof import check
+from efface.proof.documents import Certificate, Consistency, SignedHead
+
+_KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+@click.command()
+@click.argument("certificate_file", metavar="CERTIFICATE", type=click.File("rb"))
+@click.option("--key", required=True, type=_KEY_FILE, help="The cluster's public key, DIR/cluster.pub.")
+@click.option("--tenant", help="Confirm the target: this tenant's --subject or --record, or else the whole tenant.")
+@click.option("--subject", help="The id of the person that the certificate should be about.")
+@click.option("--record", help="The id of the record that the certificate should be about.")
+@click.option("--audit-key", type=_KEY_FILE, help="DIR/audit.key, which turns an id into its digest.")
+@click.option("--head", type=click.File("rb"), help="A later reply of GET /v1/proof/head.")
+@click.option("--consistency", type=click.File("rb"), help="The reply of GET /v1/proof/consistency for the two heads.")
+def verify(
+    certificate_file: BinaryIO,
+    key: Path,
+    tenant: str | None,
+    subject: str | None,
+    record: str | None,
+    audit_key: Path | None,
+    head: BinaryIO | None,
+    consistency: BinaryIO | None,
+) -> None:
+    """Check a certificate offline. Exit 0 only if it is valid and complete."""
+    if subject is not None and record is not None:
+        raise click.UsageError("give --subject or --record, not both")
+    if (tenant, subject, record, audit_key) != (None,) * 4 and (tenant is None or audit_key is None):
+        raise click.UsageError("confirming the target needs both --tenant and --audit-key")
+    if (head is None) != (consistency is None):
+        raise click.UsageError("--head and --consistency go together")
+    cluster_key = _cluster_key(key)
+    try:
+        certificate = _read(certificate_file, Certificate)
+        check.check(certificate, cluster_key)
+        lines = _summary(certificate)
+        if tenant is not None and audit_key is not None:
+            kind: Named = "subject" if subject is not None else "record" if record is not None else "everything"
+            check.check_target(certificate, _digests(audit_key), tenant, kind, subject or record or "")
+            lines.append(f"it is about the given {'tenant' if kind == 'everything' else kind}")
+        if head is not None and consistency is not None:
+            later = _read(head, SignedHead)
+            check.check_extension(certificate, later, _read(consistency, Consistency), cluster_key)
+            lines.append(f"the later log of {later.size} entries still holds it")
+    except check.Invalid as error:
+        raise click.ClickException(f"NOT VALID: {error}") from error
+    except UnicodeEncodeError as error:
+        raise click.UsageError("an id must be UTF-8 text") from error
+    click.echo("\n  ".join(lines))
+
+
+def _summary(certificate: Certificate) -> list[str]:
+    custodians = ", ".join(f"{custodian.name} {custodian.outcome}" for custodian in certificate.custodians)
+    return [
+        f"valid: erasure {certificate.erasure} is complete",
+        f"blocked at {certificate.blocked_at}, completed at {certificate.completed_at}",
+        f"custodians: {custodians or 'none, as the tenant never had data'}",
+        f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
+    ]
+
+
+def _read(file: BinaryIO, kind: type[check.D]) -> check.D:
+    try:
+        return check.parse(file.read(check.DOCUMENT_BYTES_MAX + 1), kind)
+    except check.Invalid as error:
+        raise check.Invalid(f"{file.name}: {error}") from error
+
+
+def _cluster_key(path: Path) -> Ed25519PublicKey:
+    wrong = click.BadParameter(f"{path} is not an Ed25519 public key in PEM form", param_hint="--key")
+    try:
+        key = load_pem_public_key(path.read_bytes())
+    except (ValueError, UnsupportedAlgorithm) as error:
+        raise wrong from error
+    if not isinstance(key, Ed25519PublicKey):
+        raise wrong
+    return key
+
+
+def _digests(path: Path) -> Digests:
+    try:
+        return Digests(bytes.fromhex(path.read_text()))
+    except ValueError as error:
+        raise click.BadParameter(f"{path} is not a key in hex", param_hint="--audit-key") from error

@@ -1,0 +1,1 @@
+"""Receipts, certificates and the Merkle log that holds them, and the offline check of all three."""

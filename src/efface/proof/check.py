@@ -1,0 +1,122 @@
+"""Checks a certificate with nothing but the cluster's public key. Whatever is wrong with the input raises Invalid."""
+
+import json
+from typing import Any, TypeVar
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from efface.digests import Digests, Named
+from efface.proof import merkle
+from efface.proof.completion import claimed_leaf
+from efface.proof.documents import (
+    Certificate,
+    Consistency,
+    Document,
+    Endorsement,
+    ListedCustodian,
+    Signed,
+    SignedHead,
+    canonical,
+    signed_part,
+)
+
+DOCUMENT_BYTES_MAX = 8 << 20
+
+D = TypeVar("D", bound=Document)
+
+
+class Invalid(Exception):
+    """The document proves nothing; the message says why."""
+
+
+def parse(text: bytes, kind: type[D]) -> D:
+    if len(text) > DOCUMENT_BYTES_MAX:
+        raise Invalid(f"it is larger than {DOCUMENT_BYTES_MAX >> 20} MiB")
+    try:
+        document = msgspec.convert(json.loads(text.decode(), object_pairs_hook=_without_duplicates), kind)
+        canonical(document)  # refuses half of a surrogate pair, which JSON can spell and no signature can cover
+    except (ValueError, msgspec.ValidationError, RecursionError) as error:
+        raise Invalid(f"it is malformed: {error}") from error
+    return document
+
+
+def check(certificate: Certificate, cluster_key: Ed25519PublicKey) -> None:
+    """Returns only if the cluster issued exactly this certificate and it shows a complete erasure."""
+    _check_signature(certificate, "the certificate", certificate.cluster, cluster_key)
+    _check_inclusion(certificate, cluster_key)
+    for custodian in certificate.custodians:
+        _check_custodian(custodian, certificate, cluster_key)
+    nodes = [c for c in certificate.custodians if c.kind == "node" and c.outcome == "verified"]
+    if uncovered := set(certificate.shards).difference(*(node.shards for node in nodes)):
+        raise Invalid(f"no verified node covers shard {min(uncovered)}")
+
+
+def check_target(certificate: Certificate, digests: Digests, tenant: str, kind: Named, name: str = "") -> None:
+    """Returns only if the certificate is about this subject, record or whole tenant."""
+    if certificate.target != kind or certificate.erasure != digests.of(digests.tenant(tenant), kind, name).hex():
+        raise Invalid("it is about another target, or the audit key is another cluster's")
+
+
+def check_extension(
+    certificate: Certificate, later: SignedHead, proof: Consistency, cluster_key: Ed25519PublicKey
+) -> None:
+    """Returns only if the log under the later head still holds everything under the certificate's head."""
+    _check_signature(later, "the later head", certificate.cluster, cluster_key)
+    head = certificate.log.head
+    if later.size < head.size:
+        raise Invalid(f"the later head has {later.size} entries, fewer than the certificate's {head.size}")
+    if (proof.first, proof.second) != (head.size, later.size):
+        raise Invalid(f"the consistency proof must be the one for first={head.size} and second={later.size}")
+    old, new = bytes.fromhex(head.root), bytes.fromhex(later.root)
+    if not merkle.extends(old, head.size, new, later.size, [bytes.fromhex(step) for step in proof.path]):
+        raise Invalid("the later head does not extend the certificate's: the log has been rewritten")
+
+
+def _check_inclusion(certificate: Certificate, cluster_key: Ed25519PublicKey) -> None:
+    head = certificate.log.head
+    _check_signature(head, "the log's head", certificate.cluster, cluster_key)
+    path = [bytes.fromhex(step) for step in certificate.log.path]
+    if not merkle.includes(bytes.fromhex(head.root), head.size, certificate.log.index, claimed_leaf(certificate), path):
+        raise Invalid("the log does not hold this completion")
+
+
+def _check_custodian(custodian: ListedCustodian, certificate: Certificate, cluster_key: Ed25519PublicKey) -> None:
+    name = repr(custodian.name)
+    for receipt in custodian.receipts:
+        _check_signature(receipt, f"the receipt of {name}", certificate.cluster, cluster_key)
+        if (receipt.custodian, receipt.kind) != (custodian.name, custodian.kind):
+            raise Invalid(f"{name} shows another custodian's receipt")
+        if receipt.position < certificate.position:
+            raise Invalid(f"the receipt of {name} is from before the erasure")
+    if custodian.outcome == "revoked":
+        if custodian.revoked_at is None or not custodian.keepers:
+            raise Invalid(f"{name} is revoked, but nobody is named as having destroyed its key")
+    elif not custodian.receipts:
+        raise Invalid(f"{name} has no receipt")
+    elif uncovered := set(custodian.shards).difference(*(receipt.shards for receipt in custodian.receipts)):
+        raise Invalid(f"{name} has no receipt for shard {min(uncovered)}")
+
+
+def _check_signature(document: Signed, what: str, cluster: str, cluster_key: Ed25519PublicKey) -> None:
+    if document.cluster != cluster:
+        raise Invalid(f"{what} is from another cluster")
+    vouched = Endorsement(format="efface-endorsement-1", cluster=cluster, public_key=document.public_key)
+    try:
+        cluster_key.verify(bytes.fromhex(document.endorsement), canonical(vouched))
+    except InvalidSignature:
+        raise Invalid(f"{what} is signed by a key that this cluster key has not endorsed") from None
+    node_key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(document.public_key))
+    try:
+        node_key.verify(bytes.fromhex(document.signature), signed_part(document))
+    except InvalidSignature:
+        raise Invalid(f"{what} has been changed since it was signed") from None
+
+
+def _without_duplicates(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    # Readers disagree on which of two equal keys counts, so one could show a value that the signature does not cover.
+    fields = dict(pairs)
+    if len(fields) != len(pairs):
+        raise ValueError("an object has the same key twice")
+    return fields

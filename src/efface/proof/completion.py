@@ -1,0 +1,94 @@
+"""The facts of a completed erasure, and the leaf that commits the Merkle log to them."""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from efface.proof.documents import Certificate, ListedCustodian, canonical, rfc3339
+from efface.proof.merkle import leaf_hash
+from efface.proof.receipt import Receipt
+
+
+class Custodian(Struct):
+    name: str
+    kind: str
+    outcome: Literal["verified", "revoked"]
+    shards: list[int]
+    receipts: list[Receipt]
+    revoked_at_ms: int | None
+    keepers: list[str]  # who destroyed their shares of its key
+
+    def document(self) -> ListedCustodian:
+        return ListedCustodian(
+            name=self.name,
+            kind=self.kind,
+            outcome=self.outcome,
+            shards=self.shards,
+            receipts=[receipt.document() for receipt in self.receipts],
+            revoked_at=None if self.revoked_at_ms is None else rfc3339(self.revoked_at_ms),
+            keepers=self.keepers,
+        )
+
+
+class Completion(Struct):
+    cluster: str
+    erasure: bytes  # the target's digest
+    target: str
+    position: int
+    blocked_at_ms: int
+    completed_at_ms: int
+    reference: str | None
+    shards: list[int]
+    removed: dict[str, int]
+    custodians: list[Custodian]
+
+
+class Entry(Struct, gc=False):
+    """What a leaf is the hash of."""
+
+    cluster: str
+    erasure: str
+    target: str
+    position: int
+    blocked_at: str
+    completed_at: str
+    reference: str | None
+    shards: list[int]
+    removed: dict[str, int]
+    custodians: str  # the SHA-256 of their canonical form, which a batch of erasures shares
+    format: str = "efface-entry-1"
+
+
+# With ASCII keys and no floats this is RFC 8785 (a test compares the two), at a fraction of the library's cost.
+_canonical_entry = msgspec.json.Encoder(order="sorted").encode
+
+
+def custodians_digest(custodians: Sequence[Custodian]) -> bytes:
+    return _digest([custodian.document() for custodian in custodians])
+
+
+def leaf(completion: Completion, custodians_digest: bytes) -> bytes:
+    c = completion
+    blocked_at, completed_at = rfc3339(c.blocked_at_ms), rfc3339(c.completed_at_ms)
+    entry = Entry(
+        c.cluster, c.erasure.hex(), c.target, c.position, blocked_at, completed_at,
+        c.reference, c.shards, c.removed, custodians_digest.hex(),
+    )  # fmt: skip
+    return leaf_hash(_canonical_entry(entry))
+
+
+def claimed_leaf(certificate: Certificate) -> bytes:
+    """The leaf that the log must hold if the certificate tells the truth."""
+    c = certificate
+    entry = Entry(
+        c.cluster, c.erasure, c.target, c.position, c.blocked_at, c.completed_at,
+        c.reference, c.shards, c.removed, _digest(c.custodians).hex(),
+    )  # fmt: skip
+    return leaf_hash(canonical(entry))
+
+
+def _digest(custodians: list[ListedCustodian]) -> bytes:
+    return hashlib.sha256(canonical(custodians)).digest()

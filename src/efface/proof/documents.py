@@ -1,0 +1,108 @@
+"""The JSON documents that leave the cluster, field by field.
+
+No field has a default and no unknown field is accepted, so a parsed document holds exactly what its text held.
+Each signed document names its format, so a signature on one kind is worthless on another.
+"""
+
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+from typing import Annotated, Literal
+
+import msgspec
+import rfc8785
+from msgspec import Meta, Struct
+
+Count = Annotated[int, Meta(ge=0, le=2**53 - 1)]  # what every JSON reader holds exactly
+Hex16 = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+Hex64 = Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
+Time = Annotated[str, Meta(pattern=r"^[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}\.[0-9]{3}Z\Z")]
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+class Document(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Endorsement(Document, frozen=True, kw_only=True):
+    """What the cluster key signs to vouch for a node's key."""
+
+    format: Literal["efface-endorsement-1"]
+    cluster: str
+    public_key: Hex32
+
+
+class Signed(Document, frozen=True, kw_only=True):
+    cluster: str
+    public_key: Hex32
+    endorsement: Hex64
+    signature: Hex64  # over the canonical form of every other field
+
+
+class SignedReceipt(Signed, frozen=True, kw_only=True):
+    format: Literal["efface-receipt-1"]
+    custodian: str
+    kind: str
+    incarnation: str
+    position: Count
+    shards: list[Count]
+    at: Time
+
+
+class SignedHead(Signed, frozen=True, kw_only=True):
+    format: Literal["efface-head-1"]
+    size: Count
+    root: Hex32
+
+
+class ListedCustodian(Document, frozen=True, kw_only=True):
+    name: str
+    kind: str
+    outcome: Literal["verified", "revoked"]
+    shards: list[Count]
+    receipts: list[SignedReceipt]
+    revoked_at: Time | None
+    keepers: list[str]
+
+
+class Inclusion(Document, frozen=True, kw_only=True):
+    index: Count
+    path: list[Hex32]
+    head: SignedHead
+
+
+class Certificate(Signed, frozen=True, kw_only=True):
+    format: Literal["efface-certificate-1"]
+    erasure: Hex16
+    target: str
+    position: Count
+    blocked_at: Time
+    completed_at: Time
+    reference: str | None
+    shards: list[Count]
+    removed: dict[str, Count]
+    custodians: list[ListedCustodian]
+    log: Inclusion
+
+
+class Consistency(Document, frozen=True, kw_only=True):
+    first: Count
+    second: Count
+    path: list[Hex32]
+
+
+def canonical(document: object) -> bytes:
+    """The RFC 8785 form of a document, or of a list of them."""
+    return rfc8785.dumps(msgspec.to_builtins(document))
+
+
+def signed_part(document: Signed) -> bytes:
+    fields = msgspec.to_builtins(document)
+    del fields["signature"]
+    return rfc8785.dumps(fields)
+
+
+@lru_cache(maxsize=1024)  # a batch of erasures shares its times
+def rfc3339(ms: int) -> str:
+    return (_EPOCH + timedelta(milliseconds=ms)).isoformat(timespec="milliseconds").replace("+00:00", "Z")
