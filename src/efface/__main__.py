@@ -1,0 +1,5 @@
+"""Runs the `efface` command as `python -m efface`."""
+
+from efface.cli.main import main
+
+main(prog_name="efface")

@@ -1,0 +1,99 @@
+"""Commands that make a cluster's folder and run its nodes."""
+
+import os
+from pathlib import Path
+
+import click
+
+from efface.config import layout, pki
+from efface.config.settings import ConfigError, load, parse_settings
+
+DEFAULT_NODES = 3
+DEFAULT_PORT = 7700
+
+_folder = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+_shards = click.option("--shards", type=int, help=f"Shards in the cluster.  [default: {layout.DEFAULT_SHARDS}]")
+_settings = click.option(
+    "--set", "pairs", metavar="KEY=VALUE", multiple=True, help="A setting; see docs/configuration.md. Repeatable."
+)
+
+
+@click.command()
+@_folder
+@click.option(
+    "--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, required=True, help="Once for each node."
+)
+@_shards
+@_settings
+def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tuple[str, ...]) -> None:
+    """Write a new cluster's settings and credentials to DIR. Starts nothing."""
+    for config in layout.init_cluster(folder, addresses, shards, _split(pairs)):
+        click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
+    click.echo(f"Clients connect with {folder / layout.CLIENT_FILE}.")
+    click.echo(f"Keep {folder / 'recovery.key'} offline: a lost cluster cannot be restored without it.")
+
+
+@click.command()
+@_folder
+@click.option("--data", type=click.Path(file_okay=False, path_type=Path), help="Its state.  [default: DIR/data]")
+@click.option(
+    "--trust-disk",
+    is_flag=True,
+    help="Take the data folder as current without asking other nodes. If it is old, acknowledged work can be lost.",
+)
+def node(folder: Path, data: Path | None, trust_disk: bool) -> None:
+    """Run one node in the foreground. DIR is a node's folder, such as cluster/n1."""
+    # numpy's BLAS reads these when it is first imported, and a node already has a process for each core.
+    os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
+    config = load(folder, data)
+    from efface.node import processes, supervisor
+
+    supervisor.run_node(config, processes.run, trust_disk=trust_disk)
+
+
+@click.command()
+@_folder
+@click.option("--nodes", type=click.IntRange(1, 99), help=f"Nodes in a new cluster.  [default: {DEFAULT_NODES}]")
+@click.option(
+    "--port", type=int, help=f"The first node's port; the others follow at 50 apart.  [default: {DEFAULT_PORT}]"
+)
+@_shards
+@_settings
+def up(folder: Path, nodes: int | None, port: int | None, shards: int | None, pairs: tuple[str, ...]) -> None:
+    """Run a whole cluster on this machine until interrupted, making DIR first if needed."""
+    from efface.node.local import run_all
+
+    settings = _split(pairs)
+    if not (folder / layout.CLIENT_FILE).exists():
+        addresses = layout.loopback_addresses(DEFAULT_PORT if port is None else port, nodes or DEFAULT_NODES)
+        layout.init_cluster(folder, addresses, shards, settings)
+    configs = layout.load_nodes(folder)
+    first, asked = configs[0], parse_settings(settings)
+    wishes = [("--nodes", nodes, len(configs)), ("--port", port, first.me.port), ("--shards", shards, first.shards)]
+    wishes += [(key, getattr(asked, key), getattr(first.settings, key)) for key in settings]
+    for name, wanted, found in wishes:
+        if wanted not in (None, found):
+            raise ConfigError(f"{folder} already holds a cluster, whose {name} is {found} and not {wanted}")
+    run_all(configs, click.echo)
+
+
+@click.group()
+def cluster() -> None:
+    """Look after a cluster's nodes and credentials."""
+
+
+@cluster.command("rotate-certs")
+@_folder
+def rotate_certs(folder: Path) -> None:
+    """Give every node in DIR a new TLS key and certificate."""
+    for config in layout.load_nodes(folder):
+        expiry = pki.issue(config.folder.parent, config.me)
+        click.echo(f"{config.me.name}: node.key and node.pem renewed until {expiry:%Y-%m-%d}")
+    click.echo("Copy both files to each node's machine, then restart the nodes one at a time.")
+
+
+def _split(pairs: tuple[str, ...]) -> dict[str, str]:
+    for pair in pairs:
+        if "=" not in pair:
+            raise ConfigError(f"--set takes KEY=VALUE, not {pair!r}")
+    return dict(pair.split("=", 1) for pair in pairs)

@@ -1,0 +1,38 @@
+"""The entry point. A command's module is imported only when it runs, and a user's mistake is one line of text."""
+
+import pkgutil
+from typing import Any
+
+import click
+
+from efface.config.settings import ConfigError
+from efface.errors import Refused, Unavailable
+
+COMMANDS = {
+    "init": "efface.cli.cluster:init",
+    "node": "efface.cli.cluster:node",
+    "up": "efface.cli.cluster:up",
+    "cluster": "efface.cli.cluster:cluster",
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        return pkgutil.resolve_name(COMMANDS[cmd_name]) if cmd_name in COMMANDS else None
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # click ends quietly when the reader of the output has gone
+        except (ConfigError, Refused, Unavailable, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120})
+@click.version_option(package_name="efface")
+def main() -> None:
+    """Erase people from a live search cluster, and prove that every derived copy is gone."""

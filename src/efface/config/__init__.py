@@ -1,0 +1,1 @@
+"""What a node is told before it starts: settings, membership and credentials."""

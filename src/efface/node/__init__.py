@@ -1,0 +1,1 @@
+"""The processes of one node, and what starts and stops them."""

@@ -1,0 +1,18 @@
+"""What the supervisor hands to each child process."""
+
+from dataclasses import dataclass
+
+from efface.config.settings import NodeConfig
+from efface.net.rpc import Address
+
+BOARD_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class Context:
+    config: NodeConfig
+    me: Address
+    board_fd: int  # shared memory of BOARD_BYTES, zeroed at each boot
+    arena_fd: int  # shared memory that holds the search index
+    disk_is_current: bool
+    boot: int  # random, and new whenever the board and the arena are
