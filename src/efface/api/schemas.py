@@ -557,7 +557,7 @@ class IssuedToken(Reply):
     token: str
 
 
-class Grant(Reply, frozen=True):
+class Grant(Reply):
     """What a token may do. With a `tenant`, it reaches that tenant alone."""
 
     id: str

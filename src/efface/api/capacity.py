@@ -1,0 +1,32 @@
+"""What one serving process spends on its clients at most: memory, requests at once, and patience."""
+
+from dataclasses import dataclass
+
+from efface.api.limits import KIB, MIB
+
+
+@dataclass(frozen=True, slots=True)
+class Capacity:
+    connections: int = 4096
+    pipeline: int = 256  # requests of one connection that run at once
+    backlog_bytes: int = 64 * MIB  # pipelined requests that wait for their turn, over all connections
+    requests: int = 4096
+    body_bytes: int = 256 * MIB
+    urgent_requests: int = 1024
+    urgent_body_bytes: int = 128 * MIB
+    unchecked_body_bytes: int = 16 * KIB  # a larger body is read only for a token that may send it
+    request_s: float = 20.0  # to send a request, plus the time that its body takes at the slowest rate
+    slowest_bytes_per_s: int = 32 * KIB
+    stall_s: float = 30.0  # for a client to take any of its replies
+    idle_s: float = 300.0
+    linger_s: float = 10.0  # for a refused client to finish sending, so that it can read why
+    drain_s: float = 10.0
+    tick_s: float = 1.0  # how exact the times above are
+
+
+@dataclass(slots=True)
+class Allowance:
+    """What is left of one class of requests' share."""
+
+    requests: int
+    body_bytes: int

@@ -1,0 +1,77 @@
+"""The public HTTP server of one serving process. A node's processes all listen on one port."""
+
+import asyncio
+import ssl
+from collections.abc import Mapping
+
+import msgspec
+
+from efface.api import openapi
+from efface.api.capacity import Allowance, Capacity
+from efface.api.connection import Connection, Connections
+from efface.api.exchange import Desk
+from efface.api.responses import Response, head
+from efface.api.router import Router
+from efface.api.routes import JSON
+from efface.api.service import Service
+
+_BACKLOG = 4096
+_DRAIN_POLL_S = 0.02
+
+
+class Server:
+    def __init__(self, listener: asyncio.Server, desk: Desk, connections: Connections) -> None:
+        self._listener, self._desk, self._connections = listener, desk, connections
+        self._watcher = asyncio.create_task(connections.watch())
+        self.port: int = listener.sockets[0].getsockname()[1]
+
+    def reply_counts(self) -> dict[tuple[str, int], int]:
+        """How many replies this process has given, by route name and status."""
+        return dict(self._desk.replies)
+
+    async def drain(self) -> None:
+        """Takes no new request, answers those that have begun, and cuts off what is left after `drain_s`."""
+        self._listener.close()
+        self._connections.draining = True
+        for connection in list(self._connections.open):
+            connection.finish()
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._connections.capacity.drain_s
+        while (self._connections.open or self._desk.tasks) and loop.time() < deadline:
+            await asyncio.sleep(_DRAIN_POLL_S)
+        for connection in list(self._connections.open):
+            connection.abort()
+        tasks = [self._watcher, *self._desk.tasks]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
+async def serve(
+    service: Service,
+    host: str,
+    port: int,
+    tls: ssl.SSLContext | None,
+    pages: Mapping[str, Response] | None = None,
+    capacity: Capacity | None = None,
+) -> Server:
+    """Starts listening. `pages` are fixed responses, by path, that need no token."""
+    capacity = capacity or Capacity()
+    description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
+    router = Router({"/openapi.json": description, **(pages or {})})
+    desk = Desk(
+        service,
+        ordinary=Allowance(capacity.requests, capacity.body_bytes),
+        urgent=Allowance(capacity.urgent_requests, capacity.urgent_body_bytes),
+    )
+    connections = Connections(capacity)
+    listener = await asyncio.get_running_loop().create_server(
+        lambda: Connection(desk, router, connections),
+        host,
+        port,
+        backlog=_BACKLOG,
+        reuse_port=True,
+        ssl=tls,
+        ssl_handshake_timeout=capacity.request_s if tls else None,
+    )
+    return Server(listener, desk, connections)

@@ -1,0 +1,204 @@
+"""The table of endpoints. Routing, access checks, decoding and the OpenAPI description all read it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, get_args
+
+from efface.api import limits
+from efface.api import schemas as s
+from efface.api.service import Grant, Service
+from efface.errors import Refused, Unavailable
+
+JSON = "application/json"
+HTML = "text/html; charset=utf-8"
+PROMETHEUS = "text/plain; version=0.0.4; charset=utf-8"
+
+ANY_ROLE: tuple[s.Role, ...] = get_args(s.Role)
+_OFFICERS: tuple[s.Role, ...] = ("erase", "audit")
+
+
+class Call:
+    """What a route's action is given."""
+
+    __slots__ = ("grant", "id", "request", "tenant")
+
+    grant: Grant
+    tenant: str  # from the path
+    id: str  # from the path
+    request: Any  # the decoded body or query
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Route:
+    name: str
+    line: str  # the method and the path
+    summary: str
+    roles: tuple[s.Role, ...] | None  # besides admin; None: no token is needed
+    act: Callable[[Service, Call], Any]
+    reply: Any
+    body: type[s.Request] | None = None
+    query: type[s.Request] | None = None
+    media: str = JSON
+    body_bytes: int = limits.BODY_BYTES
+    cluster_wide: bool = False  # closed to a token that names a tenant
+    fresh: bool = True  # waits for a freshness round. Those that don't still answer on a node that is cut off
+    urgent: bool = False  # has its own allowance, so that no other load crowds it out
+    reads_only: bool = False  # may run beside other requests of its connection; true of every GET
+    method: str = field(init=False)
+    path: str = field(init=False)
+
+    def __post_init__(self) -> None:
+        method, path = self.line.split()
+        object.__setattr__(self, "method", method)
+        object.__setattr__(self, "path", path)
+        object.__setattr__(self, "reads_only", self.reads_only or method == "GET")
+
+    def authorize(self, grant: Grant | None, tenant: str) -> Grant:
+        """The grant, if it may use this route on the tenant in the path (empty if there is none)."""
+        if grant is None:
+            raise Refused(401, "unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
+        if grant.role not in (self.roles or ()) and grant.role != "admin":
+            raise _forbidden(f"the {grant.role} role may not {self.line}")
+        if grant.tenant is not None and (self.cluster_wide or (tenant and tenant != grant.tenant)):
+            raise _other_tenant()
+        return grant
+
+
+def _forbidden(message: str) -> Refused:
+    return Refused(403, "forbidden", message)
+
+
+def _other_tenant() -> Refused:
+    return _forbidden("this token reaches only its own tenant")
+
+
+def _erase(service: Service, call: Call) -> Any:
+    if call.grant.role != "admin" and any(target.everything for target in call.request.targets):
+        raise _forbidden("erasing a whole tenant needs the admin role")
+    return service.erase(call.grant, call.tenant, call.request)
+
+
+def _list_erasures(service: Service, call: Call) -> Any:
+    if call.grant.tenant is not None:
+        if call.request.tenant not in (None, call.grant.tenant):
+            raise _other_tenant()
+        call.request.tenant = call.grant.tenant
+    return service.list_erasures(call.grant, call.request)
+
+
+def _create_token(service: Service, call: Call) -> Any:
+    if call.grant.tenant not in (None, call.request.tenant):
+        raise _other_tenant()
+    return service.create_token(call.grant, call.request)
+
+
+def _ready(service: Service, _: Call) -> s.Health:
+    if not service.ready():
+        raise Unavailable("this node cannot serve yet")
+    return s.Health(ok=True)
+
+
+_BATCH = limits.BATCH_BODY_BYTES
+
+# fmt: off
+SECTIONS: dict[str, list[Route]] = {
+    "Tenants and records": [
+        Route("put_tenant", "PUT /v1/tenants/{tenant}", "Create a tenant, or set its shards and vector size",
+              ("write",), lambda v, c: v.put_tenant(c.grant, c.tenant, c.request), s.TenantInfo, s.TenantSettings),
+        Route("get_tenant", "GET /v1/tenants/{tenant}", "A tenant's settings and the nodes that hold it",
+              ("read",), lambda v, c: v.get_tenant(c.tenant), s.TenantInfo),
+        Route("write_records", "POST /v1/tenants/{tenant}/records", "Store or replace records",
+              ("write",), lambda v, c: v.write_records(c.tenant, c.request), s.WriteResults, s.WriteRecords,
+              body_bytes=_BATCH),
+        Route("get_record", "GET /v1/tenants/{tenant}/records/{id}", "A record; unknown and erased look alike",
+              ("read",), lambda v, c: v.get_record(c.tenant, c.id), s.StoredRecord),
+    ],
+    "Artifacts and jobs": [
+        Route("write_artifacts", "POST /v1/tenants/{tenant}/artifacts", "Store artifacts, or queue their builds",
+              ("write",), lambda v, c: v.write_artifacts(c.tenant, c.request), s.WriteResults, s.WriteArtifacts,
+              body_bytes=_BATCH),
+        Route("get_artifact", "GET /v1/tenants/{tenant}/artifacts/{id}", "An artifact that is built and not erased",
+              ("read",), lambda v, c: v.get_artifact(c.tenant, c.id), s.StoredArtifact),
+        Route("condense", "POST /v1/tenants/{tenant}/condense", "Queue summaries of the tenant's new records now",
+              ("write",), lambda v, c: v.condense(c.tenant), s.Condensed, s.Empty),
+        Route("lease_jobs", "POST /v1/jobs/lease", "Lease waiting jobs, with their inputs",
+              ("worker",), lambda v, c: v.lease_jobs(c.grant, c.request), s.Jobs, s.Lease),
+        Route("complete_jobs", "POST /v1/jobs/complete", "Hand in the results of leased jobs",
+              ("worker",), lambda v, c: v.complete_jobs(c.grant, c.request), s.JobOutcomes, s.CompleteJobs,
+              body_bytes=_BATCH),
+    ],
+    "Search": [
+        Route("search", "POST /v1/tenants/{tenant}/search", "Search by vector, words or both",
+              ("read",), lambda v, c: v.search(c.tenant, c.request), s.Hits, s.Search, reads_only=True),
+        Route("suggest", "GET /v1/tenants/{tenant}/suggest", "Phrases that begin with a prefix",
+              ("read",), lambda v, c: v.suggest(c.tenant, c.request), s.Suggestions, query=s.Suggest),
+    ],
+    "Erasures": [
+        Route("lineage", "GET /v1/tenants/{tenant}/lineage", "The ids that erasing one target would reach",
+              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, query=s.LineageQuery),
+        Route("preview", "POST /v1/tenants/{tenant}/lineage", "Count what erasing each target would reach",
+              _OFFICERS, lambda v, c: v.preview(c.tenant, c.request), s.Reaches, s.Preview,
+              body_bytes=_BATCH, reads_only=True),
+        Route("erase", "POST /v1/tenants/{tenant}/erasures", "Erase targets; a 200 means that all are blocked",
+              ("erase",), _erase, s.Blocked, s.Erase, body_bytes=_BATCH, urgent=True),
+        Route("list_erasures", "GET /v1/erasures", "Erasures, newest first",
+              _OFFICERS, _list_erasures, s.Erasures, query=s.ErasureQuery),
+        Route("get_erasure", "GET /v1/erasures/{id}", "An erasure's state and what it waits for",
+              _OFFICERS, lambda v, c: v.get_erasure(c.grant, c.id), s.Erasure),
+        Route("certificate", "GET /v1/erasures/{id}/certificate", "The signed proof; 409 until it is complete",
+              _OFFICERS, lambda v, c: v.certificate(c.grant, c.id), dict[str, Any]),
+        Route("report", "GET /v1/erasures/{id}/report", "The certificate as a page for people",
+              _OFFICERS, lambda v, c: v.report(c.grant, c.id), str, media=HTML),
+    ],
+    "Audit": [
+        Route("events", "GET /v1/events", "A resumable feed of erasure state changes",
+              ("audit",), lambda v, c: v.events(c.grant, c.request), s.Events, query=s.Page),
+        Route("audit", "GET /v1/audit", "Which token asked for what, and when",
+              ("audit",), lambda v, c: v.audit(c.grant, c.request), s.AuditTrail, query=s.Page),
+        Route("proof_head", "GET /v1/proof/head", "The signed head of the log of completions",
+              ("audit",), lambda v, c: v.proof_head(), dict[str, Any]),
+        Route("proof_consistency", "GET /v1/proof/consistency", "Proof that a later head extends an earlier one",
+              ("audit",), lambda v, c: v.proof_consistency(c.request), s.Consistency, query=s.ConsistencyQuery),
+    ],
+    "Snapshots": [
+        Route("create_snapshot", "POST /v1/snapshots", "Start a snapshot",
+              (), lambda v, c: v.create_snapshot(c.grant), s.SnapshotStarted, s.Empty, cluster_wide=True),
+        Route("list_snapshots", "GET /v1/snapshots", "All snapshots",
+              (), lambda v, c: v.list_snapshots(), s.Snapshots, cluster_wide=True),
+        Route("get_snapshot", "GET /v1/snapshots/{id}", "A snapshot's state",
+              (), lambda v, c: v.get_snapshot(c.id), s.Snapshot, cluster_wide=True),
+        Route("delete_snapshot", "DELETE /v1/snapshots/{id}", "Remove a snapshot",
+              (), lambda v, c: v.delete_snapshot(c.grant, c.id), s.Empty, cluster_wide=True),
+        Route("rebuild", "POST /v1/snapshots/{id}/rebuild", "Rebuild every replica from a snapshot, while serving",
+              (), lambda v, c: v.rebuild(c.grant, c.id), s.OperationStarted, s.Empty, cluster_wide=True),
+        Route("get_operation", "GET /v1/operations/{id}", "A rebuild's state",
+              (), lambda v, c: v.get_operation(c.id), s.Operation, cluster_wide=True),
+    ],
+    "Tokens": [
+        Route("create_token", "POST /v1/tokens", "Make a token",
+              (), _create_token, s.IssuedToken, s.NewToken),
+        Route("list_tokens", "GET /v1/tokens", "All tokens, without their text",
+              (), lambda v, c: v.list_tokens(c.grant), s.Tokens),
+        Route("revoke_token", "DELETE /v1/tokens/{id}", "Revoke a token",
+              (), lambda v, c: v.revoke_token(c.grant, c.id), s.Empty),
+        Route("whoami", "GET /v1/whoami", "What this token may do",
+              ANY_ROLE, lambda v, c: c.grant, s.Grant),
+    ],
+    "Cluster": [
+        Route("cluster", "GET /v1/cluster", "The nodes and the cluster's health",
+              ANY_ROLE, lambda v, c: v.cluster(), s.Cluster, cluster_wide=True, fresh=False),
+        Route("add_node", "POST /v1/cluster/nodes", "Admit a node",
+              (), lambda v, c: v.add_node(c.grant, c.request), s.Empty, s.NewNode, cluster_wide=True),
+        Route("remove_node", "DELETE /v1/cluster/nodes/{id}", "Move a node's replicas away, then retire it",
+              (), lambda v, c: v.remove_node(c.grant, c.id), s.Empty, cluster_wide=True),
+        Route("metrics", "GET /metrics", "This node's metrics, for Prometheus",
+              ANY_ROLE, lambda v, c: v.metrics(), str, media=PROMETHEUS, cluster_wide=True, fresh=False),
+        Route("healthz", "GET /healthz", "200 while the process runs",
+              None, lambda v, c: s.Health(ok=True), s.Health, fresh=False),
+        Route("readyz", "GET /readyz", "200 once this node can serve",
+              None, _ready, s.Health, fresh=False),
+    ],
+}
+# fmt: on
+
+ROUTES = [route for routes in SECTIONS.values() for route in routes]
