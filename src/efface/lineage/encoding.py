@@ -1,0 +1,64 @@
+"""A set of record numbers as bytes. Equal sets have equal bytes, and the empty set has none.
+
+The gaps between the sorted numbers are stored at one width, whichever comes out smallest. A gap that does not fit is
+marked with the width's largest value and stored in full at the end. Both directions are a few array operations.
+"""
+
+from collections.abc import Sequence
+from struct import Struct
+
+import numpy as np
+from numpy.typing import NDArray
+
+Numbers = NDArray[np.uint64]
+
+FORMAT_VERSION = 1
+_HEADER = Struct("<BBI")  # format version, bits a gap, how many numbers
+_WIDTHS = (1, 8, 16, 32)
+_TYPES: dict[int, np.dtype[np.unsignedinteger]] = {bits: np.dtype(f"<u{max(1, bits // 8)}") for bits in _WIDTHS}
+_WIDE = np.dtype("<u8")
+
+
+def encode(numbers: Numbers | Sequence[int]) -> bytes:
+    """The numbers may come in any order, and repeat."""
+    ordered = np.array(numbers, np.uint64)
+    if not len(ordered):
+        return b""
+    ordered.sort()
+    steps = ordered[1:] - ordered[:-1]
+    gaps = np.concatenate([ordered[:1], steps[steps != 0] - 1])
+    best_size, bits = 1 << 64, 0
+    for width in _WIDTHS:
+        if len(gaps) * width < best_size:
+            size = len(gaps) * width + 64 * int(np.count_nonzero(gaps >= (1 << width) - 1))
+            if size < best_size:
+                best_size, bits = size, width
+    mark = (1 << bits) - 1
+    narrow = np.minimum(gaps, mark).astype(_TYPES[bits])
+    packed = np.packbits(narrow) if bits == 1 else narrow
+    wide = gaps[gaps >= mark].astype(_WIDE, copy=False)
+    return _HEADER.pack(FORMAT_VERSION, bits, len(gaps)) + packed.tobytes() + wide.tobytes()
+
+
+def decode(encoded: bytes) -> Numbers:
+    """The numbers in rising order. Raises ValueError if the bytes are not laid out as `encode` does."""
+    if not encoded:
+        return np.empty(0, np.uint64)
+    if len(encoded) <= _HEADER.size:
+        raise ValueError("encoded numbers are cut short")
+    version, bits, count = _HEADER.unpack_from(encoded)
+    if version != FORMAT_VERSION:
+        raise ValueError(f"encoded numbers have format version {version}, and this release reads {FORMAT_VERSION}")
+    wide_at = _HEADER.size + (count * bits + 7) // 8
+    if bits not in _TYPES or not count or wide_at > len(encoded):
+        raise ValueError("encoded numbers have a bad header")
+    narrow = np.frombuffer(encoded[_HEADER.size : wide_at], _TYPES[bits])
+    if bits == 1:
+        narrow = np.unpackbits(narrow.view(np.uint8), count=count)
+    marked = (narrow == (1 << bits) - 1).nonzero()[0]
+    if len(encoded) != wide_at + 8 * len(marked):
+        raise ValueError("encoded numbers have the wrong length")
+    steps = narrow.astype(np.uint64)
+    steps[marked] = np.frombuffer(encoded[wide_at:], _WIDE)
+    steps[1:] += 1
+    return steps.cumsum(out=steps)

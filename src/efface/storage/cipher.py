@@ -1,0 +1,43 @@
+"""Seals a block with AES-GCM, or with a checksum alone when encryption is off. A changed block never opens."""
+
+import hmac
+import os
+from collections.abc import Callable, Iterator
+from itertools import count
+from zlib import crc32
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+NONCE_BYTES = 12
+
+
+class _Checksummed:
+    """AESGCM's interface over plain bytes."""
+
+    def encrypt(self, nonce: bytes, data: bytes, _: None) -> bytes:
+        return data + crc32(data, crc32(nonce)).to_bytes(4, "little")
+
+    def decrypt(self, nonce: bytes, data: bytes, _: None) -> bytes:
+        plain = data[:-4]
+        if crc32(plain, crc32(nonce)).to_bytes(4, "little") != data[-4:]:
+            raise InvalidTag
+        return plain
+
+
+class Cipher:
+    """`key` is 32 bytes, or None to leave content readable. Only a simulation passes `entropy`."""
+
+    def __init__(self, key: bytes | None, entropy: Callable[[int], bytes] = os.urandom) -> None:
+        scheme = _Checksummed() if key is None else AESGCM(key)
+        # Bound methods, not wrappers: a search opens a block for every hit.
+        self.seal: Callable[[bytes, bytes, None], bytes] = scheme.encrypt
+        self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
+        self.entropy = entropy
+        # Tells a wrong key from damage, which would be shredded.
+        self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
+
+    def nonces(self) -> Iterator[bytes]:
+        """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""
+        start = int.from_bytes(self.entropy(NONCE_BYTES)) >> 1
+        return (number.to_bytes(NONCE_BYTES) for number in count(start))

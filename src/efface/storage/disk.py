@@ -1,0 +1,214 @@
+"""The file system as the rules see it, so that a simulation can stand in for it.
+
+A write may be lost until `sync`, and a new or removed name until `sync_folder`. The only thing assumed of a power loss
+is that each 512-byte sector keeps one of the contents that it has had.
+"""
+
+import asyncio
+import os
+import resource
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+T = TypeVar("T")
+
+STEP_BYTES = 1 << 18
+ZEROS = bytes(STEP_BYTES)
+_MAX_OPEN_FILES = 8192
+_THREADS = 16
+
+
+class Disk(Protocol):
+    """Paths are relative to a root and use "/". Every method but `run` may block, and may be called inside `run`."""
+
+    async def run(self, fn: Callable[[], T]) -> T:
+        """Does blocking work away from the event loop."""
+
+    def listdir(self, path: str) -> list[str]:
+        """The sorted names in a folder; none if it does not exist."""
+
+    def is_folder(self, path: str) -> bool: ...
+
+    def create(self, path: str) -> None:
+        """Makes an empty file, and any folders above it."""
+
+    def size(self, path: str) -> int: ...
+
+    def read(self, path: str, offset: int, length: int) -> bytes:
+        """Fewer bytes than asked for only at the end of the file."""
+
+    def write(self, path: str, offset: int, data: bytes) -> None:
+        """After an OSError, any part of `data` may have been written."""
+
+    def truncate(self, path: str, length: int) -> None: ...
+
+    def sync(self, path: str) -> None:
+        """After an OSError, the file's unsynced writes may be gone, even if the next call succeeds."""
+
+    def sync_folder(self, path: str) -> None:
+        """Makes the names in a folder durable, and the folder's own path."""
+
+    def remove(self, path: str) -> None:
+        """Deletes a file if it exists. Other processes that have it open read nothing from it afterwards."""
+
+    def remove_tree(self, path: str) -> None:
+        """Durably deletes a folder and all under it, if it exists."""
+
+    def read_file(self, path: str) -> bytes | None: ...
+
+    def write_file(self, path: str, data: bytes) -> None:
+        """Replaces a whole file, atomically and durably."""
+
+    def shred_file(self, path: str) -> None:
+        """Durably overwrites a file and deletes it, if it exists."""
+
+
+def write_zeros(disk: Disk, path: str, start: int, end: int) -> None:
+    for at in range(start, end, STEP_BYTES):
+        disk.write(path, at, ZEROS[: end - at])
+
+
+def is_zero(disk: Disk, path: str, start: int, end: int) -> bool:
+    return all(ZEROS.startswith(disk.read(path, at, min(STEP_BYTES, end - at))) for at in range(start, end, STEP_BYTES))
+
+
+def parent(path: str) -> str:
+    return path.rpartition("/")[0]
+
+
+class _OpenFile:
+    """Closes with its last reference, so that eviction never takes a descriptor from a thread that is using it."""
+
+    __slots__ = ("fd",)
+
+    def __init__(self, fd: int) -> None:
+        self.fd = fd
+
+    def __del__(self, close: Callable[[int], None] = os.close) -> None:
+        close(self.fd)
+
+
+class RealDisk:
+    """A Disk on a local folder. It keeps a bounded number of files open, however many it is asked about."""
+
+    def __init__(self, root: Path, max_open_files: int | None = None) -> None:
+        self.root = root
+        self._max_open = max_open_files or min(_MAX_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
+        self._files: dict[str, _OpenFile] = {}
+        self._files_lock = threading.Lock()
+        self._threads = ThreadPoolExecutor(_THREADS, thread_name_prefix="disk")
+
+    async def run(self, fn: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, fn)
+
+    def listdir(self, path: str) -> list[str]:
+        try:
+            return sorted(os.listdir(self.root / path))
+        except FileNotFoundError:
+            return []
+
+    def is_folder(self, path: str) -> bool:
+        return (self.root / path).is_dir() and not (self.root / path).is_symlink()
+
+    def create(self, path: str) -> None:
+        (self.root / path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._close(path)
+        self._open(path, os.O_CREAT | os.O_TRUNC)
+
+    def size(self, path: str) -> int:
+        # By name: a descriptor kept open would hide that the file has been swapped for another.
+        return os.lstat(f"{self.root}/{path}").st_size
+
+    def read(self, path: str, offset: int, length: int) -> bytes:
+        file = self._files.get(path)
+        if file is not None:
+            if data := os.pread(file.fd, length, offset):
+                return data
+            self._close(path)  # `remove` in another process empties a file, and the name may be in use again
+        file = self._open(path)
+        return os.pread(file.fd, length, offset)
+
+    def write(self, path: str, offset: int, data: bytes) -> None:
+        file = self._files.get(path) or self._open(path)
+        done = os.pwrite(file.fd, data, offset)
+        while done < len(data):
+            done += os.pwrite(file.fd, memoryview(data)[done:], offset + done)
+
+    def truncate(self, path: str, length: int) -> None:
+        file = self._open(path)
+        os.ftruncate(file.fd, length)
+
+    def sync(self, path: str) -> None:
+        file = self._open(path)
+        try:
+            os.fdatasync(file.fd)
+        except OSError:
+            # Linux keeps the unwritten pages and calls them clean. Without this, later reads would find them.
+            os.posix_fadvise(file.fd, 0, 0, os.POSIX_FADV_DONTNEED)
+            raise
+
+    def sync_folder(self, path: str) -> None:
+        for folder in (Path(path), *Path(path).parents):
+            with suppress(FileNotFoundError):
+                opened = _OpenFile(os.open(self.root / folder, os.O_RDONLY | os.O_DIRECTORY))
+                os.fsync(opened.fd)
+
+    def remove(self, path: str) -> None:
+        with suppress(FileNotFoundError):
+            if not (self.root / path).is_symlink():
+                os.truncate(self.root / path, 0)
+            os.unlink(self.root / path)
+        self._close(path)
+
+    def remove_tree(self, path: str) -> None:
+        for name in self.listdir(path):
+            inner = f"{path}/{name}" if path else name
+            (self.remove_tree if self.is_folder(inner) else self.remove)(inner)
+        if path:
+            with suppress(FileNotFoundError):
+                os.rmdir(self.root / path)
+        self.sync_folder(parent(path))
+
+    def read_file(self, path: str) -> bytes | None:
+        try:
+            return (self.root / path).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def write_file(self, path: str, data: bytes) -> None:
+        draft = f"{path}.new"
+        try:
+            self.create(draft)
+            self.write(draft, 0, data)
+            self.sync(draft)
+            os.replace(self.root / draft, self.root / path)
+        finally:
+            self.remove(draft)
+        self._close(path)
+        self.sync_folder(parent(path))
+
+    def shred_file(self, path: str) -> None:
+        self._close(path)
+        # A link's target is not ours to overwrite.
+        if (self.root / path).is_file() and not (self.root / path).is_symlink():
+            write_zeros(self, path, 0, self.size(path))
+            self.sync(path)
+        self.remove(path)
+        self.sync_folder(parent(path))
+
+    def _open(self, path: str, flags: int = 0) -> _OpenFile:
+        with self._files_lock:
+            file = self._files.get(path)
+            if file is None:
+                file = self._files[path] = _OpenFile(os.open(f"{self.root}/{path}", os.O_RDWR | flags, 0o600))
+                if len(self._files) > self._max_open:
+                    del self._files[next(iter(self._files))]
+            return file
+
+    def _close(self, path: str) -> None:
+        with self._files_lock:
+            self._files.pop(path, None)

@@ -1,0 +1,9 @@
+"""How stored bytes can be unusable. The messages name files, never ids or content."""
+
+
+class Corrupt(Exception):
+    """Stored bytes fail their checksum. A peer has to supply the item."""
+
+
+class Unreadable(Exception):
+    """A sound file was written with another key or format. It is left as it is."""

@@ -1,0 +1,242 @@
+"""Verification: judges a slice by its files alone, with no help from the shelf's memory or its loading code.
+
+A shallow look checks every slot, every byte that should be zero, and every artifact's lineage. A deep look also opens
+every frame. The work is done inside `disk.run`, in short steps, and changes nothing.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from efface.items import Item, Kind
+from efface.lineage.encoding import decode
+from efface.storage import layout
+from efface.storage.cipher import Cipher
+from efface.storage.disk import Disk, is_zero
+from efface.storage.errors import Corrupt
+from efface.storage.frames import unpack_frame
+from efface.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
+
+Digests = NDArray[np.uint64]  # two words a row
+Frame = tuple[int, str, bytes, int, int]  # segment, path, slots, offset, length
+
+_FRAMES_A_STEP = 64
+_GAPS_A_STEP = 256
+_FILTER_BITS = 18
+_SHREDDED_WORDS = np.frombuffer(layout.SHREDDED_SLOT, np.uint64)
+
+
+class Findings(Struct):
+    erased: list[bytes] = []  # keys of items that a tombstone covers, or that were made from one
+    leftovers: int = 0  # replaced frames, and slots, bytes or files that belong to no frame
+    corrupt: int = 0
+    bytes_read: int = 0
+
+    @property
+    def clean(self) -> bool:
+        return not (self.erased or self.leftovers or self.corrupt)
+
+
+async def inspect(
+    disk: Disk,
+    folder: str,
+    cipher: Cipher,
+    tombstones: bytes,
+    *,
+    deep: bool,
+    upto: Extent | None = None,
+    bytes_per_s: float | None = None,
+) -> Findings:
+    """Looks for all that should not be in a slice's folder. To repair it, load a new Shelf and shred.
+
+    The shelf must not be shredded or destroyed meanwhile. It may be put to, if `upto` is its `shredded`: then only what
+    lay there at that moment is judged. `bytes_per_s` paces the reading.
+    """
+    look = await disk.run(partial(_Look, disk, folder, cipher, tombstones, upto))
+
+    async def in_steps(check: Callable[[list[Any]], object], work: list[Any], size: int) -> None:
+        for at in range(0, len(work), size):
+            before = look.findings.bytes_read
+            await disk.run(partial(check, work[at : at + size]))
+            if bytes_per_s:
+                await asyncio.sleep((look.findings.bytes_read - before) / bytes_per_s)
+
+    artifacts: list[Frame] = []
+    for segment in look.segments:
+        gaps, its_artifacts, others = await disk.run(partial(look.check_table, segment, deep))
+        artifacts += its_artifacts
+        await in_steps(look.check_gaps, gaps, _GAPS_A_STEP)
+        await in_steps(look.check_frames, others, _FRAMES_A_STEP)
+    await disk.run(look.check_keys)
+    await in_steps(look.check_lineage, artifacts, _FRAMES_A_STEP)
+    look.findings.erased = list(dict.fromkeys(look.findings.erased))
+    return look.findings
+
+
+def _hashes(digests: Digests) -> NDArray[np.uint64]:
+    return (digests[:, 0] * np.uint64(0xD6E8FEB86659FD93) + digests[:, 1]) * np.uint64(0x9E3779B97F4A7C15)
+
+
+class _Tombstones:
+    """Exact membership for whole columns of digests, with Python work only for those that are found."""
+
+    def __init__(self, packed: bytes) -> None:
+        self._digests = np.frombuffer(packed, "<u8").reshape(-1, 2)
+        hashes = _hashes(self._digests)
+        self._order = np.argsort(hashes)
+        self._hashes = hashes[self._order]
+        self._filter = np.zeros(1 << _FILTER_BITS, bool)
+        self._filter[(hashes >> 64 - _FILTER_BITS).view(np.int64)] = True
+
+    def rows_of(self, digests: Digests, among: NDArray[np.bool_]) -> list[int]:
+        hashes = _hashes(digests)
+        rows = np.flatnonzero(self._filter[(hashes >> 64 - _FILTER_BITS).view(np.int64)] & among)
+        first, end = (np.searchsorted(self._hashes, hashes[rows], side) for side in ("left", "right"))
+        return [
+            int(rows[at])
+            for at in np.flatnonzero(first < end)
+            if (self._digests[self._order[first[at] : end[at]]] == digests[rows[at]]).all(axis=1).any()
+        ]
+
+
+class _Look:
+    def __init__(self, disk: Disk, folder: str, cipher: Cipher, tombstones: bytes, upto: Extent | None) -> None:
+        self._disk, self._folder, self._cipher, self._upto = disk, folder, cipher, upto
+        self._tombstones = _Tombstones(tombstones)
+        self._keys: list[Digests] = [np.empty((0, 2), np.uint64)]
+        self._numbers: list[NDArray[np.uint64]] = [np.empty(0, np.uint64)]  # of records and sources that may be used
+        self._edges = np.empty(0, np.uint64)  # where each run of those numbers starts and ends
+        self.segments, strays, _ = layout.sort_names(disk.listdir(folder))
+        self.findings = Findings(leftovers=len(strays))
+        if upto is not None:
+            later = [layout.serial_of(number) for number in self.segments if layout.serial_of(number) > upto.serial]
+            del self.segments[len(self.segments) - len(later) :]
+            # A shelf numbers its files without gaps, so any other later file is not its own.
+            first = later[0] if later and upto.serial <= 1 else upto.serial + 1
+            self.findings.leftovers += sum(serial != expected for expected, serial in enumerate(later, first))
+
+    def check_table(self, segment: int, deep: bool) -> tuple[list[tuple[str, int, int]], list[Frame], list[Frame]]:
+        """Judges a segment's slots. Returns the ranges that must be zero, its artifacts, and other frames to open."""
+        found, path = self.findings, f"{self._folder}/{layout.segment_name(segment)}"
+        start = slot_offset(layout.capacity_of(segment))
+        upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
+        if upto and not upto.slots:
+            return [], [], []
+        size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
+        front = self._disk.read(path, 0, start).ljust(start, b"\0")
+        found.bytes_read += start
+        synced = self._synced_slots(path, front)
+        words = np.frombuffer(front, np.uint64, offset=SLOT_BYTES).reshape(-1, SLOT_BYTES // 8)
+        slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
+        if upto:
+            claimed = int((slots["offset"].astype(np.int64) + slots["length"]).max())
+            found.leftovers += size > max(claimed, upto.end)
+            used, size = upto.slots, min(size, upto.end)
+        else:
+            used = max(min(synced, len(slots)), -(-len(front.rstrip(b"\0")) // SLOT_BYTES) - 1)
+        words, slots, table = words[:used], slots[:used], front[SLOT_BYTES : slot_offset(used)]
+
+        sound = layout.sound_slots(table)
+        found.corrupt += int(used - sound.sum())
+        kinds = slots["kind"]
+        rows = np.flatnonzero(sound & (kinds < layout.MORE_SUBJECTS))
+        counts = 1 + slots["subjects"][rows] // 2
+        more = sound & (kinds == layout.MORE_SUBJECTS)
+        found.leftovers += abs(int(more.sum()) - int((counts - 1).sum()))
+        found.leftovers += int((words[sound & (kinds == layout.SHREDDED)] != _SHREDDED_WORDS).any(axis=1).sum())
+
+        offsets = slots["offset"][rows].astype(np.int64)
+        lengths = slots["length"][rows]
+        gap_starts, gap_ends = np.append(start, offsets + lengths), np.append(offsets, max(size, start))
+        found.corrupt += int((gap_starts > gap_ends).sum())
+        has_gap = gap_starts < gap_ends
+        gaps = [
+            (path, a, min(b, size))
+            for a, b in zip(gap_starts[has_gap].tolist(), gap_ends[has_gap].tolist(), strict=True)
+        ]
+
+        self._check_heads(slots, words, rows, more)
+        is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
+        inside = offsets + lengths <= size
+
+        def frames(chosen: NDArray[np.bool_]) -> list[Frame]:
+            columns = (column[chosen & inside].tolist() for column in (rows * SLOT_BYTES, counts, offsets, lengths))
+            return [
+                (segment, path, table[at : at + count * SLOT_BYTES], offset, length)
+                for at, count, offset, length in zip(*columns, strict=True)
+            ]
+
+        return gaps, frames(is_artifact), frames(~is_artifact) if deep else []
+
+    def _synced_slots(self, path: str, front: bytes) -> int:
+        synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, path)
+        if synced is None:  # a read can overlap the write that follows each sync
+            synced = layout.unpack_header(self._disk.read(path, 0, SLOT_BYTES), self._cipher, path)
+        self.findings.corrupt += synced is None
+        return synced or 0
+
+    def _check_heads(
+        self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], more: NDArray[np.bool_]
+    ) -> None:
+        flags, keys = slots["flags"], words[:, :2]
+        exposed = np.zeros(len(slots), bool)
+        exposed[rows] = True
+        exposed &= (flags & layout.BURIED == 0) | (flags & layout.HAS_BODY != 0)
+        usable = (
+            exposed & (flags & layout.BURIED == 0) & (slots["kind"] <= Kind.SOURCE) & (slots["kind"] != Kind.ARTIFACT)
+        )
+        # A slot of further subjects has one where a head has its key, so the two are searched alike.
+        named = exposed | more
+        hits = self._tombstones.rows_of(keys, named) + self._tombstones.rows_of(words[:, 2:4], named)
+        for owner in (np.searchsorted(rows, hits, "right") - 1).tolist():
+            if owner >= 0 and exposed[row := rows[owner]]:
+                usable[row] = False
+                self.findings.erased.append(keys[row].tobytes())
+        self._keys.append(keys[rows])
+        self._numbers.append(slots["number"][usable])
+
+    def check_gaps(self, gaps: list[tuple[str, int, int]]) -> None:
+        for path, start, end in gaps:
+            self.findings.leftovers += not is_zero(self._disk, path, start, end)
+            self.findings.bytes_read += max(0, end - start)
+
+    def check_keys(self) -> None:
+        """Counts keys that have several frames, and prepares for `check_lineage`."""
+        keys = np.concatenate(self._keys)
+        hashes = _hashes(keys)
+        ordered = np.sort(hashes)
+        repeated = ordered[1:][ordered[1:] == ordered[:-1]]
+        if len(repeated):
+            suspects = keys[np.isin(hashes, repeated)]
+            self.findings.leftovers += len(suspects) - len(np.unique(suspects, axis=0))
+        numbers = np.sort(np.concatenate(self._numbers))
+        if len(numbers):
+            jumps = np.flatnonzero(np.diff(numbers) > 1)
+            self._edges = np.sort(
+                np.concatenate([numbers[:1], numbers[jumps] + 1, numbers[jumps + 1], numbers[-1:] + 1])
+            )
+
+    def check_frames(self, frames: list[Frame]) -> list[Item]:
+        items = []
+        for segment, path, slots, offset, length in frames:
+            self.findings.bytes_read += length
+            try:
+                items.append(unpack_frame(slots, self._disk.read(path, offset, length), self._cipher, segment)[0])
+            except Corrupt:
+                self.findings.corrupt += 1
+        return items
+
+    def check_lineage(self, artifacts: list[Frame]) -> None:
+        for item in self.check_frames(artifacts):
+            try:
+                # An odd number of edges lie at or below a number that is inside a run.
+                sound = (self._edges.searchsorted(decode(item.head.sources), "right") & 1).all()
+            except ValueError:
+                sound = np.False_  # lineage that cannot be read may hide anything
+            if not sound:
+                self.findings.erased.append(item.head.key)

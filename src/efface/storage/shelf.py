@@ -1,0 +1,346 @@
+"""One slice's files: items are appended, and overwritten where they lie once they are replaced or dropped.
+
+After a crash or a power loss, `load` gives for each key its last synced item or a later one. It may give an item that was
+dropped since the last `shred`, but never one older than that. Corrupt bytes are never returned.
+"""
+
+import asyncio
+import errno
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import chain, islice
+
+from efface.digests import DIGEST_BYTES
+from efface.items import Item
+from efface.storage import layout
+from efface.storage.cipher import Cipher
+from efface.storage.disk import Disk
+from efface.storage.frames import Locators, pack_frame, unpack_frame
+from efface.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_offset
+from efface.storage.segment import Place, Recovery, Segment, make_place, split_place
+
+SEGMENT_BYTES = 32 << 20
+_MIN_SLOTS, _MAX_SLOTS = 64, 8192
+_WORTH_MOVING_BYTES = 64 << 10
+_PLACES_A_STEP = 1024
+
+
+class _Append:
+    """The part of a batch that goes to one segment."""
+
+    def __init__(self, segment: Segment) -> None:
+        self.segment, self.slots, self.end = segment, segment.slots, segment.end
+        self.table: list[bytes] = []
+        self.frames: list[bytes] = []
+
+
+class Shelf:
+    """Used from one event loop. `load` comes first, and may run inside `disk.run`."""
+
+    def __init__(self, disk: Disk, folder: str, cipher: Cipher) -> None:
+        self._disk, self._folder, self._cipher = disk, folder, cipher
+        self._places: dict[bytes, Place] = {}
+        self._segments: dict[int, Segment] = {}
+        self._active: Segment | None = None
+        self._serial = 0  # of the newest segment
+        self._replaced: list[Place] = []
+        self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
+        self._strays: list[str] = []
+        self._unsynced: dict[int, Segment] = {}
+        self._changes = self._synced_changes = 0
+        self._named_changes = 0  # `_changes` when a file was last made or removed
+        self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
+        self.damaged = False  # load met synced bytes that were bad, so items may be missing
+        self.failed = False  # a sync failed: nothing more is written, and only a new Shelf can tell what is stored
+        self.shredded = Extent(0, 0, 0)  # what lay here when the last finished `shred` began
+
+    def __len__(self) -> int:
+        return len(self._places)
+
+    def __contains__(self, key: bytes) -> bool:
+        return key in self._places
+
+    @property
+    def nbytes(self) -> int:
+        """The size of its files."""
+        return sum(segment.end for segment in self._segments.values())
+
+    @property
+    def dirty(self) -> bool:
+        """Whether anything awaits `shred`."""
+        return bool(self._replaced or self._dropped or self._strays)
+
+    def load(self) -> Iterator[tuple[Item, Locators]]:
+        """The last-written item of each key. Raises Unreadable on another key or format."""
+        ids, self._strays, self._serial = layout.sort_names(self._disk.listdir(self._folder))
+        for segment in reversed([Segment(self._folder, number) for number in ids]):
+            recovery = Recovery(self._disk, self._cipher, segment)
+            for key, place, content in recovery.frames():
+                if key in self._places or key in self._dropped:
+                    self._replaced.append(place)
+                elif content is None:
+                    self._dropped[key] = place
+                else:
+                    self._places[content[0].head.key] = place  # the caller keeps this bytes object too
+                    segment.live_bytes += split_place(place)[4]
+                    yield content
+            self._replaced += recovery.junk
+            if not segment.live_bytes:
+                self._replaced.append(make_place(segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
+            self.damaged |= recovery.damaged
+            if recovery.appendable and segment.id == ids[-1]:
+                self._active = segment
+            # What a killed process wrote can be read, and yet not be on the disk.
+            self._segments[segment.id] = self._unsynced[segment.id] = segment
+            self._changes = self._named_changes = 1
+
+    def get(self, key: bytes) -> Item:
+        """Raises KeyError or Corrupt."""
+        segment, slot, slots, offset, length = split_place(self._places[key])
+        path, read = self._segments[segment].path, self._disk.read
+        table = read(path, slot_offset(slot), slots * SLOT_BYTES)
+        return unpack_frame(table, read(path, offset, length), self._cipher, segment)[0]
+
+    def get_many(self, keys: Sequence[bytes]) -> list[Item]:
+        return [self.get(key) for key in keys]
+
+    def put(self, items: Sequence[Item]) -> list[Locators]:
+        """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
+        self._refuse_if_failed()
+        # A random start keeps the names of a destroyed shelf, and so its locators, from coming back.
+        self._serial = self._serial or 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
+        appends, places, locators = self._lay_out(items)
+        self._write(appends)
+        for append in appends:
+            segment = self._active = self._segments[append.segment.id] = self._unsynced[append.segment.id] = (
+                append.segment
+            )
+            segment.live_bytes += append.end - segment.end
+            segment.slots, segment.end = append.slots, append.end
+            self._serial = layout.serial_of(segment.id)
+        known = self._places
+        for item, place in zip(items, places, strict=True):
+            key = item.head.key
+            if key in known:
+                self._replaced.append(self._retire(known[key]))
+            known[key] = place
+        return locators
+
+    def drop(self, keys: Iterable[bytes]) -> None:
+        """Durable after the next `shred`. Unknown keys are ignored."""
+        for key in keys:
+            if key in self._places:
+                if key in self._dropped:
+                    self._replaced.append(self._dropped[key])
+                self._dropped[key] = self._retire(self._places.pop(key))
+
+    async def sync(self) -> None:
+        """Makes all earlier puts durable. Concurrent callers share the work."""
+        wanted = self._changes
+        if self._synced_changes >= wanted:
+            return self._refuse_if_failed()
+        async with self._syncing:
+            if self._synced_changes >= wanted:
+                return self._refuse_if_failed()
+            changes, marks = (
+                self._changes,
+                [(segment, segment.slots, segment.end) for segment in self._unsynced.values()],
+            )
+            await self._disk.run(partial(self._flush, marks, self._named_changes > self._synced_changes))
+            self._synced_changes = changes
+            if changes == self._changes:
+                self._unsynced = {}
+            for segment, slots, _ in marks:
+                if segment.slots == slots and segment is not self._active and self._named_changes <= changes:
+                    self._unsynced.pop(segment.id, None)
+        return None
+
+    async def shred(self) -> int:
+        """Syncs, then durably overwrites all that was replaced or dropped before the call. Returns the bytes written."""
+        async with self._shredding:
+            replaced, dropped, strays = self._replaced[:], self._dropped.copy(), self._strays
+            emptied = [segment for segment in self._segments.values() if not segment.live_bytes]
+            if self._active in emptied:
+                self._active = None
+            active = self._active
+            extent = Extent(self._serial, active.slots, active.end) if active else Extent(self._serial + 1, 0, 0)
+            newest = list(dropped.values())
+
+            # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old
+            # frame nor its new one, an old frame in the place of a dropped one, or a live slot over a zeroed frame.
+            await self.sync()
+            written = await self._overwrite(Segment.shred_slots, replaced)
+            written += await self._overwrite(Segment.shred_slots, newest)
+            written += await self._overwrite(Segment.zero, replaced + newest)
+            if emptied or strays:
+                async with self._syncing:
+                    await self._disk.run(partial(self._delete, emptied, strays))
+                    for segment in emptied:
+                        del self._segments[segment.id]
+                        self._unsynced.pop(segment.id, None)
+
+            del self._replaced[: len(replaced)]
+            for key, place in dropped.items():
+                if self._dropped[key] == place:
+                    del self._dropped[key]
+            self._strays, self.shredded = [], extent
+            return written
+
+    def sparse_keys(self, limit: int) -> list[bytes]:
+        """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files."""
+        sparse = [
+            segment
+            for segment in self._segments.values()
+            if 0 < 2 * segment.live_bytes < segment.end - segment.start
+            and (segment is not self._active or segment.end - segment.start > _WORTH_MOVING_BYTES)
+        ]
+        if self._active in sparse:
+            self._active = None
+        keys: dict[bytes, None] = {}
+        for key in chain.from_iterable(s.live_keys(self._disk, partial(self._lies_in, s)) for s in sparse):
+            if len(keys) == limit:
+                break
+            keys[key] = None
+        return list(keys)
+
+    async def destroy(self) -> None:
+        """Overwrites and deletes all files. After a crash in the middle, `load` finds all items or none."""
+        async with self._shredding, self._syncing:
+            self._places, self._segments, self._unsynced, self._active = {}, {}, {}, None
+            self._replaced, self._dropped, self._strays = [], {}, []
+            self._synced_changes, self._serial = self._changes, 0
+            self.failed = True  # until the files are gone, a put would be destroyed with them
+            await self._disk.run(self._destroy_files)
+            self.damaged = self.failed = False
+            self.shredded = Extent(0, 0, 0)
+
+    def _lies_in(self, segment: Segment, key: bytes) -> bool:
+        return key in self._places and split_place(self._places[key])[0] == segment.id
+
+    def _retire(self, place: Place) -> Place:
+        segment, _, _, _, length = split_place(place)
+        self._segments[segment].live_bytes -= length
+        return place
+
+    def _refuse_if_failed(self) -> None:
+        if self.failed:
+            raise OSError(errno.EIO, "an earlier write to this shelf could not be made durable", self._folder)
+
+    def _lay_out(self, items: Sequence[Item]) -> tuple[list[_Append], list[Place], list[Locators]]:
+        cipher, nonces, serial = self._cipher, self._cipher.nonces(), self._serial
+        append = _Append(self._active) if self._active else None
+        appends, places, all_locators = [append] if append else [], [], []
+        for item in items:
+            head = item.head
+            subjects, odd_bytes = divmod(len(head.subjects), DIGEST_BYTES)
+            if len(head.key) != DIGEST_BYTES or odd_bytes or subjects > layout.MAX_SUBJECTS:
+                raise ValueError(f"an item needs a key and at most {layout.MAX_SUBJECTS} subjects, each of 16 bytes")
+            slots = layout.slots_needed(subjects)
+            if append is None or append.slots + slots > append.segment.capacity or append.end > SEGMENT_BYTES:
+                serial += 1
+                # Tables grow with the slice, so a small tenant stays small and a large one has few files.
+                capacity = max(slots, _MIN_SLOTS, min(_MAX_SLOTS, 2 * (len(self._places) + len(items))))
+                appends.append(append := _Append(Segment(self._folder, layout.segment_id(serial, capacity))))
+            segment, offset = append.segment.id, append.end
+            frame, locators = pack_frame(item, cipher, nonces, segment, offset)
+            length = len(frame)
+            if offset + length >= layout.MAX_FILE_BYTES:
+                raise ValueError(f"an item of {length} bytes is too large to store")
+            append.table.append(pack_slots(head, item.body is not None, offset, length))
+            append.frames.append(frame)
+            places.append(make_place(segment, append.slots, slots, offset, length))
+            all_locators.append(locators)
+            append.slots += slots
+            append.end = offset + length
+        return [append for append in appends if append.frames], places, all_locators
+
+    def _write(self, appends: list[_Append]) -> None:
+        disk = self._disk
+        self._changes += 1
+        for count, append in enumerate(appends, 1):
+            segment, table = append.segment, b"".join(append.table)
+            try:
+                # Slots before frames: `inspect` may be looking, and takes bytes without a slot for leftovers.
+                if segment is self._active:
+                    disk.write(segment.path, slot_offset(segment.slots), table)
+                else:
+                    self._named_changes = self._changes
+                    disk.create(segment.path)
+                    # The whole table, so that shredding never needs free space.
+                    disk.write(
+                        segment.path, 0, (layout.pack_header(self._cipher, 0) + table).ljust(segment.start, b"\0")
+                    )
+                disk.write(segment.path, segment.end, b"".join(append.frames))
+            except OSError:
+                self._take_back(appends[:count])
+                raise
+
+    def _take_back(self, appends: list[_Append]) -> None:
+        self.failed = True  # unless all of this works
+        self._named_changes = self._changes
+        for append in appends:
+            segment = append.segment
+            if segment is self._active:
+                self._disk.truncate(segment.path, segment.end)
+                self._disk.write(
+                    segment.path, slot_offset(segment.slots), bytes((append.slots - segment.slots) * SLOT_BYTES)
+                )
+                self._unsynced[segment.id] = segment
+            else:
+                self._disk.remove(segment.path)
+        self.failed = False
+
+    def _durably(self, sync: Callable[[str], None], path: str) -> None:
+        """Runs under `_syncing`: the kernel reports a lost write to only one of two concurrent callers."""
+        self._refuse_if_failed()
+        try:
+            sync(path)
+        except OSError:
+            self.failed = True
+            raise
+
+    def _flush(self, marks: list[tuple[Segment, int, int]], names: bool) -> None:
+        for segment, _, _ in marks:
+            self._durably(self._disk.sync, segment.path)
+        if names:
+            self._durably(self._disk.sync_folder, self._folder)
+        # Not synced itself. If it is lost, the count is too low, which is safe.
+        for segment, slots, _ in marks:
+            self._disk.write(segment.path, 0, layout.pack_header(self._cipher, slots))
+
+    async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], places: list[Place]) -> int:
+        by_segment: dict[int, list[Place]] = {}
+        remaining = iter(places)
+        while step := list(islice(remaining, _PLACES_A_STEP)):
+            for place in step:
+                by_segment.setdefault(split_place(place)[0], []).append(place)
+            await asyncio.sleep(0)
+        written = 0
+        for number, its_places in by_segment.items():
+            if segment := self._segments.get(number):  # a key dropped twice can be listed again after its file is gone
+                for at in range(0, len(its_places), _PLACES_A_STEP):
+                    written += await self._disk.run(
+                        partial(write, segment, self._disk, its_places[at : at + _PLACES_A_STEP])
+                    )
+                async with self._syncing:
+                    await self._disk.run(partial(self._durably, self._disk.sync, segment.path))
+        return written
+
+    def _delete(self, emptied: list[Segment], strays: list[str]) -> None:
+        for name in strays:
+            path = f"{self._folder}/{name}"
+            (self._disk.remove_tree if self._disk.is_folder(path) else self._disk.shred_file)(path)
+        for segment in emptied:
+            self._disk.remove(segment.path)
+        self._durably(self._disk.sync_folder, self._folder)
+
+    def _destroy_files(self) -> None:
+        disk = self._disk
+        segments, _, serial = layout.sort_names(disk.listdir(self._folder))
+        if segments:
+            disk.create(f"{self._folder}/{layout.end_name(serial + 1)}")
+            disk.sync_folder(self._folder)
+        for name in disk.listdir(self._folder):  # the end mark sorts after every segment
+            if not disk.is_folder(path := f"{self._folder}/{name}"):
+                disk.shred_file(path)
+        disk.remove_tree(self._folder)
