@@ -13,6 +13,17 @@ COMMANDS = {
     "node": "efface.cli.cluster:node",
     "up": "efface.cli.cluster:up",
     "cluster": "efface.cli.cluster:cluster",
+    "demo": "efface.cli.demo:demo",
+    "import": "efface.cli.importing:import_file",
+    "search": "efface.cli.search:search",
+    "erase": "efface.cli.erase:erase",
+    "erasure": "efface.cli.erasure:erasure",
+    "status": "efface.cli.operate:status",
+    "snapshot": "efface.cli.operate:snapshot",
+    "condense": "efface.cli.operate:condense",
+    "token": "efface.cli.tokens:token",
+    "audit": "efface.cli.feeds:audit",
+    "events": "efface.cli.feeds:events",
 }
 
 

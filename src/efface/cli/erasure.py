@@ -1,0 +1,127 @@
+"""`efface erasure`: looks at erasures that were requested, and fetches their proof."""
+
+import itertools
+import json
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+
+from efface.api import limits
+from efface.api.schemas import Erasure, State
+from efface.cli.exits import Exit, Stop
+from efface.cli.options import ID, json_option, with_client
+from efface.cli.output import print_json, remark, say, table
+from efface.client import Client
+from efface.errors import Refused
+
+erasure_argument = click.argument("erasure_id", type=ID, metavar="ID")
+output_option = click.option(
+    "--output", "-o", type=click.Path(dir_okay=False, path_type=Path), help="Write to this file, not to stdout."
+)
+
+
+@click.group()
+def erasure() -> None:
+    """List erasures, and fetch their certificates and reports."""
+
+
+@erasure.command("list")
+@click.option("--tenant", type=ID)
+@click.option("--state", type=click.Choice(get_args(State)))
+@click.option("--reference")
+@click.option("--limit", type=click.IntRange(0), help="0 lists all.  [default: 50, or all with --json]")
+@json_option
+@with_client
+def list_erasures(
+    client: Client, tenant: str | None, state: State | None, reference: str | None, limit: int | None, as_json: bool
+) -> None:
+    """List erasures, newest first."""
+    limit = (None if as_json else 50) if limit is None else limit or None
+    page_size = min(limit or limits.PAGE, limits.PAGE)
+    every = client.erasures(tenant=tenant, state=state, reference=reference, page_size=page_size)
+    found = list(itertools.islice(every, limit))
+    if as_json:
+        print_json(found)
+        return
+    rows = [(e.id, e.tenant, e.target, e.state, e.blocked_at, _time_left(e), e.reference) for e in found]
+    click.echo(table(["ERASURE", "TENANT", "TARGET", "STATE", "BLOCKED AT", "TIME LEFT", "REFERENCE"], rows))
+    if len(found) == limit:
+        total = client.count_erasures(tenant=tenant, state=state, reference=reference)
+        remark(f"{len(found):,} of {total:,}. --limit 0 lists all.")
+
+
+@erasure.command()
+@erasure_argument
+@json_option
+@with_client
+def show(client: Client, erasure_id: str, as_json: bool) -> None:
+    """Show an erasure's timeline and what it waits for."""
+    found = client.erasure(erasure_id)
+    if as_json:
+        print_json(found)
+        return
+    facts = [
+        ("State", found.state),
+        ("Tenant", found.tenant),
+        ("Target", found.target),
+        ("Reference", found.reference),
+        ("Requested by", f"token {found.requested_by}"),
+        ("Due at", found.due_at),
+        ("Time left", _time_left(found)),
+    ]
+    click.echo(table(["Erasure", found.id], facts))
+    say()
+    click.echo(table(["AT", "STATE"], [(step.at, step.state) for step in found.timeline]))
+    if found.waiting_on:
+        say()
+        click.echo(table(["WAITS FOR", "KIND", "WHY"], [(w.name, w.kind, w.reason) for w in found.waiting_on]))
+
+
+@erasure.command()
+@erasure_argument
+@output_option
+@with_client
+def certificate(client: Client, erasure_id: str, output: Path | None) -> None:
+    """Fetch the signed proof, which `efface verify` checks offline."""
+    _write(json.dumps(_fetch_certificate(client, erasure_id), indent=2), output)
+
+
+@erasure.command()
+@erasure_argument
+@output_option
+@with_client
+def report(client: Client, erasure_id: str, output: Path | None) -> None:
+    """Say in plain words what the certificate proves."""
+    from efface.proof.report import render  # loads the cryptography library, which no other command here needs
+
+    _write(render(_fetch_certificate(client, erasure_id)), output)
+
+
+def _fetch_certificate(client: Client, erasure_id: str) -> dict[str, Any]:
+    try:
+        return client.certificate(erasure_id)
+    except Refused as refusal:
+        if refusal.status != 409:
+            raise
+        raise Stop(Exit.NOT_YET, refusal.message, f"`efface erasure show {erasure_id}` says why.") from refusal
+
+
+def _write(text: str, output: Path | None) -> None:
+    if output is None:
+        for line in text.rstrip("\n").split("\n"):
+            say(line)
+        return
+    try:
+        output.write_text(text.rstrip("\n") + "\n", encoding="utf-8")
+    except OSError as error:
+        raise Stop(Exit.BAD_INPUT, f"cannot write {output}: {error.strerror}") from error
+
+
+def _time_left(found: Erasure) -> str | None:
+    if found.state == "complete":
+        return None
+    left_s = (datetime.fromisoformat(found.due_at) - datetime.now(UTC)).total_seconds()
+    hours, minutes = divmod(int(abs(left_s)) // 60, 60)
+    return f"{hours}h {minutes:02}m" + (" overdue" if left_s < 0 else "")

@@ -1,0 +1,24 @@
+"""The exit codes of the commands that talk to a cluster. docs/cli.md promises them to scripts."""
+
+from enum import IntEnum
+
+import click
+
+from efface.cli.output import printable
+
+
+class Exit(IntEnum):
+    FAILED = 1
+    BAD_INPUT = 2
+    UNAVAILABLE = 3
+    NOT_CONFIRMED = 4
+    NOT_YET = 5
+    BAD_ROWS = 6
+
+
+class Stop(click.ClickException):
+    """Ends a command. Each argument is one line of the message, and may quote users' text."""
+
+    def __init__(self, code: Exit, *lines: str) -> None:
+        super().__init__("\n".join(map(printable, lines)))
+        self.exit_code = code  # type: ignore[misc]

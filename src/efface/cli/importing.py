@@ -1,0 +1,199 @@
+"""`efface import`: streams a file into a tenant. Every row is counted as stored, erased or bad; none is dropped unseen.
+
+Writing a record again changes nothing, so an import that was cut short is finished by running it again.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import TextIO
+
+import click
+
+from efface.api import limits
+from efface.api.schemas import Record
+from efface.cli.exits import Exit, Stop
+from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
+from efface.cli.output import counted, print_json, progress_bar, remark, say
+from efface.cli.sheet import BadFile, open_text
+from efface.cli.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
+from efface.client import Client
+from efface.errors import Refused
+
+FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}
+# So many bad rows with no good one mean that the options are wrong, not the rows.
+HOPELESS_AFTER = 100
+# Refusals that one record can cause, such as a vector of the wrong size.
+ROW_STATUSES = (400, 409, 413, 422)
+
+Batch = list[tuple[int, Record]]
+
+
+@dataclass
+class Tally:
+    stored: int = 0
+    erased: int = 0
+    bad_rows: list[dict[str, int | str]] = field(default_factory=list)
+
+    def add(self, line: int, outcome: str) -> None:
+        if outcome == "stored":
+            self.stored += 1
+        elif outcome == "erased":
+            self.erased += 1
+        else:
+            self.bad_rows.append({"line": line, "problem": outcome})
+            remark(f"line {line}: {outcome}")
+
+
+@click.command("import")
+@tenant_argument
+@click.argument("path", type=click.Path(path_type=Path), metavar="FILE")
+@click.option(
+    "--format",
+    "file_format",
+    type=click.Choice(["csv", "jsonl", "records"]),
+    help="`records` is JSON Lines in the API's own shape.  [default: by the file's extension]",
+)
+@encoding_option
+@click.option("--id-column", default="id", show_default=True, help="The record's id.")
+@click.option(
+    "--subject-column",
+    multiple=True,
+    default=["subjects"],
+    show_default=True,
+    help="The people whose erasure takes the record. Repeatable.",
+)
+@click.option("--subject-separator", help="What parts several people in one cell; '' if nothing does.")
+@click.option("--text-column", multiple=True, default=["text"], show_default=True, help="The text. Repeatable.")
+@click.option("--suggest-column", multiple=True, help="A phrase for autocomplete. Repeatable.")
+@click.option("--meta-column", multiple=True, help="A value to filter by. Repeatable.")
+@click.option("--vector-column", help="The text's vector, as a JSON list or base64. The text is then not cut.")
+@click.option(
+    "--chunk-chars",
+    type=click.IntRange(20, limits.TEXT_BYTES // 4),
+    default=1000,
+    show_default=True,
+    help="Cut longer text into chunks.",
+)
+@click.option("--parallel", type=click.IntRange(1, 64), default=4, show_default=True, help="Batches in flight.")
+@json_option
+@with_client
+def import_file(
+    client: Client,
+    tenant: str,
+    path: Path,
+    file_format: str | None,
+    encoding: str,
+    id_column: str,
+    subject_column: tuple[str, ...],
+    subject_separator: str | None,
+    text_column: tuple[str, ...],
+    suggest_column: tuple[str, ...],
+    meta_column: tuple[str, ...],
+    vector_column: str | None,
+    chunk_chars: int,
+    parallel: int,
+    as_json: bool,
+) -> None:
+    """Import tickets from CSV or JSON Lines. Safe to run again."""
+    file_format = file_format or FORMATS.get(path.suffix.lower())
+    if file_format is None:
+        raise click.UsageError("the file's name does not tell its format; pass --format")
+    layout = Layout(
+        id_column,
+        subject_column,
+        text_column,
+        suggest_column,
+        meta_column,
+        vector_column,
+        subject_separator,
+        chunk_chars,
+    )
+    tally = Tally()
+    try:
+        with open_text(path, encoding) as file:
+            seekable = file.seekable()
+            with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
+                batches = _batches(_read(file, file_format, layout), tally)
+                _upload(client, tenant, batches, parallel, tally, lambda: seekable and advance(file.buffer.tell()))
+    finally:
+        if as_json:
+            print_json(asdict(tally))
+        elif tally.stored or tally.erased:
+            refused = f" Left out {tally.erased:,} that an erasure covers." if tally.erased else ""
+            say(f"Stored {counted(tally.stored, 'record')}.{refused}")
+    if tally.bad_rows:
+        raise Stop(Exit.BAD_ROWS, f"could not import {counted(len(tally.bad_rows), 'row')}; correct and import again")
+    if not tally.stored and not tally.erased:
+        raise Stop(Exit.BAD_INPUT, f"{path} has no rows")
+
+
+def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:
+    if file_format == "records":
+        return read_records(file)
+    return read_csv(file, layout) if file_format == "csv" else read_json_lines(file, layout)
+
+
+def _batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:
+    first_lines: dict[str, int] = {}
+    batch: Batch = []
+    failure = None
+    try:
+        for line, record in rows:
+            if isinstance(record, str):
+                tally.add(line, record)
+                if not first_lines and len(tally.bad_rows) >= HOPELESS_AFTER:
+                    raise BadFile(f"its first {HOPELESS_AFTER} rows are all bad; check --format and the column options")
+            elif (first := first_lines.setdefault(record.id, line)) != line:
+                tally.add(line, f"line {first} has the id {record.id!r} too; each row needs its own")
+            else:
+                batch.append((line, record))
+                if len(batch) == limits.BATCH:
+                    yield batch
+                    batch = []
+    except BadFile as error:  # the rows before the fault are imported whatever the size of a batch
+        failure = error
+    if batch:
+        yield batch
+    if failure:
+        raise failure
+
+
+def _upload(
+    client: Client, tenant: str, batches: Iterable[Batch], parallel: int, tally: Tally, on_batch: Callable[[], object]
+) -> None:
+    in_flight: deque[Future[list[tuple[int, str]]]] = deque()
+
+    def collect(leave: int) -> None:
+        while len(in_flight) > leave:
+            for line, outcome in in_flight.popleft().result():
+                tally.add(line, outcome)
+            on_batch()
+
+    with ThreadPoolExecutor(parallel) as pool:
+        try:
+            for batch in batches:
+                in_flight.append(pool.submit(_write, client, tenant, batch))
+                # The first batch goes alone: it may create the tenant and fix its vector size.
+                collect(parallel if tally.stored else 0)
+                if not tally.stored and not tally.erased and len(tally.bad_rows) >= HOPELESS_AFTER:
+                    raise BadFile("the cluster refused every row so far")
+        except (BadFile, UnicodeError):
+            collect(0)
+            raise
+        collect(0)
+
+
+def _write(client: Client, tenant: str, batch: Batch) -> list[tuple[int, str]]:
+    try:
+        results = client.put_records(tenant, [record for _, record in batch])
+    except Refused as refusal:
+        if refusal.status not in ROW_STATUSES:
+            raise
+        if len(batch) == 1:
+            return [(batch[0][0], refusal.message)]
+        # One bad record gets its whole batch refused; halving finds it and stores the others.
+        return _write(client, tenant, batch[: len(batch) // 2]) + _write(client, tenant, batch[len(batch) // 2 :])
+    return [(line, result.status) for (line, _), result in zip(batch, results, strict=True)]

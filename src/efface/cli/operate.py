@@ -1,0 +1,117 @@
+"""`efface status`, `snapshot` and `condense`."""
+
+import click
+
+from efface.api.schemas import State
+from efface.cli.exits import Exit, Stop
+from efface.cli.options import ID, confirm, json_option, tenant_argument, with_client, yes_option
+from efface.cli.output import counted, print_json, printable, remark, say, table
+from efface.client import Client
+from efface.errors import Refused, Unavailable
+
+OPEN_STATES: tuple[State, ...] = ("blocked", "purging", "verifying")
+
+snapshot_argument = click.argument("snapshot_id", type=ID, metavar="ID")
+wait_option = click.option("--wait/--no-wait", default=True, show_default=True, help="Wait until it has finished.")
+
+
+@click.command()
+@json_option
+@with_client
+def status(client: Client, as_json: bool) -> None:
+    """Show the nodes, their health and the open erasures. Exits with 5 unless the cluster is healthy."""
+    cluster = client.cluster()
+    if not as_json:
+        rows = [(n.name, n.state, n.url, n.zone or None, "yes" if n.control else "no") for n in cluster.nodes]
+        click.echo(table(["NODE", "STATE", "URL", "ZONE", "CONTROL"], rows))
+        say(f"{counted(cluster.shards, 'shard')}, {'healthy' if cluster.healthy else 'not healthy'}.")
+        for problem in cluster.problems:
+            say(f"  {problem}")
+    open_erasures = None
+    try:
+        open_erasures = {state: client.count_erasures(state=state) for state in OPEN_STATES}
+    except (Refused, Unavailable) as error:  # the nodes' health matters most when the rest cannot be read
+        remark(f"The open erasures are unknown: {error}")
+    if as_json:
+        fields = {name: getattr(cluster, name) for name in cluster.__struct_fields__}
+        print_json(fields | {"open_erasures": open_erasures})
+    elif open_erasures:
+        say("Open erasures: " + ", ".join(f"{count:,} {state}" for state, count in open_erasures.items()) + ".")
+    if not cluster.healthy:
+        raise click.exceptions.Exit(Exit.NOT_YET)
+
+
+@click.command()
+@tenant_argument
+@json_option
+@with_client
+def condense(client: Client, tenant: str, as_json: bool) -> None:
+    """Run the nightly job now: summarise a tenant's new records."""
+    queued = client.condense(tenant)
+    if as_json:
+        print_json({"queued": queued})
+    else:
+        say(f"Queued {counted(queued, 'summary', 'summaries')}.")
+
+
+@click.group()
+def snapshot() -> None:
+    """Take, list and delete snapshots, and rebuild replicas from one."""
+
+
+@snapshot.command()
+@wait_option
+@json_option
+@with_client
+def create(client: Client, wait: bool, as_json: bool) -> None:
+    """Take a snapshot."""
+    taken = client.create_snapshot(wait=wait)
+    _conclude(taken, f"Snapshot {taken.id} is {taken.state}.", taken.state, taken.detail, as_json)
+
+
+@snapshot.command("list")
+@json_option
+@with_client
+def list_snapshots(client: Client, as_json: bool) -> None:
+    """List the snapshots that are kept."""
+    found = client.snapshots()
+    if as_json:
+        print_json(found)
+    else:
+        rows = [(kept.id, kept.state, kept.created_at, kept.detail) for kept in found]
+        click.echo(table(["SNAPSHOT", "STATE", "CREATED AT", ""], rows))
+
+
+@snapshot.command()
+@snapshot_argument
+@yes_option
+@with_client
+def delete(client: Client, snapshot_id: str, yes: bool) -> None:
+    """Delete a snapshot."""
+    if not yes:
+        confirm(f"Delete the snapshot {printable(snapshot_id)}?")
+    client.delete_snapshot(snapshot_id)
+    say(f"Deleted the snapshot {snapshot_id}.")
+
+
+@snapshot.command()
+@snapshot_argument
+@yes_option
+@wait_option
+@json_option
+@with_client
+def rebuild(client: Client, snapshot_id: str, yes: bool, wait: bool, as_json: bool) -> None:
+    """Rebuild every replica from a snapshot, while serving. Later writes and erasures are kept."""
+    if not yes:
+        confirm(f"Rebuild every replica from the snapshot {printable(snapshot_id)}?")
+    run = client.rebuild(snapshot_id, wait=wait)
+    _conclude(run, f"The rebuild (operation {run.id}) is {run.state}.", run.state, run.detail, as_json)
+
+
+def _conclude(result: object, sentence: str, state: str, detail: str, as_json: bool) -> None:
+    if as_json:
+        print_json(result)
+    if state == "failed":
+        raise Stop(Exit.FAILED, f"it failed: {detail}")
+    if not as_json:
+        say(sentence)

@@ -1,0 +1,104 @@
+"""What the commands that talk to a cluster share: finding it, confirming, and turning failures into exit codes."""
+
+import functools
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from efface.api import limits
+from efface.cli.exits import Exit, Stop
+from efface.client import Client
+from efface.errors import Refused, Unavailable
+
+TOKEN_VARIABLE = "EFFACE_TOKEN"
+RETRY_S = 20.0
+
+
+class _Id(click.ParamType):  # type: ignore[type-arg]
+    name = "id"
+
+    def convert(self, value: str, param: click.Parameter | None, ctx: click.Context | None) -> str:
+        try:
+            size = len(value.encode())
+        except UnicodeError:
+            self.fail("it is not UTF-8", param, ctx)
+        if not 0 < size <= limits.ID_BYTES:
+            self.fail(f"it has {size} bytes, and must have 1 to {limits.ID_BYTES}", param, ctx)
+        return value
+
+
+ID = _Id()
+tenant_argument = click.argument("tenant", type=ID)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON instead of a table.")
+yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask for confirmation.")
+
+
+def _known_encoding(_ctx: click.Context, _param: click.Parameter, name: str) -> str:
+    try:
+        "".encode(name)
+    except LookupError:
+        raise click.BadParameter(f"{name!r} is not a text encoding; try cp1252 or utf-16") from None
+    return name
+
+
+encoding_option = click.option(
+    "--encoding", default="utf-8-sig", callback=_known_encoding, help="The file's encoding.  [default: UTF-8]"
+)
+
+
+def with_client(command: Callable[..., None]) -> Callable[..., None]:
+    """Adds --config and --retry, and calls the command with a client as its first argument."""
+
+    @click.option(
+        "--config",
+        "-c",
+        type=click.Path(path_type=Path),
+        default="client.toml",
+        envvar="EFFACE_CONFIG",
+        show_default=True,
+        show_envvar=True,
+        help=f"The cluster's client.toml, or its folder. {TOKEN_VARIABLE} overrides the token in it.",
+    )
+    @click.option(
+        "--retry",
+        "retry_s",
+        type=click.FloatRange(0),
+        default=RETRY_S,
+        show_default=True,
+        metavar="SECONDS",
+        help="How long to keep trying while no node can answer.",
+    )
+    @functools.wraps(command)
+    def run(config: Path, retry_s: float, **arguments: Any) -> None:
+        try:
+            client = Client(config, token=os.environ.get(TOKEN_VARIABLE), retry_s=retry_s)
+        except ValueError as error:
+            raise Stop(Exit.BAD_INPUT, str(error), "Name the cluster with --config or EFFACE_CONFIG.") from error
+        try:
+            with client:
+                command(client, **arguments)
+        except Refused as refusal:
+            raise Stop(Exit.FAILED, f"{refusal.message} ({refusal.status} {refusal.code})") from refusal
+        except Unavailable as error:
+            raise Stop(Exit.UNAVAILABLE, str(error), "It is safe to run the command again.") from error
+        except UnicodeEncodeError as error:
+            raise Stop(Exit.BAD_INPUT, f"some text cannot be written as {error.encoding}: {error.reason}") from error
+
+    return run
+
+
+def confirm(question: str, answer: str | None = None) -> None:
+    """Asks on stderr, and stops unless the reply is yes or, if an `answer` is given, exactly that."""
+    try:
+        if answer is None:
+            confirmed = click.confirm(question, err=True)
+        else:
+            confirmed = click.prompt(question, default="", show_default=False, err=True) == answer
+    except click.Abort:
+        click.echo(err=True)
+        confirmed = False
+    if not confirmed:
+        raise Stop(Exit.NOT_CONFIRMED, "not confirmed, so nothing was changed")

@@ -1,0 +1,78 @@
+"""`efface search`."""
+
+from typing import Any
+
+import click
+import msgspec
+
+from efface.api import limits
+from efface.api.schemas import Hit
+from efface.cli.exits import Exit, Stop
+from efface.cli.options import ID, json_option, tenant_argument, with_client
+from efface.cli.output import print_json, remark, table
+from efface.client import Client
+
+TEXT_SHOWN = 100
+
+
+def _parse_vector(_ctx: click.Context, _param: click.Parameter, text: str | None) -> list[float] | None:
+    try:
+        return None if text is None else msgspec.json.decode(text, type=list[float])
+    except msgspec.DecodeError as error:
+        raise click.BadParameter(f"it is not a JSON list of numbers: {error}") from error
+
+
+def _parse_meta(_ctx: click.Context, _param: click.Parameter, pairs: tuple[str, ...]) -> dict[str, Any]:
+    meta: dict[str, Any] = {}
+    for pair in pairs:
+        key, equals, value = pair.partition("=")
+        name = key.removesuffix(":")
+        if not equals or name in meta:
+            raise click.BadParameter(f"{pair!r} is not KEY=TEXT or KEY:=JSON, with each key once")
+        try:
+            meta[name] = value if name == key else msgspec.json.decode(value)
+        except msgspec.DecodeError as error:
+            raise click.BadParameter(f"{value!r} is not JSON; for text, write {name}={value}") from error
+    return meta
+
+
+@click.command()
+@tenant_argument
+@click.argument("words", nargs=-1)
+@click.option("--vector", callback=_parse_vector, metavar="JSON", help="Search by this vector, as in [0.1,0.9].")
+@click.option("-k", "k", type=click.IntRange(1, limits.HITS), default=10, show_default=True, help="How many hits.")
+@click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
+@click.option("--subject", type=ID, help="Only this person's records.")
+@click.option("--meta", multiple=True, callback=_parse_meta, metavar="KEY=TEXT", help="Or KEY:=JSON. Repeatable.")
+@json_option
+@with_client
+def search(
+    client: Client,
+    tenant: str,
+    words: tuple[str, ...],
+    vector: list[float] | None,
+    k: int,
+    kinds: tuple[str, ...],
+    subject: str | None,
+    meta: dict[str, Any],
+    as_json: bool,
+) -> None:
+    """Search a tenant by words, by a vector or by both."""
+    if not words and vector is None:
+        raise click.UsageError("give words to search for, a --vector or both")
+    text = " ".join(words) if words else None
+    found = client.search(tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta)
+    if as_json:
+        print_json(found)
+    elif found.hits:
+        click.echo(table(["SCORE", "KIND", "ID", "TEXT"], map(_row, found.hits)))
+    else:
+        remark("No hits.")
+    if found.partial:
+        raise Stop(Exit.UNAVAILABLE, "some hits may be missing, because part of the cluster could not answer")
+
+
+def _row(hit: Hit) -> tuple[str, str, str | None, str]:
+    text = " ".join(hit.text.split())
+    shown = text if len(text) <= TEXT_SHOWN else text[: TEXT_SHOWN - 3] + "..."
+    return f"{hit.score:.3f}", hit.kind, hit.record or hit.artifact, shown

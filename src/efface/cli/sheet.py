@@ -1,0 +1,146 @@
+"""Reads CSV as spreadsheets save it: any common separator, a title above the header, blank rows.
+
+Nothing is guessed from the data. The header is the first row that has the heading the caller asks for, and the
+separator is the one that makes it so.
+"""
+
+import csv
+import itertools
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple, TextIO
+
+from efface.api import limits
+from efface.cli.exits import Exit, Stop
+
+SEPARATORS = ",;\t|"
+HEADER_WITHIN_LINES = 100
+# What a spreadsheet leaves of an id that it took for a long number, or that a formula failed to find.
+_RUINED = re.compile(r"\d([.,]\d+)?E\+\d+|#(N/A|REF!|VALUE!|NAME\?|DIV/0!|NUM!|NULL!|#+)")
+
+
+class BadFile(Exception):
+    """The file cannot be read without guessing. Each argument is a line of the message."""
+
+
+class Row(NamedTuple):
+    line: int
+    cells: list[str]
+
+
+@contextmanager
+def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
+    """Whatever is wrong with the file while it is open ends the command, with a message that names the file."""
+    try:
+        file = path.open(encoding=encoding, newline="")
+    except OSError as error:
+        raise Stop(Exit.BAD_INPUT, f"cannot read {path}: {error.strerror}") from error
+    try:
+        with file:
+            yield file
+    except BadFile as error:
+        raise Stop(Exit.BAD_INPUT, f"{path}: {error.args[0]}", *error.args[1:]) from error
+    except UnicodeError as error:
+        raise Stop(
+            Exit.BAD_INPUT,
+            f"{path} is not {encoding.removesuffix('-sig')} text.",
+            'Save it as "CSV UTF-8", or name its encoding, as in --encoding cp1252 or --encoding utf-16.',
+        ) from error
+
+
+def ruined_id(text: str) -> str | None:
+    """Says what is wrong, if a spreadsheet has replaced an id with something that many ids share."""
+    if _RUINED.fullmatch(text):
+        return f"{text!r} is what a spreadsheet made of an id; format the column as text and fill it in again"
+    return None
+
+
+def heading(text: str) -> str:
+    return " ".join(text.replace("_", " ").split()).casefold()
+
+
+class Sheet:
+    """`title` holds the rows above the header. With no `key` heading, the file is one column with no header."""
+
+    def __init__(self, lines: Iterable[str], key: str | None) -> None:
+        csv.field_size_limit(limits.BATCH_BODY_BYTES)
+        lines = iter(lines)
+        start = list(itertools.islice(lines, HEADER_WITHIN_LINES))
+        self.separator, self.title, self.header = (",", [], Row(0, [""])) if key is None else _find_header(start, key)
+        skipped = max(0, self.header.line - 1)
+        spaced = all(cell.startswith(" ") for cell in self.header.cells[1:] or [""])
+        body = itertools.chain(start[skipped:], lines)
+        self._rows = _rows(body, self.separator, skipped, strict=True, spaced=spaced)
+        if key is not None:
+            self.header = next(self._rows)
+        self._headings = [heading(cell) for cell in self.header.cells]
+
+    def columns(self, name: str) -> list[int]:
+        return [index for index, found in enumerate(self._headings) if found == heading(name)]
+
+    def column(self, name: str) -> int:
+        found = self.columns(name)
+        if not found:
+            raise BadFile(f"line {self.header.line} has no heading {name!r}; it has {_listed(self.header.cells)}")
+        if len(found) > 1:
+            raise BadFile(f"line {self.header.line} has the heading {name!r} {len(found)} times; keep one")
+        return found[0]
+
+    def rows(self) -> Iterator[Row]:
+        """Every row below the header, but for blank ones and repeats of the header."""
+        first = self._headings[0]
+        for row in self._rows:
+            # Files joined end to end bring their byte-order marks along.
+            if (
+                heading(row.cells[0].lstrip("\ufeff")) != first
+                or list(map(heading, row.cells[1:])) != self._headings[1:]
+            ):
+                yield row
+
+    def misfit(self, row: Row, last_column: int) -> str | None:
+        """Says why a row's cells may not be under their headings. `last_column` is the last one that is read."""
+        cells, width = len(row.cells), len(self._headings)
+        if cells > width and any(cell.strip() for cell in row.cells[width:]):
+            return f"it has {cells} cells for {width} headings; put quotes around a cell that holds {self.separator!r}"
+        if cells < width and last_column:
+            return f"it has {cells} of the {width} cells; add the missing ones, even if they are empty"
+        return None
+
+
+def _rows(lines: Iterable[str], separator: str, skipped: int, *, strict: bool, spaced: bool = False) -> Iterator[Row]:
+    reader = csv.reader(lines, delimiter=separator, strict=strict, skipinitialspace=spaced)
+    line = skipped + 1
+    try:
+        for cells in reader:
+            if any(map(str.strip, cells)):
+                yield Row(line, cells)
+            line = skipped + reader.line_num + 1
+    except csv.Error as error:
+        raise BadFile(f'line {line} has a stray or unclosed quote ({error}); write a " inside a cell as ""') from error
+
+
+def _find_header(lines: list[str], key: str) -> tuple[str, list[Row], Row]:
+    readings = {separator: list(_rows(lines, separator, 0, strict=False)) for separator in SEPARATORS}
+    found = [
+        (separator, rows[:index], row)
+        for separator, rows in readings.items()
+        for index, row in enumerate(rows)
+        if heading(key) in (heading(cell.strip().strip('"')) for cell in row.cells)
+    ]
+    if found:
+        return min(found, key=lambda reading: (reading[2].line, -len(reading[2].cells)))
+    rows = [row for rows in readings.values() for row in rows]
+    if not rows:
+        raise BadFile("it is empty")
+    widest = min(rows, key=lambda row: (-len(row.cells), row.line))
+    raise MissingHeading(f"no row has the heading {key!r}; line {widest.line} has {_listed(widest.cells)}")
+
+
+class MissingHeading(BadFile):
+    """The caller knows which option names the column."""
+
+
+def _listed(cells: list[str]) -> str:
+    return ", ".join(repr(cell.strip()[:40]) for cell in cells[:20])

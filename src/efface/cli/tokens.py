@@ -1,0 +1,107 @@
+"""`efface token`. A new token is in the user's hands before the one that it replaces is revoked."""
+
+import os
+import sys
+import tempfile
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from efface.api.schemas import IssuedToken, Role
+from efface.cli.exits import Exit, Stop
+from efface.cli.options import ID, TOKEN_VARIABLE, confirm, json_option, with_client, yes_option
+from efface.cli.output import print_json, printable, remark, say, table
+from efface.client import Client
+from efface.client.access import config_file, read_config
+
+
+@click.group()
+def token() -> None:
+    """Create, list, revoke and rotate tokens."""
+
+
+@token.command()
+@click.argument("role", type=click.Choice(get_args(Role)))
+@click.option("--tenant", type=ID, help="Limit the token to this tenant.")
+@json_option
+@with_client
+def create(client: Client, role: Role, tenant: str | None, as_json: bool) -> None:
+    """Create a token and print it. It is never shown again."""
+    _hand_over(client.create_token(role, tenant), as_json)
+
+
+@token.command("list")
+@json_option
+@with_client
+def list_tokens(client: Client, as_json: bool) -> None:
+    """List the tokens in force."""
+    grants = client.tokens()
+    if as_json:
+        print_json(grants)
+        return
+    own = client.whoami().id
+    rows = [(grant.id, grant.role, grant.tenant, "in use here" if grant.id == own else "") for grant in grants]
+    click.echo(table(["TOKEN", "ROLE", "TENANT", ""], rows))
+
+
+@token.command()
+@click.argument("token_id", type=ID, metavar="ID")
+@yes_option
+@with_client
+def revoke(client: Client, token_id: str, yes: bool) -> None:
+    """Revoke a token, on every node at once."""
+    if token_id == client.whoami().id:
+        raise Stop(Exit.BAD_INPUT, "that is the token in use here; replace it with `efface token rotate`")
+    if not yes:
+        confirm(f"Revoke the token {printable(token_id)}?")
+    client.revoke_token(token_id)
+    say(f"Revoked the token {token_id}.")
+
+
+@token.command()
+@click.argument("token_id", type=ID, metavar="[ID]", required=False)
+@click.option("--keep-old", is_flag=True, help="Leave the old token in force, to revoke once its users have moved.")
+@yes_option
+@json_option
+@with_client
+def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_json: bool) -> None:
+    """Replace a token with a new one of the same role and tenant.
+
+    With no ID, replaces the token in use here, in client.toml too.
+    """
+    own = client.whoami()
+    old = own if token_id is None else next((grant for grant in client.tokens() if grant.id == token_id), None)
+    if old is None:
+        raise Stop(Exit.FAILED, f"no token has the id {token_id}; see `efface token list`")
+    if not yes and not keep_old:
+        confirm(f"Whatever uses the token {old.id} stops working until it gets the new one. Rotate?")
+    issued = client.create_token(old.role, old.tenant)
+    _hand_over(issued, as_json)
+    if old.id == own.id and TOKEN_VARIABLE not in os.environ:
+        _replace_token(config_file(click.get_current_context().params["config"]).resolve(), issued.token)
+    if not keep_old:
+        client.revoke_token(old.id)
+        remark(f"Revoked the token {old.id}.")
+
+
+def _hand_over(issued: IssuedToken, as_json: bool) -> None:
+    remark(f"Created the token {issued.id}. It is shown only this once.")
+    if as_json:
+        print_json(issued)
+    else:
+        say(issued.token)
+    sys.stdout.flush()
+
+
+def _replace_token(path: Path, new: str) -> None:
+    try:
+        text = path.read_text("utf-8").replace(read_config(path).token or "", new)
+        with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
+            file.write(text)
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(file.name, path)
+    except OSError as error:
+        raise Stop(Exit.FAILED, f"cannot update {path}: {error.strerror}. Both tokens are in force.") from error
+    remark(f"Updated {path}.")

@@ -1,0 +1,121 @@
+"""The client without asyncio: AsyncClient's own coroutines, run over a transport that blocks and never suspends."""
+
+import functools
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from efface.api.schemas import Erasure, Target
+from efface.client.access import StrPath
+from efface.client.calls import RETRY_S, AsyncClient
+from efface.client.erasing import AsyncErasing, Progress
+from efface.client.transport import BlockingTransport
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
+    try:
+        coroutine.send(None)
+    except StopIteration as finished:
+        result: T = finished.value
+        return result
+    raise RuntimeError("a call waited for an event loop, which the blocking client does not have")
+
+
+def _call(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return _finish(method(self._calls, *args, **kwargs))
+
+    functools.update_wrapper(call, method)
+    return call
+
+
+def _iterate(
+    method: Callable[Concatenate[AsyncClient, P], AsyncGenerator[T, None]],
+) -> Callable[Concatenate["Client", P], Iterator[T]]:
+    def iterate(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
+        items = method(self._calls, *args, **kwargs)
+        try:
+            while True:
+                yield _finish(anext(items))
+        except StopAsyncIteration:
+            return
+        finally:
+            _finish(items.aclose())
+
+    functools.update_wrapper(iterate, method)
+    return iterate
+
+
+class Erasing:
+    """Erasures that are blocked already. `ids` has one id for each target, in order."""
+
+    def __init__(self, erasing: AsyncErasing) -> None:
+        self.ids = erasing.ids
+        self._erasing = erasing
+
+    def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:
+        """Returns the erasures once all are complete, or raises TimeoutError. See `AsyncErasing.wait`."""
+        return _finish(self._erasing.wait(timeout_s, progress))
+
+
+class Client:
+    """A cluster. Give the path of a client.toml (or of its folder), or `urls`, `token` and `ca`.
+
+    A call raises Refused if it is wrong, and Unavailable if no node could answer it for `retry_s` seconds.
+    Threads may share a client. A forked process needs its own.
+    """
+
+    def __init__(
+        self,
+        config: StrPath | None = None,
+        *,
+        urls: Sequence[str] | None = None,
+        token: str | None = None,
+        ca: StrPath | None = None,
+        retry_s: float = RETRY_S,
+    ) -> None:
+        self._calls = AsyncClient(config, urls=urls, token=token, ca=ca, retry_s=retry_s, transport=BlockingTransport())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def erase(self, tenant: str, *targets: str | Target, reference: str | None = None) -> Erasing:
+        """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge."""
+        return Erasing(_finish(self._calls.erase(tenant, *targets, reference=reference)))
+
+    close = _call(AsyncClient.close)
+    put_tenant = _call(AsyncClient.put_tenant)
+    get_tenant = _call(AsyncClient.get_tenant)
+    put_records = _call(AsyncClient.put_records)
+    get_record = _call(AsyncClient.get_record)
+    put_artifacts = _call(AsyncClient.put_artifacts)
+    get_artifact = _call(AsyncClient.get_artifact)
+    condense = _call(AsyncClient.condense)
+    search = _call(AsyncClient.search)
+    suggest = _call(AsyncClient.suggest)
+    lineage = _call(AsyncClient.lineage)
+    preview = _call(AsyncClient.preview)
+    erasure = _call(AsyncClient.erasure)
+    erasures = _iterate(AsyncClient.erasures)
+    count_erasures = _call(AsyncClient.count_erasures)
+    certificate = _call(AsyncClient.certificate)
+    events = _iterate(AsyncClient.events)
+    audit = _iterate(AsyncClient.audit)
+    lease_jobs = _call(AsyncClient.lease_jobs)
+    complete_jobs = _call(AsyncClient.complete_jobs)
+    cluster = _call(AsyncClient.cluster)
+    create_snapshot = _call(AsyncClient.create_snapshot)
+    snapshots = _call(AsyncClient.snapshots)
+    delete_snapshot = _call(AsyncClient.delete_snapshot)
+    rebuild = _call(AsyncClient.rebuild)
+    create_token = _call(AsyncClient.create_token)
+    tokens = _call(AsyncClient.tokens)
+    revoke_token = _call(AsyncClient.revoke_token)
+    whoami = _call(AsyncClient.whoami)

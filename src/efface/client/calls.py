@@ -1,0 +1,312 @@
+"""Every call of the API, written once. Nothing here awaits anything but the transport, so `Client` can run it too."""
+
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+from operator import attrgetter
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+from efface.api import limits, schemas
+from efface.api.schemas import Artifact, Record, Role, State, Target
+from efface.client.access import StrPath, find_nodes
+from efface.client.encoding import batches, encode, segment, tenant_path, with_query
+from efface.client.erasing import AsyncErasing
+from efface.client.session import READ_PATIENCE_S, Session
+from efface.client.transport import AsyncioTransport, Transport
+from efface.errors import Refused
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+T = TypeVar("T")
+Json = dict[str, Any]
+
+RETRY_S = 60.0
+POLL_S = 0.5
+PAGE_SIZE = 1000
+_is_partial = attrgetter("partial")
+
+
+class AsyncClient:
+    """A cluster, from asyncio. Give the path of a client.toml (or of its folder), or `urls`, `token` and `ca`.
+
+    A call raises Refused if it is wrong, and Unavailable if no node could answer it for `retry_s` seconds.
+    """
+
+    def __init__(
+        self,
+        config: StrPath | None = None,
+        *,
+        urls: Sequence[str] | None = None,
+        token: str | None = None,
+        ca: StrPath | None = None,
+        retry_s: float = RETRY_S,
+        transport: Transport | None = None,
+    ) -> None:
+        self._session = Session(find_nodes(config, urls, token, ca), transport or AsyncioTransport(), retry_s)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the idle connections."""
+        self._session.transport.close()
+
+    # Tenants, records and artifacts
+
+    async def put_tenant(self, tenant: str, *, shards: int | None = None, dim: int | None = None) -> None:
+        """Optional: sets a tenant's shards and vector size before its first write does."""
+        await self._session.call(b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim)))
+
+    async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
+        """None if the tenant is unknown or erased."""
+        return await self._find(tenant, "", schemas.TenantInfo)
+
+    async def put_records(
+        self, tenant: str, records: Iterable[Record | Mapping[str, Any]]
+    ) -> list[schemas.WriteResult]:
+        """Writes any number of records, in batches. Each result is `stored`, `erased` or `conflict`."""
+        path = tenant_path(tenant, "/records")
+        return await self._session.write(path, b"records", records, schemas.WriteResult, tenant)
+
+    async def get_record(self, tenant: str, record: str) -> schemas.StoredRecord | None:
+        """None if the record is unknown or erased."""
+        return await self._find(tenant, f"/records/{segment(record)}", schemas.StoredRecord)
+
+    async def put_artifacts(
+        self, tenant: str, artifacts: Iterable[Artifact | Mapping[str, Any]]
+    ) -> list[schemas.WriteResult]:
+        """Writes any number of artifacts, in batches. One with a recipe and no content is queued for a worker."""
+        path = tenant_path(tenant, "/artifacts")
+        return await self._session.write(path, b"artifacts", artifacts, schemas.WriteResult, tenant)
+
+    async def get_artifact(self, tenant: str, artifact: str) -> schemas.StoredArtifact | None:
+        """None while the artifact is unknown, erased or waiting to be built."""
+        return await self._find(tenant, f"/artifacts/{segment(artifact)}", schemas.StoredArtifact)
+
+    async def condense(self, tenant: str) -> int:
+        """Runs the nightly job now: queues summaries of the tenant's new records, and returns how many."""
+        return (await self._session.call(b"POST", tenant_path(tenant, "/condense"), schemas.Condensed, b"{}")).queued
+
+    # Reads
+
+    async def search(
+        self,
+        tenant: str,
+        text: str | None = None,
+        *,
+        vector: "NDArray[Any] | Sequence[float] | bytes | None" = None,
+        k: int = 10,
+        candidates: int = 100,
+        kinds: Sequence[str] | None = None,
+        subject: str | None = None,
+        meta: Mapping[str, Any] | None = None,
+    ) -> schemas.Hits:
+        """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records."""
+        query: Json = {"k": k, "candidates": candidates}
+        if text is not None:
+            query["text"] = text
+        if vector is not None:
+            query["vector"] = vector
+        if kinds is not None:
+            query["kinds"] = kinds
+        if subject is not None or meta:
+            query["filter"] = schemas.Filter(subject, dict(meta) if meta else None)
+        return await self._session.call(
+            b"POST",
+            tenant_path(tenant, "/search"),
+            schemas.Hits,
+            encode(query),
+            tenant=tenant,
+            patience_s=READ_PATIENCE_S,
+            is_partial=_is_partial,
+        )
+
+    async def suggest(self, tenant: str, prefix: str, *, k: int = 10) -> schemas.Suggestions:
+        """Completes a phrase."""
+        path = with_query(tenant_path(tenant, "/suggest"), prefix=prefix, k=k)
+        return await self._session.call(
+            b"GET", path, schemas.Suggestions, tenant=tenant, patience_s=READ_PATIENCE_S, is_partial=_is_partial
+        )
+
+    async def lineage(
+        self, tenant: str, *, subject: str | None = None, record: str | None = None, artifact: str | None = None
+    ) -> schemas.Lineage:
+        """The ids of all that an erasure would reach now, from every page."""
+
+        async def page(cursor: str | None) -> schemas.Lineage:
+            target = {"subject": subject, "record": record, "artifact": artifact}
+            path = with_query(tenant_path(tenant, "/lineage"), **target, cursor=cursor, limit=limits.PAGE)
+            return await self._session.call(b"GET", path, schemas.Lineage, tenant=tenant)
+
+        lineage = await page(None)
+        while lineage.next is not None:
+            more = await page(lineage.next)
+            lineage.records += more.records
+            lineage.artifacts += more.artifacts
+            lineage.next = more.next
+        return lineage
+
+    # Erasures
+
+    async def preview(self, tenant: str, *targets: str | Target) -> list[schemas.Reach]:
+        """Counts what `erase` would remove for each target. Changes nothing."""
+        reaches: list[schemas.Reach] = []
+        for batch in batches(_as_targets(targets), limits.BATCH):
+            body = b'{"targets":[%b]}' % b",".join(batch)
+            path = tenant_path(tenant, "/lineage")
+            reaches += (await self._session.call(b"POST", path, schemas.Reaches, body, tenant=tenant)).results
+        return reaches
+
+    async def erase(self, tenant: str, *targets: str | Target, reference: str | None = None) -> AsyncErasing:
+        """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge."""
+        ids: list[str] = []
+        # Every target is encoded before the first is sent, so that a bad one stops the call with nothing erased.
+        for batch in list(batches(_as_targets(targets), limits.TARGETS)):
+            body = b'{"targets":[%b],"reference":%b}' % (b",".join(batch), encode(reference))
+            blocked = await self._session.call(b"POST", tenant_path(tenant, "/erasures"), schemas.Blocked, body)
+            ids += [erasure.id for erasure in blocked.erasures]
+        return AsyncErasing(self, tenant, ids, self._session.transport.sleep)
+
+    async def erasure(self, erasure_id: str) -> schemas.Erasure:
+        """One erasure's state, timeline and what it waits for."""
+        return await self._get(f"/v1/erasures/{segment(erasure_id)}", schemas.Erasure)
+
+    async def erasures(
+        self,
+        *,
+        tenant: str | None = None,
+        state: State | None = None,
+        reference: str | None = None,
+        page_size: int = PAGE_SIZE,
+    ) -> AsyncGenerator[schemas.Erasure, None]:
+        """Every erasure that matches, newest first."""
+        cursor = None
+        while True:
+            query = {"tenant": tenant, "state": state, "reference": reference, "cursor": cursor}
+            page = await self._get(with_query("/v1/erasures", **query, limit=page_size), schemas.Erasures)
+            for erasure in page.erasures:
+                yield erasure
+            if (cursor := page.next) is None:
+                return
+
+    async def count_erasures(
+        self, *, tenant: str | None = None, state: State | None = None, reference: str | None = None
+    ) -> int:
+        """How many erasures match."""
+        path = with_query("/v1/erasures", tenant=tenant, state=state, reference=reference, limit=1)
+        return (await self._get(path, schemas.Erasures)).total
+
+    async def certificate(self, erasure_id: str) -> Json:
+        """The signed proof. Refused, with status 409, until the erasure is complete."""
+        return await self._get(f"/v1/erasures/{segment(erasure_id)}/certificate", dict)
+
+    async def events(self, cursor: str | None = None, *, follow: bool = False) -> AsyncGenerator[schemas.Events, None]:
+        """Pages of state changes, oldest first. Save a page's `next` once it is handled, and resume from it.
+
+        Ends when it has caught up, unless `follow` is set.
+        """
+        while True:
+            page = await self._get(with_query("/v1/events", cursor=cursor, limit=PAGE_SIZE), schemas.Events)
+            caught_up = not page.events and page.next == cursor
+            cursor = page.next
+            if page.events:
+                yield page
+            elif caught_up and follow:
+                await self._session.transport.sleep(POLL_S)
+            elif caught_up:
+                return
+
+    async def audit(self, *, page_size: int = PAGE_SIZE) -> AsyncGenerator[schemas.AuditEntry, None]:
+        """Which token asked for what, and when."""
+        cursor = None
+        while True:
+            page = await self._get(with_query("/v1/audit", cursor=cursor, limit=page_size), schemas.AuditTrail)
+            for entry in page.entries:
+                yield entry
+            if (cursor := page.next) is None:
+                return
+
+    # Jobs
+
+    async def lease_jobs(self, recipes: Sequence[str], *, count: int = 10, lease_s: float = 30) -> list[schemas.Job]:
+        """Takes up to `count` waiting jobs. `efface.client.worker.Worker` does this for you."""
+        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s})
+        return (await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, body)).jobs
+
+    async def complete_jobs(self, results: Iterable[schemas.JobResult | Mapping[str, Any]]) -> list[schemas.JobStatus]:
+        """Hands in results. Each is `stored`, `erased` or `expired`."""
+        outcomes = await self._session.write("/v1/jobs/complete", b"results", results, schemas.JobOutcome)
+        return [outcome.status for outcome in outcomes]
+
+    # Operations
+
+    async def cluster(self) -> schemas.Cluster:
+        """The nodes and their health."""
+        return await self._session.call(b"GET", "/v1/cluster", schemas.Cluster, patience_s=READ_PATIENCE_S)
+
+    async def create_snapshot(self, *, wait: bool = True) -> schemas.Snapshot:
+        """Takes a snapshot. With `wait`, the state of the one returned is `ready` or `failed`."""
+        started = await self._session.call(b"POST", "/v1/snapshots", schemas.SnapshotStarted, b"{}")
+        return await self._follow(f"/v1/snapshots/{segment(started.id)}", schemas.Snapshot, wait)
+
+    async def snapshots(self) -> list[schemas.Snapshot]:
+        """Every snapshot that is kept."""
+        return (await self._get("/v1/snapshots", schemas.Snapshots)).snapshots
+
+    async def delete_snapshot(self, snapshot_id: str) -> None:
+        """Removes a snapshot's files."""
+        await self._session.call(b"DELETE", f"/v1/snapshots/{segment(snapshot_id)}", dict)
+
+    async def rebuild(self, snapshot_id: str, *, wait: bool = True) -> schemas.Operation:
+        """Rebuilds every replica from a snapshot, while serving. With `wait`, the state is `done` or `failed`."""
+        path = f"/v1/snapshots/{segment(snapshot_id)}/rebuild"
+        started = await self._session.call(b"POST", path, schemas.OperationStarted, b"{}")
+        return await self._follow(f"/v1/operations/{segment(started.operation)}", schemas.Operation, wait)
+
+    async def create_token(self, role: Role, tenant: str | None = None) -> schemas.IssuedToken:
+        """Issues a token. Its text cannot be fetched again."""
+        body = encode(schemas.NewToken(role, tenant))
+        return await self._session.call(b"POST", "/v1/tokens", schemas.IssuedToken, body)
+
+    async def tokens(self) -> list[schemas.Grant]:
+        """The id, role and tenant of every token in force."""
+        return (await self._get("/v1/tokens", schemas.Tokens)).tokens
+
+    async def revoke_token(self, token_id: str) -> None:
+        """Ends a token, on every node at once."""
+        await self._session.call(b"DELETE", f"/v1/tokens/{segment(token_id)}", dict)
+
+    async def whoami(self) -> schemas.Grant:
+        """What this client's token may do."""
+        return await self._get("/v1/whoami", schemas.Grant)
+
+    async def _get(self, path: str, reply: type[T]) -> T:
+        return await self._session.call(b"GET", path, reply)
+
+    async def _find(self, tenant: str, rest: str, reply: type[T]) -> T | None:
+        try:
+            path = tenant_path(tenant) + rest
+            return await self._session.call(b"GET", path, reply, tenant=tenant, patience_s=READ_PATIENCE_S)
+        except Refused as refusal:
+            if refusal.status == 404 and refusal.code != "not_efface":
+                return None
+            raise
+
+    async def _follow(self, path: str, reply: type[T], wait: bool) -> T:
+        while True:
+            found = await self._get(path, reply)
+            if not wait or attrgetter("state")(found) != "running":
+                return found
+            await self._session.transport.sleep(POLL_S)
+
+
+def _as_targets(targets: Iterable[str | Target]) -> Iterable[Target]:
+    for target in targets:
+        if not isinstance(target, str | Target):
+            raise TypeError(f"a target is a subject's id or a Target, not a {type(target).__name__}")
+        checked = Target(subject=target) if isinstance(target, str) else target
+        if not checked.everything and not checked.name:
+            raise ValueError("an id cannot be empty")
+        yield checked

@@ -1,0 +1,75 @@
+"""Turns arguments into the bytes of a request: paths, vectors and batches."""
+
+import functools
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from efface.api import limits
+from efface.errors import Refused
+
+# Far below the server's limit, so that one batch never holds up a node's other calls for long.
+BATCH_BYTES = 2 * limits.MIB
+
+
+def pack_vector(array: Any) -> bytes:
+    """A one-dimensional numpy array as little-endian float32, which travels as base64."""
+    if array.ndim != 1:
+        raise ValueError(f"a vector has one dimension; this array has the shape {array.shape}")
+    packed: bytes = array.astype("<f4", copy=False).tobytes()
+    return packed
+
+
+def _encode_other(value: Any) -> Any:
+    # numpy is recognised by its attributes, so that a program without vectors does not wait for its import.
+    if hasattr(value, "ndim") and hasattr(value, "astype"):
+        return pack_vector(value) if value.ndim else value.item()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
+
+
+encode = msgspec.json.Encoder(enc_hook=_encode_other).encode
+
+
+def segment(name: str) -> str:
+    """An id as one path segment. Dots are escaped too, or a proxy would resolve "." and ".."."""
+    if not name:
+        raise ValueError("an id cannot be empty")
+    return quote(name, safe="").replace(".", "%2E")
+
+
+@functools.lru_cache(maxsize=4096)
+def tenant_path(tenant: str, rest: str = "") -> str:
+    return f"/v1/tenants/{segment(tenant)}{rest}"
+
+
+def with_query(path: str, **parameters: str | int | None) -> str:
+    given = {name: value for name, value in parameters.items() if value is not None}
+    return f"{path}?{urlencode(given, quote_via=quote)}" if given else path
+
+
+def batches(items: Iterable[Any], count: int) -> Iterator[list[bytes]]:
+    """Encodes items and groups them, in order, by count and by size.
+
+    An id appears once in a batch. Otherwise, retrying its first write could undo its second.
+    """
+    batch: list[bytes] = []
+    ids: set[object] = set()
+    size = 0
+    for item in items:
+        encoded = encode(item)
+        if len(encoded) > limits.BATCH_BODY_BYTES - limits.KIB:
+            raise Refused(413, "too_large", f"one item is larger than a call may be ({limits.BATCH_BODY_BYTES} bytes)")
+        name = item.get("id") if isinstance(item, Mapping) else getattr(item, "id", None)
+        if batch and (len(batch) == count or size + len(encoded) > BATCH_BYTES or name in ids):
+            yield batch
+            batch, ids, size = [], set(), 0
+        batch.append(encoded)
+        size += len(encoded)
+        if name is not None:
+            ids.add(name)
+    if batch:
+        yield batch

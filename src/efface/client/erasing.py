@@ -1,0 +1,80 @@
+"""Follows erasures until they are complete. One counts as complete only when a node has said so of that very id."""
+
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import aclosing
+from typing import TYPE_CHECKING
+
+from efface.api.schemas import Erasure
+
+if TYPE_CHECKING:
+    from efface.client.calls import AsyncClient
+
+Progress = Callable[[int, int], object]
+
+FIRST_PAUSE_S = 0.1
+LONGEST_PAUSE_S = 1.0
+# From this many open erasures up, a page of the list is cheaper than asking for each.
+LIST_FROM = 20
+
+
+class AsyncErasing:
+    """Erasures that are blocked already. `ids` has one id for each target, in order."""
+
+    def __init__(
+        self, client: "AsyncClient", tenant: str, ids: Sequence[str], sleep: Callable[[float], Awaitable[None]]
+    ) -> None:
+        self.ids = list(ids)
+        self._client, self._tenant, self._sleep = client, tenant, sleep
+        self._open = dict.fromkeys(ids)
+        self._complete: dict[str, Erasure] = {}
+
+    async def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:
+        """Returns the erasures once all are complete. `progress(complete, total)` is called after each look.
+
+        Raises TimeoutError after `timeout_s`. The erasures go on, and `wait` can be called again.
+        """
+        deadline = float("inf") if timeout_s is None else time.monotonic() + timeout_s
+        total = len(self._open) + len(self._complete)
+        pause_s = FIRST_PAUSE_S
+        while True:
+            await self._look()
+            if progress:
+                progress(len(self._complete), total)
+            if not self._open:
+                return [self._complete[erasure_id] for erasure_id in self.ids]
+            left_s = deadline - time.monotonic()
+            if left_s <= 0:
+                raise TimeoutError(f"{len(self._open)} of {total} erasures are blocked but not complete yet")
+            await self._sleep(min(pause_s, left_s))
+            pause_s = min(LONGEST_PAUSE_S, pause_s * 1.5)
+
+    async def _look(self) -> None:
+        # Erasures complete in about the order in which they were requested, so while the oldest is open, a look is
+        # one call however many there are.
+        listed = False
+        while self._open:
+            if not self._note(await self._client.erasure(next(iter(self._open)))):
+                return
+            if not listed and len(self._open) >= LIST_FROM:
+                listed = True
+                await self._read_list()
+
+    async def _read_list(self) -> None:
+        # The list is newest first. Other callers' erasures may fill it, so it is read only while that pays.
+        budget = LIST_FROM * len(self._open)
+        page_size = min(len(self._open) + 1, 5000)
+        async with aclosing(self._client.erasures(tenant=self._tenant, state="complete", page_size=page_size)) as found:
+            async for erasure in found:
+                if erasure.id in self._open:
+                    self._note(erasure)
+                budget -= 1
+                if not self._open or not budget:
+                    return
+
+    def _note(self, erasure: Erasure) -> bool:
+        if erasure.state != "complete":
+            return False
+        del self._open[erasure.id]
+        self._complete[erasure.id] = erasure
+        return True

@@ -1,0 +1,163 @@
+"""Makes a call succeed if any node can answer it: failover, back-off and deadlines.
+
+Every call in the API is safe to repeat, so all are retried alike. A call ends in a reply, in Refused (a 4xx: it is
+wrong, and is never repeated) or, once `retry_s` has passed, in Unavailable.
+"""
+
+import functools
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from typing import Any, Protocol, TypeVar, cast
+
+import msgspec
+
+from efface.api import limits
+from efface.api.schemas import Failure, TenantInfo
+from efface.client.access import Node
+from efface.client.encoding import batches, tenant_path
+from efface.client.routing import Router
+from efface.client.transport import Response, Transport
+from efface.errors import Refused, Unavailable
+
+# How long the first attempt waits for a silent node. Each time-out doubles it, so a slow call still gets through.
+READ_PATIENCE_S = 2.0
+WRITE_PATIENCE_S = 15.0
+FIRST_PAUSE_S = 0.05
+LONGEST_PAUSE_S = 2.0
+PARTIAL_ATTEMPTS = 3
+
+
+class _HasStatus(Protocol):
+    @property
+    def status(self) -> str: ...
+
+
+T = TypeVar("T")
+Result = TypeVar("Result", bound=_HasStatus)
+
+
+class Session:
+    def __init__(self, nodes: Sequence[Node], transport: Transport, retry_s: float) -> None:
+        self.transport = transport
+        self._router = Router(nodes)
+        self._retry_s = retry_s
+
+    async def call(
+        self,
+        method: bytes,
+        path: str,
+        reply: type[T],
+        body: bytes = b"",
+        *,
+        tenant: str | None = None,
+        patience_s: float = WRITE_PATIENCE_S,
+        is_partial: Callable[[T], bool] | None = None,
+    ) -> T:
+        """A partial reply is asked for again on other nodes, and returned only if none of them does better."""
+        if tenant is not None and self._router.wants_route(tenant):
+            await self._look_up(tenant)
+        deadline = time.monotonic() + self._retry_s
+        tried: list[Node] = []
+        untrusted: set[Node] = set()
+        partial: T | None = None
+        maybe_done = False
+        while True:
+            node = self._router.choose(tenant, tried)
+            tried.append(node)
+            try:
+                answer = await self._attempt(node, method, path, reply, body, patience_s)
+            except Refused as refusal:
+                if method == b"DELETE" and refusal.status == 404 and maybe_done:
+                    return _decoder(reply).decode(b"{}")
+                raise
+            except Unavailable as error:
+                cause, maybe_done = str(error), True
+            except OSError as error:
+                cause = error.strerror or str(error) or "timed out"
+                maybe_done |= not isinstance(error, ConnectionRefusedError)
+                if isinstance(error, TimeoutError):
+                    patience_s = min(2 * patience_s, max(patience_s, deadline - time.monotonic()))
+                elif isinstance(error, ssl.SSLCertVerificationError):
+                    untrusted.add(node)
+            else:
+                if is_partial is None or not is_partial(answer):
+                    return answer
+                partial, cause = answer, "the reply was partial"
+            out_of_time = time.monotonic() >= deadline and len(tried) >= len(self._router.nodes)
+            if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
+                return partial
+            if out_of_time or len(untrusted) == len(self._router.nodes):
+                raise Unavailable(f"no node could answer; the last one tried was {node.url}: {cause}")
+            if len(tried) % len(self._router.nodes) == 0:
+                await self._pause(len(tried) // len(self._router.nodes))
+
+    async def write(
+        self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None
+    ) -> list[Result]:
+        """Posts items in batches, and again those that come back `unavailable`. One result for each item, in order."""
+        results: list[Result] = []
+        for batch in batches(items, limits.BATCH):
+            deadline = time.monotonic() + self._retry_s
+            settled: dict[int, Result] = {}
+            waiting = list(range(len(batch)))
+            rounds = 0
+            while waiting:
+                if rounds and time.monotonic() >= deadline:
+                    raise Unavailable(f"{len(waiting)} of a batch of {len(batch)} are still unavailable")
+                if rounds:
+                    await self._pause(rounds)
+                rounds += 1
+                body = b'{"%b":[%b]}' % (field, b",".join([batch[index] for index in waiting]))
+                reply = await self.call(b"POST", path, _results_of(result), body, tenant=tenant)
+                settled.update(zip(waiting, reply.results, strict=True))
+                waiting = [index for index in waiting if settled[index].status == "unavailable"]
+            results += settled.values()
+        return results
+
+    async def _attempt(self, node: Node, method: bytes, path: str, reply: type[T], body: bytes, wait_s: float) -> T:
+        request = b"%b %b%b HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % (
+            (method, node.base_path, path.encode(), node.headers, len(body), body)
+        )
+        try:
+            response = await self.transport.exchange(node, request, wait_s)
+        except OSError as error:
+            self._router.shun(node, wait_s if isinstance(error, TimeoutError) else 0)
+            raise
+        if not 200 <= response.status < 300:
+            raise _failure(response)
+        try:
+            return _decoder(reply).decode(response.body or b"{}")
+        except msgspec.DecodeError as error:
+            raise Unavailable(f"the reply is not efface's: {error}") from error
+
+    async def _look_up(self, tenant: str) -> None:
+        with suppress(Refused, Unavailable, OSError):
+            node = self._router.choose(tenant, ())
+            info = await self._attempt(node, b"GET", tenant_path(tenant), TenantInfo, b"", READ_PATIENCE_S)
+            self._router.learn(tenant, info.urls)
+
+    async def _pause(self, rounds: int) -> None:
+        longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))
+        await self.transport.sleep(longest_s * random.uniform(0.5, 1))
+
+
+_decoder = cast("Callable[[type[T]], msgspec.json.Decoder[T]]", functools.cache(msgspec.json.Decoder))
+
+
+@functools.cache
+def _results_of(result: type) -> Any:
+    return msgspec.defstruct("Results", [("results", list[result])])  # type: ignore[valid-type]
+
+
+def _failure(response: Response) -> Refused | Unavailable:
+    try:
+        problem = _decoder(Failure).decode(response.body).error
+        code, message = problem.code, problem.message
+    except msgspec.DecodeError:
+        code, message = "not_efface", f"HTTP {response.status}, from something other than an efface node"
+    if response.status in (408, 429) or response.status >= 500:
+        return Unavailable(message)
+    return Refused(response.status, code, message)
