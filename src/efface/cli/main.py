@@ -12,6 +12,7 @@ COMMANDS = {
     "init": "efface.cli.cluster:init",
     "node": "efface.cli.cluster:node",
     "up": "efface.cli.cluster:up",
+    "verify": "efface.cli.verify:verify",
     "cluster": "efface.cli.cluster:cluster",
     "demo": "efface.cli.demo:demo",
     "import": "efface.cli.importing:import_file",

@@ -1,0 +1,61 @@
+"""A certificate as one printable page for a reader who is no engineer. It shows the certificate and proves nothing."""
+
+from datetime import datetime
+from functools import cache
+from typing import Any
+
+import jinja2
+import msgspec
+
+from efface.proof.documents import Certificate
+
+_TARGETS = {"subject": "one person", "record": "one record", "everything": "a whole customer account"}
+_COPIES = {
+    "records": "Records",
+    "chunks": "Passages of text",
+    "vectors": "Search vectors",
+    "suggest_phrases": "Autocomplete phrases",
+    "summaries_removed": "Summaries",
+    "jobs": "Waiting jobs",
+    "cache_entries": "Cached search results",
+    "snapshot_items": "Items in backups",
+}
+_REBUILT = "summaries_rebuilt"
+
+
+def render(certificate: dict[str, Any]) -> str:
+    """A whole HTML document, which loads nothing and runs no script."""
+    shown = msgspec.convert(certificate, Certificate)
+    counts = dict.fromkeys(_COPIES, 0) | shown.removed
+    rebuilt = counts.pop(_REBUILT, 0)
+    took = datetime.fromisoformat(shown.completed_at) - datetime.fromisoformat(shown.blocked_at)
+    return _template().render(
+        c=shown,
+        target=_TARGETS.get(shown.target, shown.target),
+        took=_duration(took.total_seconds()),
+        removed=[(_COPIES.get(kind, kind.replace("_", " ").capitalize()), count) for kind, count in counts.items()],
+        rebuilt=rebuilt,
+        servers=[one for one in shown.custodians if one.outcome == "verified" and one.kind == "node"],
+        others=[one for one in shown.custodians if one.outcome == "revoked" or one.kind != "node"],
+    )
+
+
+@cache
+def _template() -> jinja2.Template:
+    pages = jinja2.Environment(
+        loader=jinja2.PackageLoader("efface.proof", "."), autoescape=True, undefined=jinja2.StrictUndefined
+    )
+    pages.filters["moment"] = _moment
+    return pages.get_template("report.html")
+
+
+def _moment(time: str) -> str:
+    moment = datetime.fromisoformat(time)
+    return f"{moment.day} {moment:%B %Y, %H:%M:%S} UTC"
+
+
+def _duration(seconds: float) -> str:
+    for unit, length_s in (("days", 86_400), ("hours", 3_600), ("minutes", 60), ("seconds", 1)):
+        if seconds >= 2 * length_s:
+            return f"{round(seconds / length_s)} {unit}"
+    return "under two seconds"

@@ -1,0 +1,18 @@
+from efface.proof.report import render
+from tests.proof.issuer import Issuer
+
+
+def test_it_tells_a_revoked_server_from_a_verified_one():
+    page = render(Issuer().certify())
+    for text in ("one person", "34 seconds later", "15 January 2027, 08:00:00 UTC", "receipt: n1, n2.", "Server n3"):
+        assert text in page
+
+
+def test_a_reference_stays_text():
+    page = render(Issuer().certify(reference="<script>alert(1)</script>{{ 7 * 7 }}"))
+    assert "<script" not in page
+    assert "&lt;script&gt;alert(1)&lt;/script&gt;{{ 7 * 7 }}" in page
+
+
+def test_a_tenant_without_data():
+    assert "never held any data" in render(Issuer().certify(shards=[], custodians=[], removed={}, reference=None))
