@@ -41,14 +41,15 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
     is_flag=True,
     help="Take the data folder as current without asking other nodes. If it is old, acknowledged work can be lost.",
 )
-def node(folder: Path, data: Path | None, trust_disk: bool) -> None:
+@click.option("--parent", type=int, hidden=True, help="Stop when this process is no longer the parent.")
+def node(folder: Path, data: Path | None, trust_disk: bool, parent: int | None) -> None:
     """Run one node in the foreground. DIR is a node's folder, such as cluster/n1."""
     # numpy's BLAS reads these when it is first imported, and a node already has a process for each core.
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
     config = load(folder, data)
     from efface.node import processes, supervisor
 
-    supervisor.run_node(config, processes.run, trust_disk=trust_disk)
+    supervisor.run_node(config, processes.run, trust_disk=trust_disk, parent=parent)
 
 
 @click.command()
@@ -74,7 +75,7 @@ def up(folder: Path, nodes: int | None, port: int | None, shards: int | None, pa
     for name, wanted, found in wishes:
         if wanted not in (None, found):
             raise ConfigError(f"{folder} already holds a cluster, whose {name} is {found} and not {wanted}")
-    run_all(configs, click.echo)
+    run_all(folder, click.echo)
 
 
 @click.group()

@@ -25,15 +25,15 @@ class Listener:
 
     def __init__(self, name: str, secret: bytes) -> None:
         self.name, self.secret = name, secret
-        self.handlers: dict[int, tuple[msgspec.msgpack.Decoder[Any], Callable[[Any], Any]]] = {}
+        self.handlers: dict[int, tuple[type, msgspec.msgpack.Decoder[Any], Callable[[Any], Any]]] = {}
         self.connections: set[_Connection] = set()
         self.running: set[asyncio.Future[Any]] = set()
 
     def handle(self, kind: type[Call[Any]], handler: Callable[[Any], Any]) -> None:
         code, decoder, _ = wire.codec(kind)
-        if code in self.handlers and self.handlers[code][0].type is not kind:
-            raise ValueError(f"{kind} and {self.handlers[code][0].type} have the same name on the wire")
-        self.handlers[code] = (decoder, handler)
+        if code in self.handlers and self.handlers[code][0] is not kind:
+            raise ValueError(f"{kind} and {self.handlers[code][0]} have the same name on the wire")
+        self.handlers[code] = (kind, decoder, handler)
 
     def accept(self) -> asyncio.Protocol:
         return _Connection(self)
@@ -80,17 +80,17 @@ class _Connection(wire.Framed):
         ):
             self._send(wire.failure_frame(number, Overloaded(f"{listener.name} has too many calls to answer")))
         else:
-            decoder, handler = listener.handlers[code]
+            kind, decoder, handler = listener.handlers[code]
             try:
                 reply = handler(decoder.decode(body))
                 if isinstance(reply, _AWAITABLES):
                     task = asyncio.ensure_future(reply)
                     listener.running.add(task)
-                    task.add_done_callback(functools.partial(self._finish, number, decoder.type))
+                    task.add_done_callback(functools.partial(self._finish, number, kind))
                 else:
                     self._reply(number, reply)
             except Exception as error:
-                self._fail(number, decoder.type, error)
+                self._fail(number, kind, error)
 
     def _greet(self, version: int, body: bytes) -> None:
         secret, name = self._listener.secret, self._listener.name

@@ -1,0 +1,60 @@
+"""Forks a process that runs one coroutine, stops on SIGTERM, and never outlives its parent."""
+
+import asyncio
+import contextlib
+import ctypes
+import logging
+import os
+import signal
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import uvloop
+
+from efface.node import logs
+
+PR_SET_PDEATHSIG = 1
+PR_SET_NAME = 15
+PR_SET_CHILD_SUBREAPER = 36
+
+Main = Callable[[], Coroutine[Any, Any, None]]
+
+logger = logging.getLogger(__name__)
+
+
+def prctl(option: int, value: int | bytes) -> None:
+    argument = ctypes.c_ulong(value) if isinstance(value, int) else value
+    if ctypes.CDLL(None, use_errno=True).prctl(option, argument, 0, 0, 0) != 0:
+        raise OSError(ctypes.get_errno(), f"prctl {option} failed")
+
+
+def fork(node: str, name: str, main: Main) -> int:
+    """Returns the child's pid. The caller has one thread and no event loop, and has blocked SIGTERM."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        logs.configure(node, name)
+        prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        prctl(PR_SET_NAME, f"efface-{name}".encode())
+        # A terminal signals the whole process group, but it is the parent that stops its children, in order.
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+        if os.getppid() == parent:
+            # Not asyncio.run: after a failure it would keep the process half alive until every thread had ended.
+            uvloop.new_event_loop().run_until_complete(_run_until_told(main))
+            status = 0
+    except BaseException:
+        logger.exception("the process failed")
+    finally:
+        os._exit(status)
+
+
+async def _run_until_told(main: Main) -> None:
+    loop, task = asyncio.get_running_loop(), asyncio.create_task(main())
+    loop.set_exception_handler(logs.log_loop_error)
+    loop.add_signal_handler(signal.SIGTERM, lambda: task.cancelling() or task.cancel())
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    with contextlib.suppress(asyncio.CancelledError):
+        await task

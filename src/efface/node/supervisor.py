@@ -1,0 +1,205 @@
+"""A node's first process: it forks all the others and starts them again when they die.
+
+It has one thread and no event loop, so forking is always safe, and it has imported everything, so a child starts in
+milliseconds. A serving process only reads shared memory and is replaced alone. Any other may have died in the middle of
+a write to it, so all are killed and begin a new boot with new memory. etcd, under the warden, runs on through that.
+"""
+
+import contextlib
+import fcntl
+import functools
+import gc
+import logging
+import multiprocessing
+import os
+import resource
+import secrets
+import signal
+import sys
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from pathlib import Path
+from typing import Any
+
+from efface.config import pki
+from efface.config.settings import ConfigError, NodeConfig
+from efface.index.arena import create_arena
+from efface.net.rpc import Address
+from efface.node import child, logs, ports, warden
+from efface.node.context import BOARD_BYTES, Context
+
+STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
+STOP_GRACE_S = 8.0  # for each of the three stages of a shutdown
+CLAIM_PATIENCE_S = 3.0  # the processes of a node that was just killed take a moment to go
+SETTLED_S = 10.0  # a child that lived this long is started again at once
+MAX_PAUSE_S = 2.0
+
+Run = Callable[[Context], Coroutine[Any, Any, None]]
+
+logger = logging.getLogger(__name__)
+
+
+class _Stop(Exception):
+    """The node has been told to stop."""
+
+
+def run_node(config: NodeConfig, run: Run, *, trust_disk: bool = False, parent: int | None = None) -> None:
+    """Runs `run` in each child until a signal says to stop, or the process `parent` is gone."""
+    _prepare_process()
+    pki.public_context(config.folder)
+    _claim(config)
+    logs.configure(config.me.name, "node")
+    logger.info("starting on %s with its data in %s", config.me.url(config.settings.tls), config.data)
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *STOP_SIGNALS})
+    gc.freeze()  # or each child's first collection would copy every page that it shares with this process
+    supervisor = _Supervisor(config, run, trust_disk, parent)
+    try:
+        with contextlib.suppress(_Stop):
+            supervisor.run()
+    finally:
+        supervisor.stop()
+    logger.info("stopped")
+
+
+def _prepare_process() -> None:
+    """Sets what every child inherits."""
+    os.umask(0o077)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # A core dump is a copy that no erasure reaches. The limit does not bind a dump that the kernel pipes to a program.
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    with contextlib.suppress(OSError):
+        Path("/proc/self/coredump_filter").write_text("0")
+    sys.setswitchinterval(0.001)
+    child.prctl(child.PR_SET_CHILD_SUBREAPER, 1)
+
+
+def _claim(config: NodeConfig) -> None:
+    """Locks the data folder for as long as any process of this node lives, and checks that its ports are free."""
+    config.data.mkdir(parents=True, exist_ok=True)
+    folder = os.open(config.data, os.O_RDONLY | os.O_DIRECTORY)
+    deadline = time.monotonic() + CLAIM_PATIENCE_S
+    while True:
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            obstacle = ports.obstacle(config.me.host, config.me.port)
+        except BlockingIOError:
+            obstacle = f"another node is running on {config.data}"
+        if obstacle is None:
+            return
+        if time.monotonic() > deadline:
+            raise ConfigError(obstacle)
+        time.sleep(0.05)
+
+
+class _Supervisor:
+    def __init__(self, config: NodeConfig, run: Run, trust_disk: bool, parent: int | None) -> None:
+        self._config, self._run, self._trust_disk, self._parent = config, run, trust_disk, parent
+        name, settings = config.me.name, config.settings
+        self._warden = Address(name, "supervisor")
+        self._serving = [Address(name, "serve", slot) for slot in range(settings.workers)]
+        stores = [Address(name, "store", slot) for slot in range(settings.stores)]
+        self._writing = [Address(name, "log"), Address(name, "steward"), *stores]
+        self._pids: dict[Address, int] = {}
+        self._started: dict[Address, tuple[float, float]] = {}  # when, and the pause that its early death costs
+
+    def run(self) -> None:
+        while True:
+            self._to_warden, theirs = multiprocessing.Pipe()
+            with self._to_warden, theirs:
+                self._start(self._warden, functools.partial(warden.run, self._config, theirs, self._trust_disk))
+                while (disk_is_current := self._ask_warden()) is not None:
+                    self._trust_disk = False  # the operator vouched for the disk as it was at the start
+                    self._boot(disk_is_current)
+            self._pause(self._warden)
+
+    def stop(self) -> None:
+        # Requests in flight need the stores, and the stores need etcd.
+        for stage in (self._serving, self._writing, [self._warden]):
+            self._signal(stage, signal.SIGTERM)
+            deadline = time.monotonic() + STOP_GRACE_S
+            while self._pids.keys() & stage and time.monotonic() < deadline:
+                signal.sigtimedwait({signal.SIGCHLD}, 0.1)
+                self._reap()
+            self._kill(stage)
+
+    def _ask_warden(self) -> bool | None:
+        """Whether the disk is current, or None if the warden has died."""
+        self._to_warden.send(None)
+        while not self._to_warden.poll():
+            if self._warden not in self._pids:
+                return None
+            self._wait(0.005)
+        answer: bool | str = self._to_warden.recv()
+        if isinstance(answer, str):
+            raise ConfigError(answer)
+        return answer if self._warden in self._pids else None
+
+    def _boot(self, disk_is_current: bool) -> None:
+        """Runs the children on new shared memory until one that writes to it, or the warden, has died."""
+        settings, boot = self._config.settings, secrets.randbits(62)
+        arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb)
+        board = os.memfd_create("efface-board")
+        os.ftruncate(board, BOARD_BYTES)
+
+        def start(address: Address) -> None:
+            context = Context(self._config, address, board, arena, disk_is_current, boot)
+            self._start(address, lambda: self._run(context))
+
+        for address in (*self._writing, *self._serving):
+            start(address)
+        while not (dead := [address for address in (self._warden, *self._writing) if address not in self._pids]):
+            missing = [address for address in self._serving if address not in self._pids]
+            for address in missing:
+                if time.monotonic() >= self._restart_at(address):
+                    start(address)
+            self._wait(0.02 if missing else 0.5)
+        self._kill((*self._serving, *self._writing))
+        os.close(board)
+        os.close(arena)
+        self._pause(dead[0])
+
+    def _start(self, address: Address, main: child.Main) -> None:
+        now = time.monotonic()
+        before, pause_s = self._started.get(address, (now - SETTLED_S, 0.0))
+        self._started[address] = (now, 0.05 if now - before >= SETTLED_S else min(2 * pause_s, MAX_PAUSE_S))
+        self._pids[address] = child.fork(address.node, _label(address), main)
+
+    def _restart_at(self, address: Address) -> float:
+        return sum(self._started[address])
+
+    def _pause(self, address: Address) -> None:
+        while (left_s := self._restart_at(address) - time.monotonic()) > 0:
+            self._wait(left_s)
+
+    def _wait(self, timeout_s: float) -> None:
+        """Sleeps until a child ends or the time is up."""
+        received = signal.sigtimedwait({signal.SIGCHLD, *STOP_SIGNALS}, timeout_s)
+        if (received and received.si_signo in STOP_SIGNALS) or self._parent not in (None, os.getppid()):
+            raise _Stop
+        for address, status in self._reap():
+            logger.warning("%s ended with status %d, and will be started again", _label(address), status)
+
+    def _reap(self) -> list[tuple[Address, int]]:
+        ended, addresses = [], {pid: address for address, pid in self._pids.items()}
+        with contextlib.suppress(ChildProcessError):
+            while (result := os.waitpid(-1, os.WNOHANG))[0]:
+                if address := addresses.get(result[0]):
+                    del self._pids[address]
+                    ended.append((address, os.waitstatus_to_exitcode(result[1])))
+        return ended
+
+    def _signal(self, addresses: Sequence[Address], number: signal.Signals) -> None:
+        for address in self._pids.keys() & addresses:
+            os.kill(self._pids[address], number)
+
+    def _kill(self, addresses: Sequence[Address]) -> None:
+        self._signal(addresses, signal.SIGKILL)
+        for address in self._pids.keys() & addresses:
+            os.waitpid(self._pids.pop(address), 0)
+
+
+def _label(address: Address) -> str:
+    if address.role == "supervisor":
+        return "warden"
+    return f"{address.role}{address.slot}" if address.role in ("store", "serve") else address.role

@@ -1,0 +1,56 @@
+"""Measures what a node's processes and its data folder use, spending about 1% of a core at most on memory and disk."""
+
+import contextlib
+import os
+import threading
+import time
+from pathlib import Path
+
+import psutil
+
+from efface.node.calls import Used
+
+
+class Meter:
+    def __init__(self, root_pid: int, data: Path) -> None:
+        self._root, self._data = psutil.Process(root_pid), data
+        self._lock = threading.Lock()
+        self._used = Used(0.0, 0, 0)
+        self._sizes_due = 0.0
+
+    def read(self) -> Used:
+        """Blocks, so call it in a thread."""
+        with self._lock:
+            tree = [self._root, *self._root.children(recursive=True)]
+            # A process that is reaped during the walk is missed once, and a counter must not fall.
+            self._used.cpu_s = max(self._used.cpu_s, sum(map(_cpu_s, tree)))
+            if time.monotonic() >= self._sizes_due:
+                began_s = time.thread_time()
+                self._used.memory_bytes = sum(map(_memory_bytes, tree))
+                self._used.disk_bytes = _disk_bytes(self._data)
+                self._sizes_due = time.monotonic() + 100 * (time.thread_time() - began_s)
+            return Used(self._used.cpu_s, self._used.memory_bytes, self._used.disk_bytes)
+
+
+def _cpu_s(process: psutil.Process) -> float:
+    try:
+        times = process.cpu_times()
+    except psutil.Error:
+        return 0.0
+    return times.user + times.system + times.children_user + times.children_system
+
+
+def _memory_bytes(process: psutil.Process) -> int:
+    try:
+        return int(process.memory_full_info().pss)
+    except psutil.Error:
+        return 0
+
+
+def _disk_bytes(root: Path) -> int:
+    total = 0
+    for folder, _, names in os.walk(root):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += os.lstat(os.path.join(folder, name)).st_blocks * 512
+    return total

@@ -1,0 +1,34 @@
+"""The child that answers as the node's `supervisor`: it judges the disk, runs the etcd member and measures usage."""
+
+import asyncio
+import os
+from multiprocessing.connection import Connection
+
+from efface.config.settings import NodeConfig
+from efface.etcd.binary import NoEtcd
+from efface.etcd.member import EtcdMember
+from efface.net.rpc import Address
+from efface.net.tcp import open_network
+from efface.node.calls import Usage
+from efface.node.usage import Meter
+
+
+async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
+    """Answers each message from `parent` with whether the disk is current, or sends the text of a fatal error."""
+    network = await open_network(config, Address(config.me.name, "supervisor"))
+    meter = Meter(os.getppid(), config.data)
+    network.handle(Usage, lambda _: asyncio.to_thread(meter.read))
+
+    def answer() -> None:
+        parent.recv()
+        parent.send(member.disk_is_current)
+
+    try:
+        member = EtcdMember(config, network)
+        await member.check_disk(trust=trust_disk)
+        asyncio.get_running_loop().add_reader(parent.fileno(), answer)
+        await member.run()
+    except NoEtcd as error:
+        parent.send(str(error))
+    finally:
+        await network.close()
