@@ -1,0 +1,63 @@
+"""A real supervisor and etcd member, whose other children only report their context: `stand_in.py DIR/n1`."""
+
+import asyncio
+import mmap
+import os
+import sys
+import time
+from pathlib import Path
+
+from msgspec import Struct
+
+from efface.config.settings import load
+from efface.net.rpc import Call
+from efface.net.tcp import open_network
+from efface.node.context import BOARD_BYTES, Context
+from efface.node.supervisor import run_node
+
+
+class Report(Struct):
+    pid: int
+    boot: int
+    board: int
+
+
+class Look(Call[Report]):
+    pass
+
+
+class Mark(Call[None]):
+    pass
+
+
+class Burn(Call[None]):
+    cpu_s: float
+
+
+class Crash(Call[None]):
+    text: str
+
+
+async def run(context: Context) -> None:
+    board, texts = mmap.mmap(context.board_fd, BOARD_BYTES), asyncio.Queue()
+
+    def burn(call: Burn) -> None:
+        until = time.process_time() + call.cpu_s
+        while time.process_time() < until:
+            pass
+
+    network = await open_network(context.config, context.me)
+    network.handle(Look, lambda _: Report(os.getpid(), context.boot, board[0]))
+    network.handle(Mark, lambda _: board.__setitem__(0, 1))
+    network.handle(Burn, burn)
+    network.handle(Crash, lambda call: texts.put_nowait(call.text))
+    try:
+        raise ValueError(await texts.get())
+    except asyncio.CancelledError:
+        with (context.config.data / "stopped").open("a") as stopped:
+            print(context.me.role, file=stopped)
+        raise
+
+
+if __name__ == "__main__":
+    run_node(load(Path(sys.argv[1])), run)
