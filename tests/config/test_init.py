@@ -56,7 +56,7 @@ def test_a_node_folder_works_after_a_move(tmp_path):
     init_cluster(tmp_path / "a", THREE, settings={"bundle_path": str(tmp_path / "safe"), "encrypt": "false"})
     shutil.move(tmp_path / "a" / "n2", tmp_path / "b" / "node")
     settings = load(tmp_path / "b" / "node").settings
-    assert (settings.snapshot_dir, settings.bundle_path) == (tmp_path / "b" / "snapshots", tmp_path / "safe")
+    assert (settings.snapshot_dir, settings.bundle_path) == (f"{tmp_path}/b/snapshots", f"{tmp_path}/safe")
     assert settings.encrypt is False
 
 

@@ -26,7 +26,9 @@ MAX_STORES = 16
 MAX_SHARDS = 1024
 
 _CENTURY_S = 100 * 365 * 86400.0
-_PATH_KEYS = ("snapshot_dir", "bundle_path", "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
+_PLACE_KEYS = ("snapshot_dir", "bundle_path")  # a folder, or s3://BUCKET/PREFIX
+_PATH_KEYS = (*_PLACE_KEYS, "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
+_BUCKET_URL = r"s3://[a-z0-9][a-z0-9.-]{1,62}(/[A-Za-z0-9_-][A-Za-z0-9_.-]*)*/?"
 _LABEL = r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}\Z"
 
 T = TypeVar("T")
@@ -41,10 +43,10 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     evict_after_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
     purge_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 30.0
-    snapshot_dir: Path = Path("../snapshots")
+    snapshot_dir: str = "../snapshots"
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
-    bundle_path: Path = Path("../recovery/bundle")
+    bundle_path: str = "../recovery/bundle"
     builtin_workers: bool = True
     nightly_at: str = "02:00"  # UTC; empty: only on request
     workers: Annotated[int, Meta(ge=1, le=64)] = 1
@@ -66,9 +68,15 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("etcd_endpoints are URLs such as https://HOST:2379")
         if (self.etcd_cert is None) != (self.etcd_key is None):
             raise ValueError("etcd_cert and etcd_key go together")
+        for key in _PLACE_KEYS:
+            if "://" in (place := getattr(self, key)) and not re.fullmatch(_BUCKET_URL, place):
+                raise ValueError(f"{key} is a folder or s3://BUCKET/PREFIX")
+        if Path(os.path.normpath(self.bundle_path)).is_relative_to(os.path.normpath(self.snapshot_dir)):
+            raise ValueError("bundle_path must lie outside snapshot_dir, so that a copy of the snapshots holds no keys")
 
     def paths(self) -> dict[str, Path]:
-        return {key: path for key in _PATH_KEYS if (path := getattr(self, key)) is not None}
+        given = {key: getattr(self, key) for key in _PATH_KEYS}
+        return {key: Path(path) for key, path in given.items() if path is not None and "://" not in str(path)}
 
 
 class Member(Struct, frozen=True):
@@ -128,7 +136,8 @@ def load(folder: Path, data: Path | None = None) -> NodeConfig:
     places = {"folder": str(folder), "data": os.path.abspath(data or folder / "data")}
     fields = _read(folder / NODE_FILE) | _read(folder / SECRETS_FILE) | places
     config = _convert(fields, NodeConfig, f"{folder}: ")
-    paths = {key: Path(os.path.abspath(folder / path)) for key, path in config.settings.paths().items()}
+    absolute = {key: os.path.abspath(folder / path) for key, path in config.settings.paths().items()}
+    paths = {key: path if key in _PLACE_KEYS else Path(path) for key, path in absolute.items()}
     return msgspec.structs.replace(config, settings=msgspec.structs.replace(config.settings, **paths))
 
 
@@ -154,7 +163,8 @@ def parse_settings(given: Mapping[str, Any]) -> Settings:
     for key in given.keys() & set(_PATH_KEYS):
         if not given[key]:
             raise ConfigError(f"{key} needs a path")
-        values[key] = os.path.abspath(os.path.expanduser(given[key]))
+        if key not in _PLACE_KEYS or "://" not in str(given[key]):
+            values[key] = os.path.abspath(os.path.expanduser(given[key]))
     if isinstance(urls := values.get("etcd_endpoints"), str):
         values["etcd_endpoints"] = [url.strip() for url in urls.split(",")]
     return _convert(values, Settings, "bad setting: ")

@@ -9,17 +9,17 @@ from pathlib import Path
 import rattler
 
 
-async def fetch(target: Path) -> None:
+async def fetch(target: Path, package: str = "etcd >=3.4", command: str = "etcd") -> None:
     with tempfile.TemporaryDirectory(dir=target.parent) as name:
         scratch = Path(name)
         packages = await rattler.solve(
             ["conda-forge"],
-            ["etcd >=3.4"],
+            [package],
             gateway=rattler.Gateway(cache_dir=scratch / "index"),
             virtual_packages=rattler.VirtualPackage.detect(),
         )
         await rattler.install(packages, scratch / "prefix", cache_dir=scratch / "packages", show_progress=False)
-        program = scratch / "prefix" / "bin" / "etcd"  # statically linked, so it needs nothing else from the prefix
+        program = scratch / "prefix" / "bin" / command  # statically linked, so it needs nothing else from the prefix
         with program.open("rb") as written:
             os.fsync(written.fileno())
         program.rename(target)

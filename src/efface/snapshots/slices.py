@@ -1,0 +1,118 @@
+"""Saves one slice into a snapshot, and reads it back. Only items that changed since its last view are written."""
+
+import zlib
+from collections.abc import AsyncIterator, Callable
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.items import Item, Kind
+from efface.snapshots import content
+from efface.snapshots.archive import Archive
+from efface.snapshots.bundle import KeyFile, SliceName, View
+from efface.snapshots.content import ContentFile, Index
+from efface.snapshots.objects import ArchiveError, fetch
+
+FILE_BYTES = 16 << 20
+SMALL_FILES_MAX = 16
+TREE_NODES_A_ROW_MAX = 1 / 8  # past this the file is written anew, which keeps the bundle small
+READ_BATCH = 512
+
+Fetch = Callable[[list[bytes]], AsyncIterator[list[Item]]]
+
+
+async def save(archive: Archive, number: int, name: SliceName, stamps: dict[bytes, int], fetch_items: Fetch) -> None:
+    """Stages the slice, whose items have these stamps, as part of snapshot `number`."""
+    before = await archive.key_file(name)
+    files, missing = list(before.files), dict(stamps)
+    earlier = before.views[-1].rows if before.views else {}
+    rows = await _reuse(archive, [file for file in files if file.name in earlier], missing)
+
+    async def write(items: list[Item]) -> None:
+        file_name = archive.new_name(archive.folder_of(name))
+        file, data = await archive.site.offload(lambda: content.pack(file_name, items, archive.site.plain))
+        await archive.site.content.put(file.name, data)
+        files.append(file)
+        rows[file.name] = _pack_rows(np.ones(file.tree.rows, np.bool_))
+
+    # Artifacts get files of their own: they are replaced far more often than records.
+    drafts = {False: _Draft(), True: _Draft()}
+    async for items in fetch_items(list(missing)):
+        for item in items:
+            draft = drafts[item.head.kind is Kind.ARTIFACT]
+            if draft.add(item) >= FILE_BYTES:
+                await write(draft.take())
+    for draft in drafts.values():
+        if draft.items:
+            await write(draft.take())
+    if rows != earlier:
+        views = [view for view in before.views if view.since < number]
+        await archive.stage(name, before, KeyFile(files, [*views, View(number, rows)]))
+
+
+async def read(archive: Archive, number: int, name: SliceName) -> AsyncIterator[list[Item]]:
+    """The slice as snapshot `number` has it. Artifacts come last, so that the door knows their sources."""
+    key_file = await archive.key_file_beside_writer(name)
+    view = max((view for view in key_file.views if view.since <= number), key=lambda view: view.since, default=None)
+    for file in sorted(key_file.files, key=lambda file: file.artifacts):
+        if view and file.name in view.rows:
+            data = (await fetch(archive.site.content, file.name)).data
+            items = content.unpack(file, data, _unpack_rows(view.rows[file.name], file))
+            while batch := await archive.site.offload(lambda items=items: list(islice(items, READ_BATCH))):  # type: ignore[misc]
+                yield batch
+
+
+class _Draft:
+    def __init__(self) -> None:
+        self.items: list[Item] = []
+        self._bytes = 0
+
+    def add(self, item: Item) -> int:
+        """Returns about how large the file has become."""
+        self.items.append(item)
+        self._bytes += 100 + len(item.head.sources)
+        if item.body is not None:
+            self._bytes += len(item.body.detail) + sum([len(c.text) + len(c.vector or b"") for c in item.body.chunks])
+        return self._bytes
+
+    def take(self) -> list[Item]:
+        items, self.items, self._bytes = self.items, [], 0
+        return items
+
+
+async def _reuse(archive: Archive, files: list[ContentFile], missing: dict[bytes, int]) -> dict[str, bytes]:
+    """The rows of earlier files that are still current and worth keeping. Takes their keys out of `missing`."""
+    small = [file for file in files if file.size < FILE_BYTES // 4]
+    merged = {file.name for file in small} if len(small) > SMALL_FILES_MAX else set()
+    rows = {}
+    for file in files:
+        worn = len(file.tree.nodes) > 32 + file.tree.rows * TREE_NODES_A_ROW_MAX
+        if worn or file.name in merged:
+            continue
+        try:
+            index = await content.read_index(archive.site.content, file)
+        except ArchiveError:  # a new snapshot must not depend on a file that is lost or damaged
+            continue
+        if current := await archive.site.offload(lambda index=index: _claim_current(index, missing)):  # type: ignore[misc]
+            rows[file.name] = current
+    return rows
+
+
+def _claim_current(index: Index, missing: dict[bytes, int]) -> bytes | None:
+    keys = content.digests(index.keys)
+    stamps = content.column(index.stamps).tolist()
+    current = np.array([missing.get(key) == stamp for key, stamp in zip(keys, stamps, strict=True)], np.bool_)
+    if 2 * current.sum() < len(current):
+        return None
+    for row in np.flatnonzero(current).tolist():
+        missing.pop(keys[row], None)
+    return _pack_rows(current)
+
+
+def _pack_rows(rows: NDArray[np.bool_]) -> bytes:
+    return zlib.compress(np.packbits(rows).tobytes())
+
+
+def _unpack_rows(packed: bytes, file: ContentFile) -> NDArray[np.bool_]:
+    return np.unpackbits(np.frombuffer(zlib.decompress(packed), np.uint8), count=file.tree.rows).astype(np.bool_)

@@ -1,0 +1,63 @@
+"""Looks for erased items in the archive as a restore would find it. It shares no search and no state with the purge.
+
+Everything is read again from the stores, starting at the bundle's head.
+"""
+
+from bisect import bisect_right
+from collections.abc import Mapping
+
+from efface.items import Kind
+from efface.lineage.encoding import decode
+from efface.snapshots import content
+from efface.snapshots.archive import Site, for_each
+from efface.snapshots.bundle import Catalog, SliceName, content_folder, read_key_file
+from efface.snapshots.content import ContentFile, Index
+from efface.snapshots.objects import ArchiveError, fetch
+from efface.snapshots.purge import Erased
+
+
+async def leftovers(site: Site, secret: bytes, erased: Mapping[SliceName, Erased | None]) -> int:
+    """Counts the rows and files that should be gone. None stands for a slice whose whole tenant is erased."""
+    head, _ = await site.head()
+    if head is None:
+        raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
+    catalog = await site.offload(lambda: head.catalog(secret))
+    return sum(await for_each(erased, lambda name: _in_slice(site, catalog, name, erased[name])))
+
+
+async def _in_slice(site: Site, catalog: Catalog, name: SliceName, erased: Erased | None) -> int:
+    ref = catalog.slices.get(name)
+    files = (await read_key_file(site.bundle, ref)).files if ref else []
+    found = len(set(await site.content.names(content_folder(catalog, name))) - {file.name for file in files})
+    if erased is None:
+        return found + len(files)
+    banned = erased.tombstones | {head.key for head in erased.buried}
+    numbers = {head.number for head in erased.buried if head.kind is not Kind.ARTIFACT}
+    for file in sorted(files, key=lambda file: file.artifacts):
+        found += await _in_file(site, file, banned, numbers)
+    return found
+
+
+async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], numbers: set[int]) -> int:
+    index = await content.read_index(site.content, file)
+    rows = await site.offload(lambda: _erased_rows(file, index, banned, numbers))
+    if not rows:
+        return 0
+    held, (starts, ends) = file.tree.held(), index.frames()
+    data = (await fetch(site.content, file.name)).data if file.plain else b""
+    frames = ((row, int(starts[row]), int(ends[row])) for row in rows)
+    return sum(start < end and bool(held[row] or data[start:end].strip(b"\0")) for row, start, end in frames)
+
+
+def _erased_rows(file: ContentFile, index: Index, banned: frozenset[bytes], numbers: set[int]) -> set[int]:
+    """Adds the numbers of the erased records among them to `numbers`."""
+    subject_ends = content.column(index.subject_ends).tolist()
+    rows = {row for row, key in enumerate(content.digests(index.keys)) if key in banned}
+    rows.update(
+        bisect_right(subject_ends, at)
+        for at, subject in enumerate(content.digests(index.subjects))
+        if subject in banned
+    )
+    if not file.artifacts:
+        numbers.update(content.column(index.numbers)[list(rows)].tolist())
+    return rows | {row for row, sources in index.sources.items() if not numbers.isdisjoint(decode(sources).tolist())}

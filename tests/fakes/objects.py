@@ -1,0 +1,51 @@
+"""An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
+
+from efface.snapshots.objects import ArchiveError, Stored, fetch
+
+
+class MemoryStore:
+    def __init__(self, objects: dict[str, bytes] | None = None, place: str = "memory") -> None:
+        self.place = place
+        self.objects = {} if objects is None else objects
+        self.changes_left = float("inf")
+        self.bytes_written = 0
+
+    def copy(self) -> "MemoryStore":
+        return MemoryStore(dict(self.objects))
+
+    def holds(self, text: str) -> bool:
+        return any(text.encode() in data for data in self.objects.values())
+
+    async def claim(self) -> None:
+        """Tags shut out earlier writers."""
+
+    async def get(self, name: str) -> Stored | None:
+        return Stored(self.objects[name], str(hash(self.objects[name]))) if name in self.objects else None
+
+    async def get_range(self, name: str, start: int, end: int) -> bytes:
+        return (await fetch(self, name)).data[start:end]
+
+    async def put(self, name: str, data: bytes) -> None:
+        await self.replace(name, data, None)
+
+    async def replace(self, name: str, data: bytes, tag: str | None) -> str:
+        stored = await self.get(name)
+        if (stored and stored.tag) != tag:
+            raise ArchiveError(f"another node has taken over {self.place}")
+        self._change()
+        self.objects[name] = data
+        self.bytes_written += len(data)
+        return str(hash(data))
+
+    async def names(self, folder: str) -> list[str]:
+        return [name for name in self.objects if name.startswith(folder + "/")]
+
+    async def delete(self, names: list[str]) -> None:
+        for name in names:
+            self._change()
+            self.objects.pop(name, None)
+
+    def _change(self) -> None:
+        if self.changes_left <= 0:
+            raise ArchiveError("crashed")
+        self.changes_left -= 1

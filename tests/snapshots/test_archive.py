@@ -1,0 +1,207 @@
+import itertools
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from efface.snapshots import logcopy, slices, verify
+from efface.snapshots.archive import Archive
+from efface.snapshots.objects import ArchiveError
+from tests.snapshots.world import OPERATOR, SECRET, SLICE, World, subject
+
+both_modes = pytest.mark.parametrize("plain", [False, True], ids=["encrypted", "plain"])
+
+
+async def filled(plain=False, records=40):
+    world = await World(plain).open()
+    for n in range(records):
+        world.record(f"r{n}", f"u{n // 2}")
+    world.summary("s-all", "r0", "r2", "r4")
+    world.summary("s-other", "r2", "r4")
+    await world.take(1)
+    return world
+
+
+@both_modes
+async def test_each_snapshot_shows_its_own_moment_and_writes_only_what_changed(plain):
+    world = await filled(plain)
+    first, world.fetched = list(world.live.values()), 0
+    world.record("r5", "u2", text="edited")
+    world.record("new", "u50")
+    await world.take(2)
+    await world.take(3)
+    assert world.fetched == 2
+    assert await world.items(1) == first
+    assert sorted(await world.items(3), key=repr) == sorted(world.live.values(), key=repr)
+    assert world.site.content.holds("text of r7.") == plain
+
+
+@both_modes
+async def test_an_old_copy_with_the_current_bundle_restores_everyone_but_the_erased(plain):
+    world = await filled(plain)
+    expected, old_copy = await world.texts(1), world.site.content.copy()
+    assert await world.erase("u0") == {subject("u0"): 3}
+    assert (world.site.content.objects == old_copy.objects) != plain
+    head, _ = await world.site.head()
+    assert head.secret(OPERATOR) == SECRET
+    restored = await World(plain, old_copy, world.site.bundle.copy()).open(create=False)
+    del expected["r0"], expected["r1"]
+    assert await restored.texts(1) == expected | {"s-all": []}
+    assert sum(item.head.buried for item in await restored.items(1)) == 2
+    for text in ("text of r0.", "text of r1.", "summary of r0"):
+        assert not world.site.content.holds(text)
+
+
+@both_modes
+async def test_an_erasure_reaches_old_versions_through_a_subject_added_later(plain):
+    world = await filled(plain)
+    world.record("r0", "u0", "late", text="second version")
+    world.summary("s-all", "r2", "r4")
+    await world.take(2)
+    world.bury("r0")
+    assert await world.leftovers("late") == 3
+    assert await world.erase("late") == {subject("late"): 3}
+    first, second = await world.texts(1), await world.texts(2)
+    assert ("r0" in first, "r0" in second, "r1" in first) == (False, False, True)
+    assert (first["s-all"], second["s-all"]) == ([], ["summary of r2 r4."])
+
+
+@both_modes
+async def test_the_id_of_an_artifact_goes_when_it_is_not_to_be_rebuilt(plain):
+    world = await filled(plain)
+    world.summary("s-no-recipe", "r0", "r9", recipe="")
+    world.summary("s-orphan", "r0")
+    await world.take(2)
+    world.bury("r0", "r1", "s-orphan")
+    await world.erase("u0")
+    assert not {"s-no-recipe", "s-orphan"} & (await world.texts(2)).keys()
+    assert not world.site.content.holds("s-orphan")
+
+
+async def test_verification_finds_bytes_and_files_that_the_purge_left():
+    world = await filled(plain=True)
+    before = dict(world.site.content.objects)
+    await world.erase("u0")
+    world.site.content.objects.update(before)
+    assert await world.leftovers("u0") == 3
+    await world.erase("u0")
+    world.site.content.objects[world.archive.new_name(world.archive.folder_of(SLICE))] = b"text of r0."
+    assert await world.leftovers("u0") == 1
+    await world.open()
+    assert await world.leftovers("u0") == 0
+
+
+async def test_a_tenant_leaves_without_any_content_being_read_or_written():
+    world = await filled()
+    assert await verify.leftovers(world.site, SECRET, {SLICE: None}) == 2
+    world.site.content.get = world.site.content.replace = None
+    await world.archive.drop_slice(SLICE)
+    await world.archive.commit()
+    assert (world.site.content.objects, list(world.site.bundle.objects)) == ({}, ["head"])
+
+
+async def test_retention_keeps_what_later_snapshots_share_and_drops_the_rest():
+    world = await filled(plain=True)
+    world.summary("s-all", "r6")
+    world.summary("s-other", "r7")
+    await world.take(2)
+    expected = await world.texts(2)
+    await world.archive.retain([2])
+    await world.archive.commit()
+    assert await world.texts(2) == expected
+    assert not world.site.content.holds("summary of r0")
+    await world.archive.retain([])
+    await world.archive.commit()
+    assert (world.site.content.objects, list(world.site.bundle.objects)) == ({}, ["head"])
+
+
+async def test_files_and_keys_stay_few_over_many_snapshots_and_erasures():
+    world = await filled(records=600)
+    for number in range(2, 80):
+        world.record(f"day{number}", "someone")
+        world.bury(f"r{6 * number}", f"r{6 * number + 1}")
+        await world.erase(f"u{3 * number}")
+        await world.take(number)
+        await world.archive.retain([number])
+    files = (await world.archive.key_file(SLICE)).files
+    assert len(files) <= slices.SMALL_FILES_MAX + 1
+    assert sum(len(file.tree.nodes) for file in files) < 130
+    assert sorted(await world.items(79), key=repr) == sorted(world.live.values(), key=repr)
+
+
+@both_modes
+@pytest.mark.parametrize("failing", ["content", "bundle"])
+async def test_a_crash_at_any_step_loses_no_bystander_and_keeps_nothing_erased(plain, failing):
+    for steps in itertools.count():
+        world = await filled(plain)
+        expected = await world.texts(1)
+        world.record("r9", "u4", text="edited")
+        getattr(world.site, failing).changes_left = steps
+        try:
+            await world.take(2)
+            await world.erase("u0")
+            await world.archive.retain([1])
+            await world.archive.commit()
+            crashed = False
+        except ArchiveError:
+            crashed = True
+        getattr(world.site, failing).changes_left = float("inf")
+        await world.open(create=False)
+        assert (await world.texts(1))["r2"] == expected["r2"]
+        await world.erase("u0")
+        del expected["r0"], expected["r1"]
+        assert await world.texts(1) == expected | {"s-all": []}
+        assert len(world.site.bundle.objects) == 2
+        if not crashed:
+            break
+    assert steps > 1
+
+
+async def test_a_replaced_writer_cannot_bring_keys_back():
+    world = await filled()
+    stale = world.archive
+    await (await world.open()).erase("u0")
+    with pytest.raises(ArchiveError, match="taken over"):
+        await stale.commit()
+    assert "r0" not in await world.texts(1)
+
+
+async def test_a_restored_cluster_shuts_out_the_old_one():
+    world = await filled()
+    await Archive.open(world.site, SECRET, ["first", "second"], create=False)
+    with pytest.raises(ArchiveError, match="restored cluster"):
+        await world.open()
+
+
+@both_modes
+async def test_damage_is_reported_and_the_next_snapshot_does_without_a_lost_file(plain):
+    world = await filled(plain)
+    objects = world.site.content.objects
+    name = next(iter(objects))
+    objects[name] = objects[name][:30] + bytes([objects[name][30] ^ 1]) + objects[name][31:]
+    with pytest.raises(ArchiveError, match="damaged"):
+        await world.items(1)
+    del objects[name]
+    await world.take(2)
+    assert len(await world.items(2)) == len(world.live)
+
+
+async def test_the_bundle_opens_only_with_the_right_keys():
+    world = await filled()
+    head, _ = await world.site.head()
+    with pytest.raises(ArchiveError, match="does not open"):
+        head.secret(X25519PrivateKey.generate())
+    with pytest.raises(ArchiveError, match="another key"):
+        await Archive.open(world.site, b"x" * 32, ["first"], create=True)
+
+
+async def test_the_copy_of_the_log_is_cheap_to_extend():
+    world = await World().open()
+    entries = [b"%01000d" % n for n in range(1000)]
+    for entry in entries:
+        await logcopy.extend(world.archive, [entry])
+        await world.archive.commit()
+    bundle, catalog = world.site.bundle, world.archive.catalog
+    assert [entry async for part in logcopy.read(bundle, catalog) for entry in part] == entries
+    assert logcopy.last_position(catalog) == 1000
+    assert len(bundle.objects) < 12
+    assert bundle.bytes_written < 12 * 1000 * 1000

@@ -1,0 +1,89 @@
+"""An archive on stores in memory, and one tenant's live items to save into it."""
+
+from collections import Counter
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
+
+from efface.digests import Digests
+from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
+from efface.lineage.encoding import encode
+from efface.snapshots import purge, slices, verify
+from efface.snapshots.archive import Archive, Site
+from efface.snapshots.bundle import SliceName
+from tests.fakes.objects import MemoryStore
+
+DIGESTS = Digests(b"k" * 32)
+TENANT = DIGESTS.tenant("acme")
+SLICE = SliceName(3, TENANT)
+OPERATOR = X25519PrivateKey.generate()
+SECRET = b"s" * 32
+
+
+def subject(name):
+    return DIGESTS.of(TENANT, "subject", name)
+
+
+async def inline(work):
+    return work()
+
+
+class World:
+    def __init__(self, plain=False, content=None, bundle=None):
+        public = OPERATOR.public_key().public_bytes_raw()
+        self.site = Site(content or MemoryStore(), bundle or MemoryStore(), "cluster-1", public, plain, inline)
+        self.live, self.fetched, self._clock = {}, 0, 0
+
+    async def open(self, create=True):
+        self.archive = await Archive.open(self.site, SECRET, ["first"], create=create)
+        return self
+
+    def record(self, name, *subjects, text=None):
+        key = DIGESTS.of(TENANT, "record", name)
+        number = self.live[name].head.number if name in self.live else self._tick()
+        head = Head(key, Kind.RECORD, self._tick(), 1, number, b"".join(map(subject, subjects)), chunks=1)
+        self.live[name] = Item(head, Body(name, "chunk", [Chunk(text or f"text of {name}.", b"\1" * 16)], b""))
+
+    def summary(self, name, *parents, recipe="summary"):
+        sources = encode([self.live[parent].head.number for parent in parents])
+        head = Head(DIGESTS.of(TENANT, "artifact", name), Kind.ARTIFACT, self._tick(), 1, sources=sources, chunks=1)
+        detail = msgspec.msgpack.encode(ArtifactDetail(recipe, None, []))
+        self.live[name] = Item(head, Body(name, "summary", [Chunk(f"summary of {' '.join(parents)}.")], detail))
+
+    def bury(self, *names):
+        for name in names:
+            self.live[name] = Item(replace(self.live[name].head, buried=True), None)
+
+    def erased(self, *subjects):
+        buried = [item.head for item in self.live.values() if item.head.buried]
+        return purge.Erased(frozenset(map(subject, subjects)), buried)
+
+    async def take(self, number):
+        by_key = {item.head.key: item for item in self.live.values()}
+
+        async def fetch(keys):
+            self.fetched += len(keys)
+            yield [by_key[key] for key in keys]
+
+        await slices.save(self.archive, number, SLICE, {key: item.head.stamp for key, item in by_key.items()}, fetch)
+        await self.archive.commit()
+
+    async def erase(self, *subjects) -> Counter[bytes]:
+        removed = await purge.purge(self.archive, SLICE, self.erased(*subjects))
+        await self.archive.commit()
+        assert await self.leftovers(*subjects) == 0
+        return removed
+
+    async def leftovers(self, *subjects):
+        return await verify.leftovers(self.site, SECRET, {SLICE: self.erased(*subjects)})
+
+    async def items(self, number):
+        return [item async for batch in slices.read(self.archive, number, SLICE) for item in batch]
+
+    async def texts(self, number):
+        return {i.body.id: [chunk.text for chunk in i.body.chunks] for i in await self.items(number) if i.body}
+
+    def _tick(self):
+        self._clock += 1
+        return self._clock
