@@ -5,7 +5,10 @@ Its head holds lineage and no personal data. Its body holds the ids and the cont
 
 from enum import IntEnum
 
+import msgspec
 from msgspec import Struct
+
+EMBED = "embed"
 
 
 class Kind(IntEnum):
@@ -49,9 +52,15 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False):
     subjects: list[str]
     suggest: list[str]
     meta: bytes  # a JSON object with sorted keys
+    unembedded: tuple[int, ...] = ()  # the chunks that came with no vector
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False):
     recipe: str
     records: bytes | None  # encoded numbers of the parent records; None when they are exactly the head's sources
     artifacts: list[tuple[bytes, int]]  # the key and version of each parent artifact
+
+
+encode_detail = msgspec.msgpack.Encoder().encode
+record_detail = msgspec.msgpack.Decoder(RecordDetail).decode
+artifact_detail = msgspec.msgpack.Decoder(ArtifactDetail).decode

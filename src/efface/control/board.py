@@ -1,0 +1,42 @@
+"""A few numbers in memory that all processes of a node share. Each cell has one writer; all are zero at a boot."""
+
+from mmap import mmap
+
+_LEARNT_HEAD = 0
+_ANNOUNCED = 8  # one for each serving process
+_APPLIED = 1024  # one for each store process
+_SERVING = 2048  # one for each shard
+
+
+class Board:
+    def __init__(self, memory: mmap | bytearray, workers: int) -> None:
+        self._cells = memoryview(memory).cast("q")
+        self._announced = self._cells[_ANNOUNCED : _ANNOUNCED + workers]
+
+    def witnessed(self) -> int:
+        """The highest position announced to this node, or 0 if it may have forgotten one."""
+        learnt = self._cells[_LEARNT_HEAD]
+        return learnt and max(learnt, *self._announced)
+
+    def learn_head(self, position: int) -> None:
+        """Ends the doubt after a boot. The position must come from a write to the control store since then."""
+        self._cells[_LEARNT_HEAD] = position
+
+    def announce(self, worker: int, position: int) -> None:
+        if position > self._announced[worker]:
+            self._announced[worker] = position
+
+    def applied(self, store: int) -> int:
+        """The position through which this store process has set the dead bits of every tombstone."""
+        return self._cells[_APPLIED + store]
+
+    def set_applied(self, store: int, position: int) -> None:
+        self._cells[_APPLIED + store] = position
+
+    def serving(self, shard: int) -> int:
+        """Odd while the shard's index may be read. It rises with each change, so a reader can tell that none came."""
+        return self._cells[_SERVING + shard]
+
+    def set_serving(self, shard: int, serving: bool) -> None:
+        if self._cells[_SERVING + shard] % 2 != serving:
+            self._cells[_SERVING + shard] += 1

@@ -1,0 +1,226 @@
+"""Everything that the control log can say. No command holds an id or content.
+
+A proposal that times out may be appended late, or twice, so each command is either harmless to repeat or names the
+state that it expects and does nothing in any other.
+"""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from efface.config.settings import Member
+from efface.proof.receipt import Receipt
+
+FORMAT = 1
+
+TARGET_KINDS = ("subject", "record", "everything")
+
+
+class Base(Struct, tag=True, array_like=True, frozen=True):
+    pass
+
+
+class Found(Base):
+    members: list[Member]
+    control: list[str]
+    shards: int
+    admin_token_hash: bytes
+
+
+# Tenants and erasures
+
+
+class PutTenant(Base):
+    """Creates the tenant, and fixes its `dim`, unless that has happened already."""
+
+    tenant: bytes
+    sealed_name: bytes
+    shards: int
+    dim: int  # 0 leaves it open
+
+
+class Erase(Base):
+    tenant: bytes
+    sealed_name: bytes
+    digests: bytes
+    kinds: bytes  # for each digest, an index into TARGET_KINDS
+    reference: str | None
+    by: str
+
+
+class Progress(Base):
+    """A custodian has begun this stage for the erasures through a position."""
+
+    stage: Literal["purging", "verifying"]
+    position: int
+
+
+class Receipted(Base):
+    receipt: Receipt
+    removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
+
+
+# Shards
+
+
+class Configure(Base):
+    """Changes a shard's members, if its epoch is still this one. A change of primary raises the term."""
+
+    shard: int
+    epoch: int
+    primary: str
+    in_sync: tuple[str, ...]
+    joining: tuple[str, ...]
+    suspect: tuple[str, ...]
+
+
+class Suspect(Base):
+    """This replica may have lost items."""
+
+    shard: int
+    node: str
+
+
+class Want(Base):
+    """Where a shard's replicas should be, the primary first."""
+
+    shard: int
+    nodes: tuple[str, ...]
+
+
+class Release(Base):
+    """A former member has deleted its replica."""
+
+    shard: int
+    epoch: int
+    receipt: Receipt
+
+
+# Nodes
+
+
+class Restarted(Base):
+    node: str
+    boot: int
+    old_disk: bool
+
+
+class AddNode(Base):
+    member: Member
+    by: str
+
+
+class Retire(Base):
+    """The node's replicas move elsewhere, and then it is revoked for good."""
+
+    node: str
+    by: str
+
+
+class Revoke(Base):
+    node: str
+    incarnation: int
+
+
+class Rejoin(Base):
+    """A revoked node has wiped itself."""
+
+    node: str
+    incarnation: int
+
+
+class ChangeControl(Base):
+    before: tuple[str, ...]
+    after: tuple[str, ...]
+
+
+class SettleControl(Base):
+    """A majority of the former control nodes has heard of the change at this position."""
+
+    position: int
+
+
+# Keys
+
+
+class Deal(Base):
+    """Every keeper holds its share of a new dealing, which replaces the one at position `replaces`."""
+
+    secret: str
+    replaces: int
+    keepers: tuple[str, ...]
+    threshold: int
+    share_hashes: tuple[bytes, ...]
+
+
+class Swept(Base):
+    """The keeper holds no share that was obsolete at this position."""
+
+    keeper: str
+    position: int
+
+
+# Tokens
+
+
+class AddToken(Base):
+    id: str
+    token_hash: bytes
+    role: str
+    sealed_tenant: bytes | None
+    by: str
+
+
+class RemoveToken(Base):
+    id: str
+    by: str
+
+
+Command = (
+    Found
+    | PutTenant
+    | Erase
+    | Progress
+    | Receipted
+    | Configure
+    | Suspect
+    | Want
+    | Release
+    | Restarted
+    | AddNode
+    | Retire
+    | Revoke
+    | Rejoin
+    | ChangeControl
+    | SettleControl
+    | Deal
+    | Swept
+    | AddToken
+    | RemoveToken
+)
+
+
+class Entry(Struct, array_like=True, frozen=True):
+    format: int
+    position: int
+    previous: bytes  # the link of the entry before
+    at_ms: int  # by the appender's clock; shown to people, and no part of any safety argument
+    author: int  # the appender's boot, so that no two nodes write the same bytes
+    commands: list[Command]
+
+
+encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Entry).decode
+
+
+def decode(raw: bytes) -> Entry:
+    entry = _decode(raw)
+    if entry.format != FORMAT:
+        raise ValueError(f"the control log has format {entry.format}, and this version reads only {FORMAT}")
+    return entry
+
+
+def link_of(raw: bytes) -> bytes:
+    return hashlib.sha256(raw).digest()

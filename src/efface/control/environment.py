@@ -1,0 +1,51 @@
+"""All that the rules of one process may touch. Production and the simulation each make their own."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import apsw
+
+from efface.config.settings import NodeConfig, Settings
+from efface.control.board import Board
+from efface.control.sealing import Sealer
+from efface.digests import Digests
+from efface.net.rpc import Address, Network
+from efface.storage.disk import Disk
+
+
+@dataclass
+class Environment:
+    config: NodeConfig
+    me: Address
+    boot: int
+    net: Network
+    disk: Disk  # rooted at the node's data folder
+    board: Board
+    wall_ms: Callable[[], int]
+    open_database: Callable[[str], apsw.Connection]
+    metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+
+    @cached_property
+    def node(self) -> str:
+        return self.me.node
+
+    @cached_property
+    def settings(self) -> Settings:
+        return self.config.settings
+
+    @cached_property
+    def digests(self) -> Digests:
+        return Digests(self.config.audit_key)
+
+    @cached_property
+    def sealer(self) -> Sealer:
+        return Sealer(self.config.cluster_secret)
+
+    def store_of(self, node: str, shard: int) -> Address:
+        return Address(node, "store", shard % self.settings.stores)
+
+
+class Reboot(Exception):
+    """The node's processes must start again, from what is on disk."""

@@ -1,0 +1,92 @@
+"""The nouns of the cluster state."""
+
+from bisect import bisect_right
+from typing import Literal
+
+from msgspec import Struct
+
+from efface.config.settings import Member
+
+SLOTS = 1 << 16
+
+
+def slot_of(key: bytes) -> int:
+    return key[0] << 8 | key[1]
+
+
+def majority(count: int) -> int:
+    return count // 2 + 1
+
+
+class Node(Struct):
+    member: Member
+    incarnation: int = 1  # rises when a revoked node comes back
+    boot: int = 0  # of its latest start; 0 before the first
+    leaving: bool = False
+    revoked_at: int = 0  # a position
+
+    @property
+    def state(self) -> Literal["active", "leaving", "revoked"]:
+        return "revoked" if self.revoked_at else "leaving" if self.leaving else "active"
+
+    @property
+    def secret(self) -> str:
+        """The name under which its data key is dealt."""
+        return f"node/{self.member.name}/{self.incarnation}"
+
+
+class Shard(Struct, frozen=True):
+    """A write is acknowledged once every member has synced it."""
+
+    epoch: int  # rises with every change of members
+    term: int  # rises when the primary changes or a member may have lost something; comparable across shards
+    primary: str
+    in_sync: tuple[str, ...]  # members that have every acknowledged write, unless suspect
+    joining: tuple[str, ...]  # members that take new writes while they copy the old ones
+    suspect: tuple[str, ...]  # of `in_sync`: may have lost items, so they neither answer nor vouch for the rest
+    holders: tuple[str, ...]  # custodians: the members, and former members that may still hold a copy
+    wanted: tuple[str, ...]
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return self.in_sync + self.joining
+
+    @property
+    def trusted(self) -> tuple[str, ...]:
+        return tuple(node for node in self.in_sync if node not in self.suspect) if self.suspect else self.in_sync
+
+
+class Tenant(Struct, array_like=True, gc=False):
+    sealed_name: bytes
+    shards: tuple[int, ...] = ()  # none until its first write; the first one holds all its artifacts
+    starts: tuple[int, ...] = ()  # the first slot of each range of record keys
+    owners: tuple[int, ...] = ()  # the shard of each range
+    dim: int = 0
+    erased_at: int = 0  # the position of its latest tombstone
+    gone: bool = False
+
+    def shard_of(self, record: bytes) -> int:
+        return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
+
+
+class Token(Struct, frozen=True):
+    id: str
+    role: str
+    sealed_tenant: bytes | None
+
+
+class Dealing(Struct, frozen=True):
+    """One split of a secret. A destroyed secret has a dealing with no keepers."""
+
+    position: int
+    keepers: tuple[str, ...]
+    threshold: int
+    share_hashes: tuple[bytes, ...]
+
+
+class Obsolete(Struct, frozen=True):
+    """A replaced dealing, of which enough shares to open it may still exist."""
+
+    secret: str
+    since: int
+    dealing: Dealing

@@ -1,0 +1,241 @@
+"""The cluster state: a deterministic function of the control log, of which every process holds a copy.
+
+`apply` is the only place where it changes. It checks each command's conditions itself, so that a proposer with an
+old view can do no harm.
+"""
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from efface.control import commands as c
+from efface.control.model import SLOTS, Dealing, Node, Obsolete, Shard, Tenant, Token, majority
+from efface.control.placement import first_placement
+
+FOUNDING_TOKEN = "admin"
+_EVERYTHING = c.TARGET_KINDS.index("everything")
+
+
+class ClusterState(Struct):
+    position: int = 0
+    nodes: dict[str, Node] = {}
+    control: tuple[str, ...] = ()
+    former_control: tuple[str, ...] = ()  # until a majority of them has heard of the change
+    control_changed_at: int = 0
+    shards: list[Shard] = []
+    last_term: int = 0
+    tenants: dict[bytes, Tenant] = {}
+    next_shard: int = 0
+    tokens: dict[bytes, Token] = {}  # by the hash of their text
+    removed_tokens: list[str] = []
+    dealings: dict[str, Dealing] = {}
+    obsolete: list[Obsolete] = []
+    swept: dict[str, int] = {}
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def decode(cls, raw: bytes) -> "ClusterState":
+        return msgspec.msgpack.decode(raw, type=cls)
+
+    @property
+    def min_disks(self) -> int:
+        """How many disks must hold a write before it is acknowledged."""
+        count = sum(not node.leaving for node in self.nodes.values())
+        return 3 if count >= 5 else min(count, 2)
+
+    @property
+    def keepers(self) -> tuple[str, ...]:
+        return tuple(name for name in self.control if not self.nodes[name].revoked_at)
+
+    def usable(self, name: str) -> bool:
+        return name in self.nodes and not self.nodes[name].revoked_at
+
+    def is_destroyed(self, secret: str) -> bool:
+        """Whether every dealing of the secret before its current one can no longer be opened."""
+        return all(old.secret != secret for old in self.obsolete)
+
+    def can_revoke(self, name: str) -> bool:
+        """No key is destroyed while it may guard the last copies, or while the other keys need its keeper."""
+        if not self.usable(name):
+            return False
+        if name in self.control and len(self.keepers) - 1 < majority(len(self.control)):
+            return False
+        needed = min(2, self.min_disks)
+        return all(
+            sum(other != name for other in shard.trusted) >= needed for shard in self.shards if name in shard.holders
+        )
+
+    def apply(self, command: c.Command) -> None:
+        """Applies one command of the entry at `self.position`."""
+        match command:
+            case c.Erase():
+                tenant = self._tenant(command.tenant, command.sealed_name)
+                tenant.erased_at = self.position
+                tenant.gone |= _EVERYTHING in command.kinds
+            case c.PutTenant():
+                self._put_tenant(command)
+            case c.Found() if not self.shards:
+                self._found(command)
+            case c.Configure():
+                self._configure(command)
+            case c.Suspect():
+                self._unsettle(command.node, [command.shard], suspect=True)
+            case c.Want() if all(map(self.usable, command.nodes)):
+                self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
+            case c.Release():
+                shard, node = self.shards[command.shard], command.receipt.custodian
+                if shard.epoch == command.epoch and node not in shard.members:
+                    self.shards[command.shard] = replace(shard, holders=_without(shard.holders, node))
+            case c.Restarted() if command.node in self.nodes:
+                self._restarted(command)
+            case c.AddNode() if command.member.name not in self.nodes:
+                self.nodes[command.member.name] = Node(command.member)
+            case c.Retire() if command.node in self.nodes:
+                self.nodes[command.node].leaving = True
+            case c.Revoke() if self.can_revoke(command.node):
+                self._revoke(command)
+            case c.Rejoin():
+                self._rejoin(command)
+            case c.ChangeControl():
+                self._change_control(command)
+            case c.SettleControl() if command.position == self.control_changed_at:
+                self.former_control = ()
+            case c.Deal():
+                self._deal(command)
+            case c.Swept():
+                self.swept[command.keeper] = max(self.swept.get(command.keeper, 0), command.position)
+                self._forget_destroyed()
+            case c.AddToken() if command.id not in self.removed_tokens:
+                self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
+            case c.RemoveToken():
+                self._remove_token(command.id)
+
+    def _found(self, command: c.Found) -> None:
+        self.nodes = {member.name: Node(member) for member in command.members}
+        self.control = tuple(command.control)
+        self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
+        self.shards = [
+            Shard(0, 0, nodes[0], in_sync=nodes, joining=(), suspect=(), holders=nodes, wanted=nodes)
+            for nodes in first_placement(command.members, command.shards)
+        ]
+
+    def _tenant(self, key: bytes, sealed_name: bytes) -> Tenant:
+        if key not in self.tenants:
+            self.tenants[key] = Tenant(sealed_name)
+        return self.tenants[key]
+
+    def _put_tenant(self, command: c.PutTenant) -> None:
+        tenant = self._tenant(command.tenant, command.sealed_name)
+        if tenant.gone:
+            return
+        if not tenant.shards:
+            count = min(command.shards, len(self.shards))
+            tenant.shards = tenant.owners = tuple((self.next_shard + n) % len(self.shards) for n in range(count))
+            tenant.starts = tuple(SLOTS * n // count for n in range(count))
+            self.next_shard += count
+        tenant.dim = tenant.dim or command.dim
+
+    def _next_term(self) -> int:
+        self.last_term += 1
+        return self.last_term
+
+    def _configure(self, command: c.Configure) -> None:
+        shard, members = self.shards[command.shard], command.in_sync + command.joining
+        if shard.epoch == command.epoch and all(map(self.usable, members)):
+            self.shards[command.shard] = replace(
+                shard,
+                epoch=shard.epoch + 1,
+                term=shard.term if command.primary == shard.primary else self._next_term(),
+                primary=command.primary,
+                in_sync=command.in_sync,
+                joining=command.joining,
+                suspect=command.suspect,
+                holders=tuple(dict.fromkeys(shard.holders + members)),
+            )
+
+    def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
+        """Starts a new term in these shards of the node, so that their members are compared again."""
+        term = self._next_term()
+        for number in numbers:
+            shard = self.shards[number]
+            if node in shard.members:
+                doubted = (node,) if suspect and node in shard.trusted else ()
+                shard = replace(shard, epoch=shard.epoch + 1, term=term, suspect=shard.suspect + doubted)
+                if shard.trusted and shard.primary in shard.suspect:
+                    shard = replace(shard, primary=shard.trusted[0])
+                self.shards[number] = shard
+
+    def _restarted(self, command: c.Restarted) -> None:
+        node = self.nodes[command.node]
+        if node.boot and node.boot != command.boot:
+            self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
+        node.boot = command.boot
+
+    def _revoke(self, command: c.Revoke) -> None:
+        name, node = command.node, self.nodes[command.node]
+        if node.incarnation != command.incarnation:
+            return
+        node.revoked_at = self.position
+        term = self._next_term()
+        for number, shard in enumerate(self.shards):
+            if name in shard.members:
+                shard = replace(
+                    shard,
+                    term=term,
+                    primary=_without(shard.trusted, name)[0] if shard.primary == name else shard.primary,
+                    in_sync=_without(shard.in_sync, name),
+                    joining=_without(shard.joining, name),
+                    suspect=_without(shard.suspect, name),
+                    epoch=shard.epoch + 1,
+                )
+            self.shards[number] = shard
+        self._replace_dealing(node.secret, Dealing(self.position, (), 0, ()))
+
+    def _rejoin(self, command: c.Rejoin) -> None:
+        node = self.nodes.get(command.node)
+        if not node or node.leaving or not node.revoked_at or node.incarnation != command.incarnation:
+            return
+        if self.is_destroyed(node.secret):
+            node.revoked_at, node.incarnation = 0, node.incarnation + 1
+
+    def _change_control(self, command: c.ChangeControl) -> None:
+        if self.control == command.before and not self.former_control and all(n in self.nodes for n in command.after):
+            self.former_control, self.control, self.control_changed_at = self.control, command.after, self.position
+
+    def _deal(self, command: c.Deal) -> None:
+        current = self.dealings.get(command.secret)
+        if (current.position if current else 0) == command.replaces and (not current or current.keepers):
+            dealing = Dealing(self.position, command.keepers, command.threshold, command.share_hashes)
+            self._replace_dealing(command.secret, dealing)
+
+    def _replace_dealing(self, secret: str, dealing: Dealing) -> None:
+        if secret in self.dealings:
+            self.obsolete.append(Obsolete(secret, self.position, self.dealings[secret]))
+        self.dealings[secret] = dealing
+        self._forget_destroyed()
+
+    def _forget_destroyed(self) -> None:
+        """A revoked node stops being a custodian only when too few shares of its key are left to open it."""
+        self.obsolete = [
+            old
+            for old in self.obsolete
+            if sum(self.swept.get(keeper, 0) < old.since for keeper in old.dealing.keepers) >= old.dealing.threshold
+        ]
+        for name, node in self.nodes.items():
+            if node.revoked_at and self.is_destroyed(node.secret):
+                self.shards = [
+                    replace(shard, holders=_without(shard.holders, name)) if name in shard.holders else shard
+                    for shard in self.shards
+                ]
+
+    def _remove_token(self, token_id: str) -> None:
+        left = {token_hash: token for token_hash, token in self.tokens.items() if token.id != token_id}
+        if len(left) < len(self.tokens) and any(t.role == "admin" and not t.sealed_tenant for t in left.values()):
+            self.tokens = left
+            self.removed_tokens.append(token_id)
+
+
+def _without(nodes: tuple[str, ...], node: str) -> tuple[str, ...]:
+    return tuple(other for other in nodes if other != node)

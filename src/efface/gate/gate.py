@@ -1,0 +1,32 @@
+"""The one gate. Every read of content, in any process, asks it first.
+
+A tombstone becomes dead bits in each replica's index and rows (shard/slice.py), which every read tests. The gate
+decides whether those bits are new enough to trust. The caller's state must be fresh: by a round, or by having reached
+the position of another process's round.
+"""
+
+from enum import Enum
+
+from efface.control.mirror import Mirror
+from efface.control.model import Tenant
+
+
+class Verdict(Enum):
+    OPEN = "open"
+    LAGGING = "lagging"  # the replica has yet to apply one of the tenant's tombstones
+    CLOSED = "closed"  # this node has no replica that may answer
+
+
+class Gate:
+    def __init__(self, mirror: Mirror) -> None:
+        env = mirror.env
+        self._state, self._board, self._node, self._stores = mirror.state, env.board, env.node, env.settings.stores
+
+    def check(self, tenant: Tenant, shard: int) -> Verdict:
+        # A replica that has left the in-sync set may not know that a subject was added to a record. Leaving is in the
+        # same log as erasures, so a state that holds the erasure also shows the leaving.
+        if not self._board.serving(shard) & 1 or self._node not in self._state.shards[shard].trusted:
+            return Verdict.CLOSED
+        if self._board.applied(shard % self._stores) < tenant.erased_at:
+            return Verdict.LAGGING
+        return Verdict.OPEN

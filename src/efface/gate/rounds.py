@@ -1,0 +1,164 @@
+"""The freshness round: afterwards, this process has applied all that was announced before the round began.
+
+All requests that wait share one round. A round asks only as many witnesses as it needs, and the rest when one is slow.
+It runs on callbacks, since it is on the path of every search.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from efface.control.mirror import Mirror
+from efface.control.model import majority
+from efface.errors import Overloaded
+from efface.gate.witness import Witness
+from efface.net.rpc import ANY, Address
+
+WAITING = 4096
+WAITING_URGENT = 4096
+GAP_S = 0.001  # between the starts of rounds, so that under load each is shared
+HEDGE_S = 0.004
+ROUND_S = 0.5
+CATCH_UP_S = 1.0
+
+_ASK = Witness(0)
+
+Callback = Callable[[bool], None]
+
+
+class _Round:
+    __slots__ = ("asked", "callbacks", "control", "head", "missing", "timer", "unasked")
+
+    def __init__(self, callbacks: list[Callback]) -> None:
+        self.callbacks = callbacks
+        self.control: tuple[str, ...] = ()
+        self.head = self.missing = 0
+        self.asked: list[str] = []  # and not yet answered
+        self.unasked: list[str] = []
+        self.timer: asyncio.TimerHandle | None = None
+
+
+class Rounds:
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._loop = asyncio.get_running_loop()
+        self._urgent: list[Callback] = []
+        self._waiting: list[Callback] = []
+        self._busy = False
+        self._started_s = -GAP_S
+        self._round: _Round | None = None
+        self._control: tuple[str, ...] = ()
+        self._peers: list[str] = []  # those that answered promptly come first
+        self.head = 0  # the highest position that a round has learnt
+        self.succeeded_s: float | None = None
+        mirror.on_entry.append(self._entry_applied)
+
+    def when_fresh(self, callback: Callback, urgent: bool = False) -> None:
+        """Calls back, with whether it succeeded, after a round that begins after this call."""
+        queue, limit = (self._urgent, WAITING_URGENT) if urgent else (self._waiting, WAITING)
+        if len(queue) >= limit:
+            raise Overloaded("too many requests wait for a freshness round")
+        queue.append(callback)
+        if not self._busy:
+            self._schedule()
+
+    def _schedule(self) -> None:
+        self._busy = True
+        wait_s = self._started_s + GAP_S - self._loop.time()
+        if wait_s > GAP_S / 2:
+            self._loop.call_later(wait_s, self._start)
+        else:
+            self._loop.call_soon(self._start)
+
+    def _start(self) -> None:
+        self._started_s = self._loop.time()
+        callbacks, self._urgent, self._waiting = self._urgent + self._waiting, [], []
+        self._env.metrics["efface_freshness_rounds_total"] += 1
+        self._ask_quorum(callbacks)
+
+    def _ask_quorum(self, callbacks: list[Callback]) -> None:
+        self._round = this = _Round(callbacks)
+        this.control = control = self._state.control
+        if not control:
+            return self._end(this, False)
+        if control != self._control:
+            peers = [name for name in control if name != self._env.node]
+            turn = (self._env.boot + self._env.me.slot) % max(len(peers), 1)  # spreads the asking over the witnesses
+            self._control, self._peers = control, peers[turn:] + peers[:turn]
+        this.missing = majority(len(control))
+        if len(self._peers) < len(control) and (own := self._env.board.witnessed()):
+            this.head, this.missing = own, this.missing - 1
+        if not this.missing:
+            return self._learnt(this)
+        if len(self._peers) < this.missing:
+            return self._end(this, False)
+        this.unasked = self._peers[this.missing :]
+        this.timer = self._loop.call_later(HEDGE_S, self._hedge, this)
+        return self._ask(this, self._peers[: this.missing])
+
+    def _ask(self, this: _Round, nodes: list[str]) -> None:
+        this.asked += nodes
+        for node in nodes:
+            reply = asyncio.ensure_future(self._env.net.call(Address(node, "serve", ANY), _ASK, ROUND_S))
+            reply.add_done_callback(partial(self._answered, this, node))
+
+    def _hedge(self, this: _Round) -> None:
+        nodes, this.unasked = this.unasked, []
+        self._peers.sort(key=this.asked.__contains__)
+        self._ask(this, nodes)
+
+    def _answered(self, this: _Round, node: str, reply: asyncio.Future[int]) -> None:
+        position = 0 if reply.cancelled() or reply.exception() else reply.result()
+        if this is not self._round or not this.missing:
+            return
+        if position:
+            this.head, this.missing = max(this.head, position), this.missing - 1
+        elif this.unasked:
+            self._hedge(this)
+        this.asked.remove(node)
+        if not this.missing:
+            self._learnt(this)
+        elif len(this.asked) + len(this.unasked) < this.missing:
+            self._end(this, False)
+
+    def _learnt(self, this: _Round) -> None:
+        if this.timer:
+            this.timer.cancel()
+        self.head = max(self.head, this.head)
+        if self._state.position >= this.head:
+            self._applied(this)
+        else:
+            self._mirror.chase(this.head)
+            this.timer = self._loop.call_later(CATCH_UP_S, self._end, this, False)
+
+    def _entry_applied(self) -> None:
+        this = self._round
+        if this and not this.missing and self._state.position >= this.head:
+            self._round = None
+            self._loop.call_soon(self._applied, this)
+
+    def _applied(self, this: _Round) -> None:
+        if self._state.control == this.control:
+            self._end(this, self._mirror.booted)
+        else:  # later announcements may have gone to the new control nodes alone
+            if this.timer:
+                this.timer.cancel()
+            callbacks, this.callbacks = this.callbacks, []
+            if callbacks:
+                self._ask_quorum(callbacks)
+
+    def _end(self, this: _Round, fresh: bool) -> None:
+        if this.timer:
+            this.timer.cancel()
+        callbacks, this.callbacks = this.callbacks, []
+        if not callbacks:
+            return
+        self._round, self._busy = None, False
+        if fresh:
+            self.succeeded_s = self._loop.time()
+        else:
+            self._env.metrics["efface_freshness_failures_total"] += 1
+        if self._urgent or self._waiting:
+            self._schedule()
+        for callback in callbacks:
+            callback(fresh)

@@ -1,0 +1,65 @@
+"""Witnesses remember the highest position announced to them.
+
+An erasure is reported only after `announce`, and a read starts with a round (rounds.py). Both reach a majority of the
+control nodes, so the round meets a witness that has heard of the erasure. No clock or leader takes part.
+"""
+
+import asyncio
+
+from efface.control.environment import Environment
+from efface.control.model import majority
+from efface.control.state import ClusterState
+from efface.errors import Unavailable
+from efface.net.rpc import ANY, Address, Call
+
+ANNOUNCE_S = 1.0
+
+
+class Witness(Call[int]):
+    """Announces a position, and asks for the highest one. The reply is 0 from a witness that may have forgotten."""
+
+    position: int
+
+
+def serve_witness(env: Environment) -> None:
+    """Every serving process answers for its node. They share what they hear through the board."""
+    board, worker = env.board, env.me.slot
+
+    def witness(call: Witness) -> int:
+        board.announce(worker, call.position)
+        return board.witnessed()
+
+    env.net.handle(Witness, witness)
+
+
+class Announcer:
+    def __init__(self, env: Environment, state: ClusterState) -> None:
+        self._env, self._state = env, state
+        self.announced = 0
+
+    async def announce(self, position: int) -> None:
+        """Returns once every later round will learn of this position, which the state must have reached."""
+        if position <= self.announced:
+            return
+        # While the control nodes change, readers may be asking either set.
+        quorums = [nodes for nodes in (self._state.control, self._state.former_control) if nodes]
+        heard: set[str] = set()
+        asked = dict.fromkeys(node for nodes in quorums for node in nodes)
+        done: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+        def answered(node: str, reply: asyncio.Future[int]) -> None:
+            del asked[node]
+            if not reply.cancelled() and not reply.exception():
+                heard.add(node)
+            if done.done():
+                return
+            if all(len(heard.intersection(nodes)) >= majority(len(nodes)) for nodes in quorums):
+                done.set_result(None)
+            elif not asked:
+                done.set_exception(Unavailable("a majority of the control nodes cannot be reached"))
+
+        for node in asked:
+            reply = asyncio.ensure_future(self._env.net.call(Address(node, "serve", ANY), Witness(position), ANNOUNCE_S))
+            reply.add_done_callback(lambda reply, node=node: answered(node, reply))  # type: ignore[misc]
+        await done
+        self.announced = max(self.announced, position)

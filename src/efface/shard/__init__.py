@@ -1,0 +1,1 @@
+"""Replicas: what enters them, how they agree, and what they answer."""

@@ -1,0 +1,204 @@
+"""Publishing artifacts, at the primary of the tenant's first shard, which holds them all.
+
+Lineage is flattened here, once: an artifact's sources are its parent records and the sources of its parent artifacts,
+at the versions that were read. Records of other shards take part through SOURCE items, whose subjects only grow.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from efface.api.limits import SOURCES
+from efface.errors import Refused
+from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
+from efface.lineage.encoding import decode, encode
+from efface.shard import calls
+from efface.shard.primary import Primary
+from efface.shard.records import as_source, united
+from efface.shard.routing import ask_primary
+from efface.shard.slice import STEP_ITEMS, Slice
+from efface.tasks import attempt_all, paced
+
+DESCRIBE_KEYS = 512
+
+
+async def add_sources(primary: Primary, call: calls.AddSources) -> None:
+    await primary.writable()
+    merge_sources(primary, primary.slice(call.tenant), call.sources)
+    await primary.committed()
+
+
+def merge_sources(primary: Primary, held: Slice, sources: Iterable[Item]) -> None:
+    catalog = held.catalog
+    stamp, number = primary.last_stamp(held), primary.last_number(held)
+    changed: dict[bytes, Item] = {}
+    for source in sources:
+        head = source.head
+        old = changed[head.key].head if head.key in changed else catalog.heads.get(head.key)
+        if old is None:
+            number += 1
+            head = replace(head, number=number)
+        elif catalog.is_dead(old) or old.kind is not Kind.SOURCE:
+            continue
+        else:
+            head = replace(old, subjects=united(old.subjects, head.subjects), version=max(old.version, head.version))
+            if head == old:
+                continue
+        stamp += 1
+        changed[head.key] = Item(replace(head, stamp=stamp, job=""), source.body)
+    primary.put(held, list(changed.values()))
+
+
+class Abroad:
+    """What the other shards of a tenant say of their records. Each that is alive gets a SOURCE item here."""
+
+    def __init__(self) -> None:
+        self.items: dict[bytes, Item | None] = {}
+        self.unreachable: set[bytes] = set()
+
+    async def ask(self, primary: Primary, tenant: bytes, keys: Iterable[bytes], with_content: bool = False) -> "Abroad":
+        known, here = primary.state.tenants[tenant], primary.replica.number
+        if len(known.shards) == 1:
+            return self
+        by_shard: dict[int, list[bytes]] = {}
+        for key in dict.fromkeys(keys):
+            if (shard := known.shard_of(key)) != here:
+                by_shard.setdefault(shard, []).append(key)
+
+        async def ask_shard(shard: int, keys: list[bytes]) -> None:
+            self.unreachable.update(keys)
+            async for some in paced(keys, DESCRIBE_KEYS):
+                found = await ask_primary(primary.mirror, shard, calls.Describe, tenant, some, with_content)
+                async for alive in paced((item for item in found if item and not item.head.buried), STEP_ITEMS):
+                    merge_sources(primary, primary.slice(tenant), map(as_source, alive))
+                self.items.update(zip(some, found, strict=True))
+                self.unreachable.difference_update(some)
+
+        await attempt_all(ask_shard(*each) for each in by_shard.items())
+        return self
+
+    def verdict(self, held: Slice, key: bytes) -> calls.Status:
+        """Whether a record, here or abroad, may be a parent."""
+        head = held.catalog.heads.get(key)
+        if head and held.catalog.is_dead(head):
+            return "erased"
+        if key in self.unreachable:
+            return "unavailable"
+        if key in self.items:
+            item = self.items[key]
+            return "unknown_parent" if item is None else "erased" if item.head.buried else "stored"
+        return "stored" if head else "unknown_parent"
+
+
+async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[calls.Outcome]:
+    await primary.writable()
+    tenant = primary.state.tenants[call.tenant]
+    abroad = await Abroad().ask(primary, call.tenant, (key for draft in call.drafts for key in draft.records))
+    if not tenant.gone:
+        _check_size(primary, primary.slice(call.tenant), call.drafts)
+    outcomes: list[calls.Outcome] = []
+    for draft in call.drafts:
+        if tenant.gone:
+            return [("erased", None)] * len(call.drafts)
+        with primary.replica.guard(call.tenant):
+            outcomes.append(_publish(primary, primary.slice(call.tenant), draft, abroad))
+        await asyncio.sleep(0)
+    await primary.committed()
+    return outcomes
+
+
+def _check_size(primary: Primary, held: Slice, drafts: list[calls.ArtifactDraft]) -> None:
+    """Refuses the whole call before any of it is stored."""
+    if held.catalog.records + len(held.catalog.heads) <= SOURCES:
+        return
+    for at, draft in enumerate(drafts):
+        with primary.replica.guard(held.tenant):
+            parents = held.shelf.get_many([key for key, _ in draft.artifacts if key in held.catalog.heads])
+        if len(draft.records) + len(_inherited(parents)) > SOURCES:
+            raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
+
+
+def _inherited(parents: Sequence[Item]) -> np.ndarray[tuple[int], np.dtype[np.uint64]]:
+    return np.unique(np.concatenate([decode(b""), *(decode(parent.head.sources) for parent in parents)]))
+
+
+def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.Status | None:
+    catalog = held.catalog
+    found = {abroad.verdict(held, key) for key in draft.records}
+    if "unknown_parent" in found:  # a record that was erased before it ever came
+        found |= {"erased"} if held.fittings.door.tombstones(held.tenant, [Head(key, Kind.RECORD) for key in draft.records]) else set()  # fmt: skip
+    below = catalog.descendants(draft.key)
+    for key, version in draft.artifacts:
+        head = catalog.heads.get(key)
+        if key in below:
+            found.add("cycle")
+        elif head is None or not head.version:
+            found.add("unknown_parent")
+        elif version != head.version:
+            found.add("stale_parent")
+        elif catalog.is_dead(head):
+            found.add("erased")
+        elif head.job:
+            found.add("stale_parent")
+    ranking: tuple[calls.Status, ...] = ("erased", "cycle", "unknown_parent", "stale_parent", "unavailable")
+    return next((status for status in ranking if status in found), None)
+
+
+def _publish(primary: Primary, held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.Outcome:
+    if refusal := _refusal(held, draft, abroad):
+        return refusal, None
+    catalog = held.catalog
+    item = derive(primary, held, draft)
+    known = catalog.heads.get(draft.key)
+    if known and not catalog.is_dead(known):
+        old = held.shelf.get(draft.key)
+        if _repeats(held, old, item, draft):
+            primary.put(held, [], [old])
+            return "stored", None if old.head.job else old.head.version
+    primary.put(held, [item])
+    return "stored", item.head.version if draft.content else None
+
+
+def _repeats(held: Slice, old: Item, new: Item, draft: calls.ArtifactDraft) -> bool:
+    if draft.content or old.head.job:
+        return old.body == new.body and old.head.sources == new.head.sources
+    # Asking again for a build changes nothing, unless a parent record has changed since.
+    return (
+        old.body is not None
+        and replace(old.body, chunks=[]) == new.body
+        and old.head.sources == new.head.sources
+        and all(held.catalog.heads[key].stamp < old.head.stamp for key in draft.records)
+    )
+
+
+def derive(primary: Primary, held: Slice, draft: calls.ArtifactDraft) -> Item:
+    """The next version of an artifact whose parents are all alive and current, or its job if it has no content."""
+    heads = held.catalog.heads
+    numbers = np.array([heads[key].number for key in draft.records], np.uint64)
+    sources = records = encode(numbers)
+    artifacts = sorted(set(draft.artifacts))
+    if artifacts:
+        sources = encode(np.concatenate([numbers, _inherited(held.shelf.get_many([key for key, _ in artifacts]))]))
+    detail = encode_detail(ArtifactDetail(draft.recipe, None if records == sources else records, artifacts))
+    version = heads[draft.key].version if draft.key in heads else 0
+    chunks: list[Chunk] = [draft.content] if draft.content else []
+    head = Head(
+        draft.key,
+        Kind.ARTIFACT,
+        primary.last_stamp(held) + 1,
+        primary.next_version(version) if chunks else version,
+        sources=sources,
+        chunks=len(chunks),
+        job="" if chunks else draft.recipe,
+    )
+    return Item(head, Body(draft.id, draft.label, chunks, detail))
+
+
+def parents_of(held: Slice, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
+    """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
+    detail, catalog = artifact_detail(body.detail), held.catalog
+    numbers = decode(item.head.sources if detail.records is None else detail.records).tolist()
+    artifacts = [(key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)]
+    return catalog.keys_of(numbers), artifacts

@@ -1,0 +1,155 @@
+"""Calls to a store process."""
+
+from typing import Generic, Literal
+
+from msgspec import Struct
+
+from efface.items import Chunk, Item
+from efface.net.rpc import Call, Reply
+
+
+class ToShard(Call[Reply], Generic[Reply]):
+    shard: int
+    position: int  # the callee first applies the log this far
+
+
+# From a primary to the other members
+
+
+class FromPrimary(ToShard[Reply], Generic[Reply]):
+    term: int
+    link: int  # rises each time that the primary takes this member on
+
+
+class Change(Struct, array_like=True, gc=False):
+    tenant: bytes
+    items: list[Item]
+    drops: list[bytes]
+
+
+class Replicate(FromPrimary[None]):
+    """The reply says that the changes are synced. With no changes it is a heartbeat."""
+
+    batch: int
+    changes: list[Change]
+
+
+class Fingerprints(FromPrimary[dict[bytes, int]]):
+    """One for each tenant."""
+
+
+class Buckets(FromPrimary[tuple[list[int], int]]):
+    """The fingerprint of each bucket of one tenant, and its number of items."""
+
+    tenant: bytes
+
+
+class Marks(FromPrimary[dict[bytes, int]]):
+    tenant: bytes
+    buckets: list[int]
+
+
+class Fetch(FromPrimary[list[Item]]):
+    """The items of the first of these keys, as many as fit in one batch."""
+
+    tenant: bytes
+    keys: list[bytes]
+
+
+class Probe(ToShard[None]):
+    """Could this node join the shard now?"""
+
+
+# To a primary
+
+Status = Literal["stored", "erased", "conflict", "unknown_parent", "stale_parent", "cycle", "unavailable"]
+Outcome = tuple[Status, int | None]  # and the version
+
+
+class ToPrimary(ToShard[Reply], Generic[Reply]):
+    term: int  # a call that comes late must not act in a later term, after its caller has tried again
+    tenant: bytes
+
+
+class WriteRecords(ToPrimary[list[Outcome]]):
+    drafts: list[Item]
+    if_versions: list[int | None]
+
+
+class ArtifactDraft(Struct, array_like=True, gc=False):
+    key: bytes
+    id: str
+    label: str
+    recipe: str
+    records: list[bytes]
+    artifacts: list[tuple[bytes, int]]
+    content: Chunk | None
+
+
+class WriteArtifacts(ToPrimary[list[Outcome]]):
+    drafts: list[ArtifactDraft]
+
+
+class Describe(ToPrimary[list[Item | None]]):
+    """These records as committed: None if unknown, and buried if erased."""
+
+    keys: list[bytes]
+    with_content: bool
+
+
+class AddSources(ToPrimary[None]):
+    sources: list[Item]
+
+
+# To any replica that may answer
+
+
+class Read(ToShard[Reply], Generic[Reply]):
+    tenant: bytes
+
+
+class GetRecord(Read[Item | None]):
+    key: bytes
+
+
+class ReadArtifact(Struct, array_like=True):
+    item: Item
+    records: list[str]
+    artifacts: list[tuple[str, int]]
+
+
+class GetArtifact(Read[ReadArtifact | None]):
+    key: bytes
+
+
+class TopPhrases(Read[list[tuple[str, int]]]):
+    prefix: str
+    count: int
+
+
+class CountPhrases(Read[list[int]]):
+    phrases: list[str]
+
+
+class Reached(Struct, array_like=True):
+    records: int = 0
+    chunks: int = 0
+    artifacts: int = 0
+    subjects: set[bytes] = set()
+
+
+class Preview(Read[list[Reached]]):
+    """What erasing each target would reach in this shard."""
+
+    targets: list[bytes]
+
+
+class ListReached(Read[list[tuple[bytes, bool, str]]]):
+    """The key, whether it is an artifact, and the id of what a target reaches, in order of key."""
+
+    target: bytes
+    after: bytes
+    limit: int
+
+
+REMOVED = ("records", "chunks", "suggest_phrases", "jobs", "summaries_removed", "summaries_rebuilt")

@@ -1,0 +1,185 @@
+"""The heads of one slice, in memory: who is alive, what descends from what, and a fingerprint to compare replicas by.
+
+An item is *doomed* from the moment that a tombstone reaches it until it is buried on disk. Doomed or buried, it is dead.
+"""
+
+import sys
+from array import array
+from collections.abc import Iterable, Iterator
+
+from msgspec.structs import replace
+
+from efface.digests import DIGEST_BYTES, unpack
+from efface.items import Head, Item, Kind, artifact_detail
+from efface.lineage.ancestry import Ancestry
+
+BUCKETS = 256
+TERM_SHIFT = 32
+_WORD = (1 << 64) - 1
+_PLACE = (1 << TERM_SHIFT) - 1
+
+
+def bucket_of(key: bytes) -> int:
+    return key[2]  # the first two bytes choose the shard
+
+
+class Catalog:
+    def __init__(self) -> None:
+        self.heads: dict[bytes, Head] = {}  # without `sources`, which `ancestry` holds more compactly
+        self.doomed: dict[bytes, None] = {}
+        self.dead_numbers: set[int] = set()
+        self.ancestry = Ancestry()
+        self.recipes: dict[bytes, str] = {}
+        self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
+        self.children: dict[bytes, dict[bytes, None]] = {}
+        self.waiting: dict[bytes, str] = {}  # the recipe of each item's job
+        self.fingerprints = array("Q", bytes(8 * BUCKETS))
+        self.last_stamp = self.last_number = 0
+        self.records = self.chunks = self.artifacts = 0  # that are alive
+        self.lineage_disk_bytes = 0
+        self._keys_by_number: dict[int, list[bytes | None]] = {}  # by term, then by place
+        self._keys_by_subject: dict[bytes, list[bytes]] = {}
+
+    def is_dead(self, head: Head) -> bool:
+        return head.buried or head.key in self.doomed
+
+    def readable(self, key: bytes) -> Head | None:
+        """The head, if the item has content that may be shown."""
+        head = self.heads.get(key)
+        return None if head is None or self.is_dead(head) or (head.job and head.kind is Kind.ARTIFACT) else head
+
+    def has_future(self, artifact: bytes) -> bool:
+        head = self.heads.get(artifact)
+        return head is None or artifact in self.recipes or not self.is_dead(head)  # None: not copied here yet
+
+    def mark(self, head: Head) -> int:
+        """Replicas that have the same mark for a key hold the same item."""
+        return head.stamp << 1 | self.is_dead(head)
+
+    def fingerprint(self) -> int:
+        return sum(self.fingerprints) & _WORD
+
+    def key_of(self, number: int) -> bytes | None:
+        keys = self._keys_by_number.get(number >> TERM_SHIFT, ())
+        return keys[number & _PLACE] if number & _PLACE < len(keys) else None
+
+    def keys_of(self, numbers: list[int]) -> list[bytes]:
+        """The keys of those numbers that are alive."""
+        dead = self.dead_numbers
+        return [key for number in numbers if number not in dead and (key := self.key_of(number))]
+
+    def numbered_after(self, number: int) -> Iterator[bytes]:
+        for term in sorted(self._keys_by_number):
+            if term >= number >> TERM_SHIFT:
+                first = (number & _PLACE) + 1 if term == number >> TERM_SHIFT else 0
+                yield from filter(None, self._keys_by_number[term][first:])
+
+    def covered_by(self, target: bytes) -> list[Head]:
+        """The records and sources, dead ones too, of a subject or of a record's own digest."""
+        keys = self._keys_by_subject.get(target) or ((target,) if target in self.heads else ())
+        return [self.heads[key] for key in keys]
+
+    def descendants(self, artifact: bytes) -> dict[bytes, None]:
+        """The artifact, and all that name it as a parent, at any depth."""
+        found, queue = {artifact: None}, [artifact]
+        while queue:
+            fresh = [child for child in self.children.get(queue.pop(), ()) if child not in found]
+            found |= dict.fromkeys(fresh)
+            queue += fresh
+        return found
+
+    def lineage_bytes(self) -> int:
+        """All the memory that serves only to find what an erasure reaches."""
+        by_number = sum(map(sys.getsizeof, self._keys_by_number.values()))
+        return self.ancestry.nbytes + by_number
+
+    def enter(self, item: Item) -> None:
+        """Adds an item in place of any other with its key."""
+        head = item.head
+        key = head.key
+        if key in self.heads:
+            self.remove(key)
+        if head.kind is Kind.ARTIFACT:
+            self._enter_artifact(item)
+            head = replace(head, sources=b"", number=len(head.sources))  # artifacts have no number of their own
+            self.lineage_disk_bytes += head.number
+        elif head.number:
+            self._enter_source(head)
+        self.heads[key] = head
+        if head.job:
+            self.waiting[key] = head.job
+        if head.stamp > self.last_stamp:
+            self.last_stamp = head.stamp
+        self._count(head, head.buried, 1)
+
+    def _enter_source(self, head: Head) -> None:
+        number, key = head.number, head.key
+        keys, place = self._keys_by_number.setdefault(number >> TERM_SHIFT, [None]), number & _PLACE
+        if place >= len(keys):
+            keys += [None] * (place + 1 - len(keys))
+            self.last_number = max(self.last_number, number)
+        keys[place] = key
+        for subject in (head.subjects,) if len(head.subjects) == DIGEST_BYTES else unpack(head.subjects):
+            self._keys_by_subject.setdefault(subject, []).append(key)
+        if head.buried:
+            self.dead_numbers.add(number)
+
+    def _enter_artifact(self, item: Item) -> None:
+        key = item.head.key
+        if item.head.sources:
+            self.ancestry.set(key, item.head.sources)
+        if item.body:
+            detail = artifact_detail(item.body.detail)
+            if detail.recipe:
+                self.recipes[key] = sys.intern(detail.recipe)
+            if detail.artifacts:
+                self.parents[key] = tuple(parent for parent, _ in detail.artifacts)
+                for parent in self.parents[key]:
+                    self.children.setdefault(parent, {})[key] = None
+
+    def remove(self, key: bytes) -> None:
+        head = self.heads.pop(key)
+        self._count(head, self.is_dead(head), -1)
+        self.doomed.pop(key, None)
+        self.waiting.pop(key, None)
+        if head.kind is Kind.ARTIFACT:
+            if head.number:
+                self.ancestry.remove(key)
+            self.lineage_disk_bytes -= head.number
+            self.recipes.pop(key, None)
+            for parent in self.parents.pop(key, ()):
+                del self.children[parent][key]
+                if not self.children[parent]:
+                    del self.children[parent]
+        elif head.number:
+            self._keys_by_number[head.number >> TERM_SHIFT][head.number & _PLACE] = None
+            self.dead_numbers.discard(head.number)
+            for subject in unpack(head.subjects):
+                self._keys_by_subject[subject].remove(key)
+                if not self._keys_by_subject[subject]:
+                    del self._keys_by_subject[subject]
+
+    def doom(self, keys: Iterable[bytes]) -> None:
+        """A buried artifact that waits for a rebuild can be doomed again, since its last parent may have gone."""
+        for key in keys:
+            head = self.heads[key]
+            if not self.is_dead(head):
+                self._count(head, False, -1)
+                self._count(head, True, 1)
+            self.doomed[key] = None
+            if head.kind is not Kind.ARTIFACT:
+                self.dead_numbers.add(head.number)
+                self.waiting.pop(key, None)
+            elif key in self.recipes:
+                self.waiting[key] = self.recipes[key]
+
+    def _count(self, head: Head, dead: bool, sign: int) -> None:
+        key = head.key
+        term = (int.from_bytes(key[8:]) | 1) * (head.stamp << 1 | dead)
+        self.fingerprints[key[2]] = (self.fingerprints[key[2]] + sign * term) & _WORD
+        if not dead:
+            if head.kind is Kind.RECORD:
+                self.records += sign
+                self.chunks += sign * head.chunks
+            elif head.kind is Kind.ARTIFACT:
+                self.artifacts += sign

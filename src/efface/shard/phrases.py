@@ -1,0 +1,69 @@
+"""One slice's autocomplete list. A phrase is here only while a living record supports it."""
+
+import heapq
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Sequence
+
+_BLOCK = 512
+_LAST = "\U0010ffff"
+
+
+class Phrases:
+    """Phrases in case-folded order, in blocks that each know a bound on their counts, so that a short prefix of a
+    long list opens only the few blocks that can hold its best."""
+
+    def __init__(self) -> None:
+        self.by_record: dict[bytes, tuple[str, ...]] = {}
+        self.counts: dict[str, int] = {}
+        self._blocks: list[list[tuple[str, str]]] = [[]]
+        self._splits: list[tuple[str, str]] = []  # no entry of a block is below the split before it
+        self._bounds: list[int] = [0]
+
+    def add(self, record: bytes, phrases: Sequence[str]) -> None:
+        self.by_record[record] = tuple(dict.fromkeys(phrases))
+        for phrase in self.by_record[record]:
+            count = self.counts[phrase] = self.counts.get(phrase, 0) + 1
+            entry = (phrase.casefold(), phrase)
+            at = bisect_right(self._splits, entry)
+            self._bounds[at] = max(self._bounds[at], count)
+            if count == 1:
+                insort(self._blocks[at], entry)
+                if len(self._blocks[at]) > 2 * _BLOCK:
+                    self._split(at)
+
+    def _split(self, at: int) -> None:
+        block = self._blocks[at]
+        self._blocks[at : at + 1] = halves = [block[:_BLOCK], block[_BLOCK:]]
+        self._bounds[at : at + 1] = [max(self.counts[phrase] for _, phrase in half) for half in halves]
+        self._splits.insert(at, block[_BLOCK])
+
+    def remove(self, record: bytes) -> None:
+        for phrase in self.by_record.pop(record, ()):
+            self.counts[phrase] -= 1
+            if not self.counts[phrase]:
+                del self.counts[phrase]
+                entry = (phrase.casefold(), phrase)
+                at = bisect_right(self._splits, entry)
+                block = self._blocks[at]
+                del block[bisect_left(block, entry)]
+                # A split is a copy of a phrase, and must go with it.
+                if not block and self._splits:
+                    del self._blocks[at], self._bounds[at], self._splits[max(at - 1, 0)]
+                elif at:
+                    self._splits[at - 1] = block[0]
+
+    def top(self, prefix: str, count: int) -> list[tuple[str, int]]:
+        """The most supported phrases with this prefix, whatever its case; among equals, in order."""
+        low, high = (prefix.casefold(), ""), (prefix.casefold() + _LAST, _LAST)
+        span = range(bisect_right(self._splits, low), bisect_right(self._splits, high) + 1)
+        best: list[tuple[int, tuple[str, str]]] = []
+        for at in sorted(span, key=lambda at: -self._bounds[at]):
+            block = self._blocks[at]
+            if len(best) == count and best[-1] < (-self._bounds[at], block[0]):
+                break
+            matches = block[bisect_left(block, low) : bisect_right(block, high)]
+            best = heapq.nsmallest(count, best + [(-self.counts[entry[1]], entry) for entry in matches])
+        return [(entry[1], -negated) for negated, entry in best]
+
+    def listed(self) -> list[str]:
+        return [phrase for block in self._blocks for _, phrase in block]

@@ -1,0 +1,24 @@
+"""Removes the bytes of all that is dead or replaced in a slice, from its files and from its index."""
+
+import asyncio
+from itertools import islice
+
+from efface.shard.slice import STEP_ITEMS, Slice
+
+
+async def purge(held: Slice) -> None:
+    async with held.upkeep:
+        await purge_locked(held)
+
+
+async def purge_locked(held: Slice) -> None:
+    doomed, metrics = held.catalog.doomed, held.fittings.env.metrics
+    while doomed and not held.closed:
+        held.admit(held.export(list(islice(doomed, STEP_ITEMS // 2))))
+        await asyncio.sleep(0)
+    if held.closed:
+        return
+    # No turn of the event loop comes between the last burial and this, so the files are cut at a whole lineage.
+    metrics["efface_purge_bytes_written_total"] += await held.shelf.shred()
+    if not held.closed:
+        await held.index.purge()

@@ -1,0 +1,264 @@
+"""One shard's copy on this node, and its side of replication as a backup.
+
+A backup takes changes only from the primary of the current term, in the order of (term, link, batch), and overwrites
+whatever it holds. It answers once they are synced.
+"""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from efface.control import commands as c
+from efface.control.mirror import Mirror
+from efface.control.model import Shard
+from efface.errors import Unavailable
+from efface.items import Item
+from efface.shard import calls
+from efface.shard.catalog import BUCKETS, bucket_of
+from efface.shard.purge import purge
+from efface.shard.slice import STEP_ITEMS, Fittings, Slice
+from efface.storage.errors import Corrupt
+from efface.tasks import Signal, insist, now_s, paced
+
+log = logging.getLogger(__name__)
+
+BATCH_BYTES = 1 << 20
+FAILED_DISK_PAUSE_S = 2.0
+
+
+def size_of(item: Item) -> int:
+    """About how many bytes the item takes on the wire."""
+    body = item.body
+    if body is None:
+        return 64
+    return 64 + len(item.head.sources) + len(body.detail) + sum(len(c.text) + len(c.vector or b"") for c in body.chunks)
+
+
+def export_batch(held: Slice, keys: list[bytes]) -> tuple[list[Item], int]:
+    """The items of as many of the first keys as make a batch, and how many keys that used."""
+    items: list[Item] = []
+    size = used = 0
+    while used < len(keys) and size < BATCH_BYTES and used < 4 * STEP_ITEMS:
+        more = held.export([key for key in keys[used : used + 16] if key in held.catalog.heads])
+        items += more
+        size += sum(map(size_of, more))
+        used += 16
+    return items, min(used, len(keys))
+
+
+class Replica:
+    def __init__(self, mirror: Mirror, fittings: Fittings, number: int) -> None:
+        self.mirror, self.fittings, self.number = mirror, fittings, number
+        self.env, self.state = mirror.env, mirror.state
+        self.folder = f"{fittings.folder}/{number}"
+        self.slices: dict[bytes, Slice] = {}
+        self.departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
+        self.open = False  # loaded, and not known to be damaged
+        self.changed = Signal()  # its members, or whether it is open
+        self.heard_s = now_s()
+        self._broken: dict[bytes, None] = {}
+        self._disk_failed = False
+        self._seen = (0, 0, 0)
+
+    @property
+    def shard(self) -> Shard:
+        return self.state.shards[self.number]
+
+    def publish(self) -> None:
+        """Tells the node's other processes whether this replica may answer."""
+        self.env.board.set_serving(self.number, self.open and self.env.node in self.shard.trusted)
+        self.changed.notify()
+
+    def require_open(self) -> None:
+        if not self.open:
+            raise Unavailable(f"shard {self.number} is loading on {self.env.node}")
+
+    def slice(self, tenant: bytes) -> Slice:
+        """The tenant's slice, made if this is its first item here."""
+        self.require_open()
+        if tenant not in self.slices:
+            if self.state.tenants[tenant].gone:
+                raise Unavailable("the tenant has just been erased")
+            self.slices[tenant] = fresh = Slice(self.fittings, self.number, tenant)
+            if list(fresh.shelf.load()):
+                self.condemn(tenant)
+                self.require_open()
+        return self.slices[tenant]
+
+    def depart(self, tenant: bytes) -> None:
+        if held := self.slices.pop(tenant, None):
+            held.close()
+            self.departed[tenant] = held
+
+    # Loading, and loading again after damage
+
+    async def load(self) -> None:
+        """Opens the replica. If anything may have been lost, the log knows before it opens."""
+        wanted = list(self._broken) or [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]
+        suspect = bool(self._broken)
+        if suspect:
+            await self._declare_suspect()
+            await asyncio.sleep(FAILED_DISK_PAUSE_S if self._disk_failed else 0)
+        self._broken, self._disk_failed = {}, False
+        damaged = False
+        for tenant in wanted:
+            if old := self.slices.pop(tenant, None):
+                async with old.upkeep:
+                    old.close()
+            if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
+                await Slice.destroy_files(self.fittings, self.number, tenant)
+                continue
+            self.slices[tenant] = held = Slice(self.fittings, self.number, tenant)
+            async with held.upkeep:
+                await held.load()
+                await held.shelf.sync()  # what a killed process left in the page cache now counts as held
+            damaged |= held.shelf.damaged
+        if damaged and not suspect:
+            self.env.metrics["efface_corruption_total"] += 1
+            await self._declare_suspect()
+        self.open, self.heard_s = not self._broken, now_s()
+        self.publish()
+
+    async def _declare_suspect(self) -> None:
+        log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
+        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node)))
+
+    def condemn(self, tenant: bytes) -> None:
+        """Closes the replica until this slice has been loaded afresh."""
+        self._broken[tenant] = None
+        self.open = False
+        self.publish()
+
+    @contextmanager
+    def guard(self, tenant: bytes) -> Iterator[None]:
+        """Around any use of a slice's files: a failure closes the replica, and its peers take over."""
+        try:
+            yield
+        except (OSError, Corrupt) as failure:
+            self._disk_failed |= isinstance(failure, OSError)
+            self.env.metrics["efface_disk_errors_total" if isinstance(failure, OSError) else "efface_corruption_total"] += 1
+            self.condemn(tenant)
+            raise Unavailable(f"the disk of {self.env.node} failed for shard {self.number}") from failure
+
+    async def destroy(self) -> None:
+        """Deletes every copy. The replica is then open and empty."""
+        self.require_open()
+        self.open = False
+        self.publish()
+        try:
+            for tenant in list(self.slices):
+                self.depart(tenant)
+            for tenant in list(self.departed):
+                await self.destroy_departed(tenant)
+        finally:
+            self.open = not self._broken
+            self.publish()
+
+    async def destroy_departed(self, tenant: bytes) -> None:
+        if held := self.departed.get(tenant):
+            async with held.upkeep:
+                await held.shelf.destroy()
+            self.departed.pop(tenant, None)
+
+    # As a backup
+
+    async def follow(self, call: calls.FromPrimary[Any], batch: int = 0) -> bool:
+        """Checks that the call is from the primary's newest link. Returns whether this batch is new."""
+        await self.mirror.reach(call.position)
+        self._check_link(call)
+        self.heard_s = now_s()
+        order = (call.term, call.link, batch)
+        new, self._seen = order > self._seen, max(order, self._seen)
+        return new
+
+    def _check_link(self, call: calls.FromPrimary[Any]) -> None:
+        self.require_open()
+        shard = self.shard
+        if call.term != shard.term or self.env.node not in shard.members or (call.term, call.link) < self._seen[:2]:
+            raise Unavailable(f"shard {self.number} has a newer primary")
+
+    async def replicate(self, call: calls.Replicate) -> None:
+        await self.follow(call, call.batch)
+        order = (call.term, call.link, call.batch)
+        touched: dict[Slice, bool] = {}
+        for change in call.changes:
+            for at in range(0, max(len(change.items), 1), STEP_ITEMS):
+                # A copy of this batch that comes late must not write over a later one.
+                self._check_link(call)
+                if order < self._seen:
+                    raise Unavailable("a later batch has come")
+                if not self.state.tenants[change.tenant].gone:
+                    held = self.slice(change.tenant)
+                    refused = self._overwrite(held, change.items[at : at + STEP_ITEMS], [] if at else change.drops)
+                    touched[held] = touched.get(held, False) or refused
+                if at + STEP_ITEMS < len(change.items):
+                    await asyncio.sleep(0)
+        await self.sync(touched)
+        self._check_link(call)
+        self.heard_s = now_s()
+
+    def _overwrite(self, held: Slice, items: list[Item], drops: list[bytes]) -> bool:
+        """Returns whether something must leave the disk before the primary hears back."""
+        catalog = held.catalog
+        items = list({item.head.key: item for item in items}.values())
+        fresh = [
+            item
+            for item in items
+            if (head := catalog.heads.get(item.head.key)) is None
+            or catalog.mark(head) != (item.head.stamp << 1 | item.head.buried)
+        ]
+        with self.guard(held.tenant):
+            if drops:
+                held.drop(drops)
+            kept = held.admit(fresh)
+        # This replica may already have signed for the erasure that refused an item, and now has its old version to purge.
+        return bool(drops) or any(now is not sent for now, sent in zip(kept, fresh, strict=True))
+
+    async def sync(self, touched: dict[Slice, bool]) -> None:
+        """Syncs the slices side by side, and purges those marked."""
+
+        async def sync_one(held: Slice, purging: bool) -> None:
+            with self.guard(held.tenant):
+                if not held.closed:
+                    await (purge(held) if purging else held.shelf.sync())
+
+        if len(touched) == 1:
+            await sync_one(*next(iter(touched.items())))
+        else:
+            await asyncio.gather(*(sync_one(*each) for each in touched.items()))
+
+    async def fingerprints(self, call: calls.Fingerprints) -> dict[bytes, int]:
+        await self.follow(call)
+        await self.sync(dict.fromkeys(self.slices.values(), False))  # what the primary finds here, it counts as held
+        self._check_link(call)
+        return {tenant: held.catalog.fingerprint() for tenant, held in self.slices.items()}
+
+    async def buckets(self, call: calls.Buckets) -> tuple[list[int], int]:
+        await self.follow(call)
+        held = self.slices.get(call.tenant)
+        return (held.catalog.fingerprints.tolist(), len(held.catalog.heads)) if held else ([0] * BUCKETS, 0)
+
+    async def marks(self, call: calls.Marks) -> dict[bytes, int]:
+        await self.follow(call)
+        found = await self.own_marks(call.tenant, call.buckets)
+        self._check_link(call)
+        return found
+
+    async def own_marks(self, tenant: bytes, buckets: list[int]) -> dict[bytes, int]:
+        found: dict[bytes, int] = {}
+        if held := self.slices.get(tenant):
+            catalog, wanted = held.catalog, set(buckets)
+            async for heads in paced(list(catalog.heads.values()), 4096):
+                found |= {head.key: catalog.mark(head) for head in heads if bucket_of(head.key) in wanted}
+        return found
+
+    async def fetch(self, call: calls.Fetch) -> list[Item]:
+        await self.follow(call)
+        with self.guard(call.tenant):
+            return export_batch(self.slice(call.tenant), call.keys)[0]
+
+
+def _is_tenant(name: str) -> bool:
+    return len(name) == 32 and all(digit in "0123456789abcdef" for digit in name)

@@ -1,0 +1,99 @@
+"""Finding a replica to ask. Every call carries the caller's position, so the callee is at least as fresh."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+from efface.control.mirror import Mirror
+from efface.errors import Overloaded, Unavailable
+from efface.net.rpc import Call
+from efface.tasks import now_s
+
+T = TypeVar("T")
+
+PRIMARY_S = 12.0
+NEW_PRIMARY_S = 5.0
+HEDGE_S = 0.15
+SHUN_S = 3.0
+
+
+async def ask_primary(
+    mirror: Mirror, shard: int, kind: Callable[..., Call[T]], *fields: Any, on_retry: Callable[[], None] | None = None
+) -> T:
+    """Asks the shard's primary, and its successor if the term ends first.
+
+    It never asks twice in one term: the first call might still act after the second, but cannot in a later term.
+    """
+    env, state = mirror.env, mirror.state
+    deadline_s = now_s() + NEW_PRIMARY_S
+    while True:
+        known = state.shards[shard]
+        call = kind(shard, state.position, known.term, *fields)
+        reply = asyncio.ensure_future(env.net.call(env.store_of(known.primary, shard), call, PRIMARY_S))
+        try:
+            while not reply.done() and state.shards[shard].term == known.term:
+                await asyncio.wait([reply], timeout=0.1)
+            if reply.done():
+                return reply.result()
+        except Overloaded:
+            raise
+        except Unavailable as failure:
+            await mirror.changed.until(
+                lambda term=known.term: state.shards[shard].term != term,  # type: ignore[misc]
+                deadline_s - now_s(),
+                str(failure),
+            )
+        finally:
+            reply.cancel()
+        if on_retry:
+            on_retry()
+
+
+class Readers:
+    """Asks any replica that may answer: this node's own first, and another when one fails or is slow."""
+
+    def __init__(self, mirror: Mirror) -> None:
+        self._env, self._state = mirror.env, mirror.state
+        self._shunned: dict[str, float] = {}
+        self._turn = mirror.env.me.slot
+
+    def candidates(self, shard: int) -> list[str]:
+        trusted, me, now = self._state.shards[shard].trusted, self._env.node, now_s()
+        self._turn += 1
+        turn = self._turn % max(len(trusted), 1)
+        return sorted(trusted[turn:] + trusted[:turn], key=lambda node: (self.is_shunned(node, now), node != me))
+
+    def is_shunned(self, node: str, now: float) -> bool:
+        return self._shunned.get(node, 0) > now
+
+    def shun(self, node: str) -> None:
+        self._shunned[node] = now_s() + SHUN_S
+
+    async def ask(self, shard: int, send: Callable[[str], Awaitable[T]]) -> T:
+        asked: dict[asyncio.Future[T], str] = {}
+        untried = self.candidates(shard)
+        failure = Unavailable(f"no replica of shard {shard} may answer now")
+        try:
+            while untried or asked:
+                if untried:
+                    node = untried.pop(0)
+                    asked[asyncio.ensure_future(send(node))] = node
+                await asyncio.wait(asked, timeout=HEDGE_S if untried else None, return_when=asyncio.FIRST_COMPLETED)
+                for reply in [reply for reply in asked if reply.done()]:
+                    node = asked.pop(reply)
+                    try:
+                        return reply.result()
+                    except Unavailable as refusal:
+                        failure = refusal
+                        self.shun(node)
+                for node in asked.values():
+                    self.shun(node)
+            raise failure
+        finally:
+            for reply in asked:
+                if not reply.cancel() and not reply.cancelled():
+                    reply.exception()
+
+    async def read(self, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0) -> T:
+        env, call = self._env, kind(shard, self._state.position, *fields)
+        return await self.ask(shard, lambda node: env.net.call(env.store_of(node, shard), call, timeout_s))

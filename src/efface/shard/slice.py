@@ -1,0 +1,151 @@
+"""One tenant's items on one replica: on its shelf, in its catalog, in its search index and in its suggest list.
+
+`admit` is the only way in and `erase` the only way to hide, and each updates all four before it returns.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from efface.control.environment import Environment
+from efface.index.writer import IndexHeap
+from efface.items import Item, Kind, record_detail
+from efface.lineage.encoding import decode
+from efface.shard.catalog import Catalog
+from efface.shard.door import Door, bury_artifact, bury_record
+from efface.shard.phrases import Phrases
+from efface.storage.cipher import Cipher
+from efface.storage.shelf import Shelf
+from efface.tasks import paced
+
+STEP_ITEMS = 128  # how much is done between turns of the event loop, which tombstones wait for
+
+
+@dataclass
+class Fittings:
+    """What the slices of a store process share."""
+
+    env: Environment
+    door: Door
+    cipher: Cipher
+    heap: IndexHeap
+    folder: str
+    on_change: Callable[["Slice"], None]
+
+
+class Slice:
+    def __init__(self, fittings: Fittings, shard: int, tenant: bytes) -> None:
+        self.fittings, self.shard, self.tenant = fittings, shard, tenant
+        self.folder = f"{fittings.folder}/{shard}/{tenant.hex()}"
+        self.shelf = Shelf(fittings.env.disk, self.folder, fittings.cipher)
+        self.index = fittings.heap.open(shard, tenant, self.folder)
+        self.catalog = Catalog()
+        self.phrases = Phrases()
+        self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
+        self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each doomed record
+        self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
+        self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
+        self.writing = asyncio.Lock()
+        self.closed = False
+
+    async def load(self) -> None:
+        async for stored in paced(self.shelf.load(), 4 * STEP_ITEMS):
+            if self.closed:
+                return
+            items = [item for item, _ in stored]
+            screened = self.fittings.door.screen(self, items)
+            refused = {item.head.key: None for item, kept in zip(items, screened, strict=True) if kept is not item}
+            self._enter(stored, refused)
+            if self.index.due:
+                await self.index.maintain()
+
+    def admit(self, items: Sequence[Item]) -> list[Item]:
+        """Stores each item, or its buried form, in place of the one with its key. Not yet synced."""
+        screened = self.fittings.door.screen(self, items)
+        self._enter(list(zip(screened, self.shelf.put(screened), strict=True)), {})
+        return screened
+
+    def _enter(self, stored: Sequence[tuple[Item, Sequence[int]]], refused: dict[bytes, None]) -> None:
+        catalog, searchable, hidden, died = self.catalog, {}, [], []
+        for entry in stored:
+            head, body = entry[0].head, entry[0].body
+            key = head.key
+            if key in catalog.heads:
+                self.phrases.remove(key)
+                self.lost_with.pop(key, None)
+                searchable.pop(key, None)
+                hidden.append(key)
+            if head.buried and head.kind is not Kind.ARTIFACT and head.number not in catalog.dead_numbers:
+                died.append(head.number)
+            catalog.enter(entry[0])
+            if body and key not in refused:
+                if body.chunks:
+                    searchable[key] = entry
+                if head.kind is Kind.RECORD and (phrases := record_detail(body.detail).suggest):
+                    self.phrases.add(key, phrases)
+            if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
+                self.on_job(self, key)
+            if head.kind is Kind.ARTIFACT and not body:  # its children may have no parent left now
+                refused |= {child: None for child in catalog.children.get(key, ()) if catalog.heads[child].buried}
+        self.index.hide([key for key in hidden if key not in searchable])
+        self.index.add(list(searchable.values()))
+        self._doom(list(refused), died)
+
+    def drop(self, keys: Iterable[bytes]) -> None:
+        """Forgets items that the shard as a whole does not have. Durable after the next purge."""
+        held = [key for key in keys if key in self.catalog.heads]
+        self.index.hide(held)
+        for key in held:
+            self.catalog.remove(key)
+            self.phrases.remove(key)
+        self.shelf.drop(held)
+        self.fittings.on_change(self)
+
+    def erase(self, targets: Iterable[bytes]) -> None:
+        """Applies tombstones: what they cover, and all that descends from it, is dead on return."""
+        catalog = self.catalog
+        covered = {head.key: None for target in targets for head in catalog.covered_by(target) if not catalog.is_dead(head)}
+        self._doom(list(covered), [])
+
+    def _doom(self, keys: list[bytes], died: list[int]) -> None:
+        catalog = self.catalog
+        for key in keys:
+            head = catalog.heads[key]
+            if head.kind is not Kind.ARTIFACT:
+                died.append(head.number)
+                self.lost_with[key] = (len(self.phrases.by_record.get(key, ())), bool(head.job))
+                self.phrases.remove(key)
+        keys += sorted(catalog.ancestry.reached(died)) if died else ()
+        self.index.hide(keys)
+        catalog.doom(keys)
+        if self.on_job:
+            for key in keys:
+                self.on_job(self, key)
+        self.fittings.on_change(self)
+
+    def export(self, keys: Sequence[bytes]) -> list[Item]:
+        """The items as they may leave this replica: the dead in their buried form."""
+        catalog = self.catalog
+        doomed = [head for key in keys if key in catalog.doomed and (head := catalog.heads[key]).kind is not Kind.ARTIFACT]
+        erased = self.fittings.door.tombstones(self.tenant, doomed) if doomed else set()
+        graves = {head.key: bury_record(head, erased) for head in doomed}
+        read = iter(self.shelf.get_many([key for key in keys if key not in graves]))
+        items = [graves.get(key) or next(read) for key in keys]
+        return [
+            bury_artifact(self, item) if item.head.kind is Kind.ARTIFACT and item.head.key in catalog.doomed else item
+            for item in items
+        ]
+
+    async def doom_orphans(self) -> None:
+        """Kills artifacts whose lineage names a source that every replica has lost."""
+        artifacts = [key for key, head in self.catalog.heads.items() if head.kind is Kind.ARTIFACT]
+        async for keys in paced(artifacts, STEP_ITEMS):
+            for item in self.shelf.get_many([key for key in keys if key in self.catalog.heads]):
+                if not all(map(self.catalog.key_of, decode(item.head.sources).tolist())):
+                    self._doom([item.head.key], [])
+
+    def close(self) -> None:
+        if not self.closed:
+            self.closed = True
+            self.index.close()
+            self.phrases = Phrases()
