@@ -24,7 +24,7 @@ class _File:
 
 
 class MemoryDisk:
-    """At a power loss each unsynced sector, file size and name independently keeps one of the states that it has had."""
+    """At a power loss each unsynced sector, file size and name keeps any one of the states that it has had."""
 
     def __init__(self, seed: int = 0, *, sector_bytes: int = 512, max_delay_s: float = 0.0) -> None:
         self.random = random.Random(seed)
@@ -141,7 +141,6 @@ class MemoryDisk:
 
     def remove(self, path: str) -> None:
         if path in self._files:
-            self.truncate(path, 0)
             self._count_change()
             del self._files[path]
 

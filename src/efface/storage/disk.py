@@ -120,8 +120,11 @@ class RealDisk:
         self._open(path, os.O_CREAT | os.O_TRUNC)
 
     def size(self, path: str) -> int:
-        # By name: a descriptor kept open would hide that the file has been swapped for another.
-        return os.lstat(f"{self.root}/{path}").st_size
+        status, file = os.lstat(f"{self.root}/{path}"), self._files.get(path)
+        # Loading and inspection begin here. A descriptor kept open must not hide from them that a file was swapped.
+        if file is not None and not os.path.samestat(status, os.fstat(file.fd)):
+            self._close(path)
+        return status.st_size
 
     def read(self, path: str, offset: int, length: int) -> bytes:
         file = self._files.get(path)
@@ -158,11 +161,12 @@ class RealDisk:
                 os.fsync(opened.fd)
 
     def remove(self, path: str) -> None:
-        with suppress(FileNotFoundError):
-            if not (self.root / path).is_symlink():
-                os.truncate(self.root / path, 0)
-            os.unlink(self.root / path)
         self._close(path)
+        file = self._open(path) if self._is_plain_file(path) else None
+        (self.root / path).unlink(missing_ok=True)
+        self._close(path)
+        if file is not None and not os.fstat(file.fd).st_nlink:
+            os.ftruncate(file.fd, 0)  # frees its space, whoever still has it open
 
     def remove_tree(self, path: str) -> None:
         for name in self.listdir(path):
@@ -193,12 +197,15 @@ class RealDisk:
 
     def shred_file(self, path: str) -> None:
         self._close(path)
-        # A link's target is not ours to overwrite.
-        if (self.root / path).is_file() and not (self.root / path).is_symlink():
+        if self._is_plain_file(path):
             write_zeros(self, path, 0, self.size(path))
             self.sync(path)
         self.remove(path)
         self.sync_folder(parent(path))
+
+    def _is_plain_file(self, path: str) -> bool:
+        """A link's target is not ours to overwrite."""
+        return (self.root / path).is_file() and not (self.root / path).is_symlink()
 
     def _open(self, path: str, flags: int = 0) -> _OpenFile:
         with self._files_lock:

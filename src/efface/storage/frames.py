@@ -112,7 +112,7 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
             while at < length:
                 size, nonce = BLOCK_PREFIX.unpack_from(frame, at)
                 more = decode_block(cipher.open(nonce, frame[at + PREFIX_BYTES : at + size], None))
-                if more.first != len(chunks) or more.id != block.id:
+                if more.first != len(chunks) or more.id != block.id or more.version != block.version:
                     raise ValueError
                 chunks += more.chunks
                 locator = base + (at << PLACE_BITS)

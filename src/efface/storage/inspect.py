@@ -78,6 +78,11 @@ async def inspect(
     return look.findings
 
 
+def _used_slots(front: bytes) -> int:
+    written = np.frombuffer(front, np.uint64, offset=SLOT_BYTES)[::-1] != 0
+    return -(-(len(written) - int(written.argmax())) * 8 // SLOT_BYTES) if written.any() else 0
+
+
 def _hashes(digests: Digests) -> NDArray[np.uint64]:
     return (digests[:, 0] * np.uint64(0xD6E8FEB86659FD93) + digests[:, 1]) * np.uint64(0x9E3779B97F4A7C15)
 
@@ -117,8 +122,7 @@ class _Look:
             later = [layout.serial_of(number) for number in self.segments if layout.serial_of(number) > upto.serial]
             del self.segments[len(self.segments) - len(later) :]
             # A shelf numbers its files without gaps, so any other later file is not its own.
-            first = later[0] if later and upto.serial <= 1 else upto.serial + 1
-            self.findings.leftovers += sum(serial != expected for expected, serial in enumerate(later, first))
+            self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, upto.serial + 1))
 
     def check_table(self, segment: int, deep: bool) -> tuple[list[tuple[str, int, int]], list[Frame], list[Frame]]:
         """Judges a segment's slots. Returns the ranges that must be zero, its artifacts, and other frames to open."""
@@ -136,9 +140,10 @@ class _Look:
         if upto:
             claimed = int((slots["offset"].astype(np.int64) + slots["length"]).max())
             found.leftovers += size > max(claimed, upto.end)
+            self._check_later_slots(path, front, slot_offset(upto.slots))
             used, size = upto.slots, min(size, upto.end)
         else:
-            used = max(min(synced, len(slots)), -(-len(front.rstrip(b"\0")) // SLOT_BYTES) - 1)
+            used = max(min(synced, len(slots)), _used_slots(front))
         words, slots, table = words[:used], slots[:used], front[SLOT_BYTES : slot_offset(used)]
 
         sound = layout.sound_slots(table)
@@ -180,6 +185,12 @@ class _Look:
         self.findings.corrupt += synced is None
         return synced or 0
 
+    def _check_later_slots(self, path: str, front: bytes, start: int) -> None:
+        """What follows the judged slots must be new slots and then zeros, unless it is being written right now."""
+        later = front[start : slot_offset(_used_slots(front))]
+        if not layout.is_sound(later):
+            self.findings.corrupt += later == self._disk.read(path, start, len(later))
+
     def _check_heads(
         self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], more: NDArray[np.bool_]
     ) -> None:
@@ -206,14 +217,17 @@ class _Look:
             self.findings.bytes_read += max(0, end - start)
 
     def check_keys(self) -> None:
-        """Counts keys that have several frames, and prepares for `check_lineage`."""
+        """Counts frames that should be gone or are missing, and prepares for `check_lineage`."""
         keys = np.concatenate(self._keys)
         hashes = _hashes(keys)
         ordered = np.sort(hashes)
         repeated = ordered[1:][ordered[1:] == ordered[:-1]]
-        if len(repeated):
-            suspects = keys[np.isin(hashes, repeated)]
-            self.findings.leftovers += len(suspects) - len(np.unique(suspects, axis=0))
+        suspects = keys[np.isin(hashes, repeated)] if len(repeated) else keys[:0]
+        replaced = len(suspects) - len(np.unique(suspects, axis=0))
+        surplus = len(keys) - replaced - self._upto.items if self._upto else 0
+        self.findings.leftovers += replaced + max(surplus, 0)
+        if not self.findings.corrupt:
+            self.findings.corrupt = max(-surplus, 0)  # whole files or slots have vanished
         numbers = np.sort(np.concatenate(self._numbers))
         if len(numbers):
             jumps = np.flatnonzero(np.diff(numbers) > 1)

@@ -5,6 +5,7 @@ other, a power loss never tears one, and a whole table can be judged as an array
 slot claims is zero.
 """
 
+import errno
 import re
 from struct import Struct
 from typing import NamedTuple
@@ -55,14 +56,15 @@ class Extent(NamedTuple):
     serial: int
     slots: int
     end: int
+    items: int  # how many were live in all
 
 
-def _with_checksum(fields: bytes) -> bytes:
+def with_checksum(fields: bytes) -> bytes:
     return fields + crc32(fields, _RESIDUE).to_bytes(4, "little")
 
 
 EMPTY_SLOT = bytes(SLOT_BYTES)
-SHREDDED_SLOT = _with_checksum(SLOT.pack(b"", b"", 0, 0, 0, 0, 0, SHREDDED, 0))
+SHREDDED_SLOT = with_checksum(SLOT.pack(b"", b"", 0, 0, 0, 0, 0, SHREDDED, 0))
 
 
 def is_sound(slots: bytes) -> bool:
@@ -85,13 +87,13 @@ def pack_slots(head: Head, has_body: bool, offset: int, length: int) -> bytes:
     """An item's slot, which holds its first subject, and one more slot for each further two."""
     subjects = head.subjects
     count, flags = len(subjects) // DIGEST_BYTES, head.buried | has_body << 1
-    slots = _with_checksum(
+    slots = with_checksum(
         SLOT.pack(head.key, subjects, head.number, head.stamp, offset, length, count, head.kind, flags)
     )
     if count < 2:
         return slots
     pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
-    return slots + b"".join(_with_checksum(SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0)) for pair in pairs)
+    return slots + b"".join(with_checksum(SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0)) for pair in pairs)
 
 
 def slot_offset(slot: int) -> int:
@@ -99,7 +101,7 @@ def slot_offset(slot: int) -> int:
 
 
 def pack_header(cipher: Cipher, synced_slots: int) -> bytes:
-    return _with_checksum(_HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint))
+    return with_checksum(_HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint))
 
 
 def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
@@ -115,6 +117,8 @@ def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
 
 
 def segment_id(serial: int, slots: int) -> int:
+    if serial >> SERIAL_BITS:
+        raise OSError(errno.EOVERFLOW, "this shelf has used up its file names")
     return serial << _CAPACITY_BITS | (slots - 1).bit_length()
 
 

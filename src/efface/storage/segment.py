@@ -1,4 +1,4 @@
-"""One segment file: what its owner keeps in memory about it, how it is read back at a start, and how it is overwritten."""
+"""One segment file: what its owner remembers of it, how it is overwritten, and how it is read back at a start."""
 
 from collections.abc import Callable, Iterable, Iterator
 
@@ -73,16 +73,19 @@ class Segment:
 class Recovery:
     """Reads a segment back and tells what a crash can leave from damage.
 
-    The header counts the slots that are known to have been synced. A bad slot or frame among those is damage, and a later
-    one is a torn append. A frame is zeroed only after its slot is durably shredded, so half a shred is neither.
+    The header counts the slots that are known to have been synced. A bad slot or frame among those is damage, and a
+    later one is a torn append. A frame is zeroed only after its slot is durably shredded, so half a shred is neither.
     """
 
     def __init__(self, disk: Disk, cipher: Cipher, segment: Segment) -> None:
         self._disk, self._cipher, self._segment = disk, cipher, segment
-        self._size = disk.size(segment.path)
         front = disk.read(segment.path, 0, segment.start).ljust(segment.start, b"\0")
         header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
         synced = layout.unpack_header(header, cipher, segment.path)
+        self._size = disk.size(segment.path)
+        if self._size >= layout.MAX_FILE_BYTES:  # no shelf wrote that far
+            self._size = layout.MAX_FILE_BYTES - 1
+            disk.truncate(segment.path, self._size)
         self._synced = min(synced or 0, segment.capacity)
         self._window, self._window_offset = b"", 0
         self.damaged = synced is None and header != EMPTY_SLOT
@@ -94,7 +97,7 @@ class Recovery:
     def frames(self) -> Iterator[tuple[bytes, Place, tuple[Item, Locators] | None]]:
         """Each frame's key, place and content, newest first. A frame without content still outranks older ones."""
         segment, table = self._segment, self._table
-        claimed_from = min(self._size, layout.MAX_FILE_BYTES - 1)
+        claimed_from = self._size
         next_slot = segment.slots  # the first that has been accounted for
         unclaimed: list[int] = []
         for slot in reversed(range(segment.slots)):
@@ -126,19 +129,15 @@ class Recovery:
             yield key, make_place(segment.id, slot, count, offset, length), content
         self._check_gap(segment.start, claimed_from)
         self._check_slots(unclaimed)
-        if self._size > layout.MAX_FILE_BYTES:
-            self._disk.truncate(segment.path, claimed_end := layout.MAX_FILE_BYTES - 1)
-            segment.end = claimed_end
 
     def _read(self, offset: int, length: int) -> bytes:
+        """Frames are asked for from the end of the file backwards."""
         if not self._window or offset < self._window_offset:
             self._window_offset = max(0, min(offset, offset + length - _READ_AHEAD_BYTES))
             self._window = self._disk.read(
                 self._segment.path, self._window_offset, offset + length - self._window_offset
             )
         at = offset - self._window_offset
-        if at + length > len(self._window):
-            return self._disk.read(self._segment.path, offset, length)
         return self._window[at : at + length]
 
     def _check_gap(self, start: int, end: int) -> None:

@@ -1,7 +1,7 @@
 """One slice's files: items are appended, and overwritten where they lie once they are replaced or dropped.
 
-After a crash or a power loss, `load` gives for each key its last synced item or a later one. It may give an item that was
-dropped since the last `shred`, but never one older than that. Corrupt bytes are never returned.
+After a crash or a power loss, `load` gives for each key its last synced item or a later one. It may give an item
+that was dropped since the last `shred`, but never one older than that. Corrupt bytes are never returned.
 """
 
 import asyncio
@@ -42,17 +42,18 @@ class Shelf:
         self._places: dict[bytes, Place] = {}
         self._segments: dict[int, Segment] = {}
         self._active: Segment | None = None
-        self._serial = 0  # of the newest segment
+        self._serial = self._first_serial()  # of the newest segment
         self._replaced: list[Place] = []
         self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
-        self._strays: list[str] = []
+        self._strays: list[str] = []  # names that are not this shelf's segments
+        self._emptied: list[str] = []  # paths of segments that hold only zeros
         self._unsynced: dict[int, Segment] = {}
         self._changes = self._synced_changes = 0
-        self._named_changes = 0  # `_changes` when a file was last made or removed
+        self._names_changed_at = 0  # `_changes` when a file was last made or removed
         self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
         self.damaged = False  # load met synced bytes that were bad, so items may be missing
         self.failed = False  # a sync failed: nothing more is written, and only a new Shelf can tell what is stored
-        self.shredded = Extent(0, 0, 0)  # what lay here when the last finished `shred` began
+        self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
 
     def __len__(self) -> int:
         return len(self._places)
@@ -68,11 +69,12 @@ class Shelf:
     @property
     def dirty(self) -> bool:
         """Whether anything awaits `shred`."""
-        return bool(self._replaced or self._dropped or self._strays)
+        return bool(self._replaced or self._dropped or self._strays or self._emptied)
 
     def load(self) -> Iterator[tuple[Item, Locators]]:
         """The last-written item of each key. Raises Unreadable on another key or format."""
-        ids, self._strays, self._serial = layout.sort_names(self._disk.listdir(self._folder))
+        ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
+        self._serial = serial or self._serial
         for segment in reversed([Segment(self._folder, number) for number in ids]):
             recovery = Recovery(self._disk, self._cipher, segment)
             for key, place, content in recovery.frames():
@@ -92,7 +94,7 @@ class Shelf:
                 self._active = segment
             # What a killed process wrote can be read, and yet not be on the disk.
             self._segments[segment.id] = self._unsynced[segment.id] = segment
-            self._changes = self._named_changes = 1
+            self._changes = self._names_changed_at = 1
 
     def get(self, key: bytes) -> Item:
         """Raises KeyError or Corrupt."""
@@ -107,8 +109,6 @@ class Shelf:
     def put(self, items: Sequence[Item]) -> list[Locators]:
         """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
         self._refuse_if_failed()
-        # A random start keeps the names of a destroyed shelf, and so its locators, from coming back.
-        self._serial = self._serial or 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
         appends, places, locators = self._lay_out(items)
         self._write(appends)
         for append in appends:
@@ -137,33 +137,20 @@ class Shelf:
     async def sync(self) -> None:
         """Makes all earlier puts durable. Concurrent callers share the work."""
         wanted = self._changes
-        if self._synced_changes >= wanted:
-            return self._refuse_if_failed()
-        async with self._syncing:
-            if self._synced_changes >= wanted:
-                return self._refuse_if_failed()
-            changes, marks = (
-                self._changes,
-                [(segment, segment.slots, segment.end) for segment in self._unsynced.values()],
-            )
-            await self._disk.run(partial(self._flush, marks, self._named_changes > self._synced_changes))
-            self._synced_changes = changes
-            if changes == self._changes:
-                self._unsynced = {}
-            for segment, slots, _ in marks:
-                if segment.slots == slots and segment is not self._active and self._named_changes <= changes:
-                    self._unsynced.pop(segment.id, None)
-        return None
+        if self._synced_changes < wanted:
+            async with self._syncing:
+                if self._synced_changes < wanted:
+                    await self._sync_now()
+        self._refuse_if_failed()
 
     async def shred(self) -> int:
-        """Syncs, then durably overwrites all that was replaced or dropped before the call. Returns the bytes written."""
+        """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written."""
         async with self._shredding:
-            replaced, dropped, strays = self._replaced[:], self._dropped.copy(), self._strays
+            replaced, dropped = self._replaced[:], self._dropped.copy()
             emptied = [segment for segment in self._segments.values() if not segment.live_bytes]
             if self._active in emptied:
                 self._active = None
-            active = self._active
-            extent = Extent(self._serial, active.slots, active.end) if active else Extent(self._serial + 1, 0, 0)
+            extent = self._extent()
             newest = list(dropped.values())
 
             # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old
@@ -172,18 +159,19 @@ class Shelf:
             written = await self._overwrite(Segment.shred_slots, replaced)
             written += await self._overwrite(Segment.shred_slots, newest)
             written += await self._overwrite(Segment.zero, replaced + newest)
-            if emptied or strays:
-                async with self._syncing:
-                    await self._disk.run(partial(self._delete, emptied, strays))
-                    for segment in emptied:
-                        del self._segments[segment.id]
-                        self._unsynced.pop(segment.id, None)
 
             del self._replaced[: len(replaced)]
             for key, place in dropped.items():
                 if self._dropped[key] == place:
                     del self._dropped[key]
-            self._strays, self.shredded = [], extent
+            if emptied or self._emptied or self._strays:
+                async with self._syncing:
+                    for segment in emptied:
+                        self._emptied.append(self._segments.pop(segment.id).path)
+                        self._unsynced.pop(segment.id, None)
+                    await self._disk.run(partial(self._delete, self._emptied, self._strays))
+                self._emptied, self._strays = [], []
+            self.shredded = extent
             return written
 
     def sparse_keys(self, limit: int) -> list[bytes]:
@@ -207,12 +195,21 @@ class Shelf:
         """Overwrites and deletes all files. After a crash in the middle, `load` finds all items or none."""
         async with self._shredding, self._syncing:
             self._places, self._segments, self._unsynced, self._active = {}, {}, {}, None
-            self._replaced, self._dropped, self._strays = [], {}, []
-            self._synced_changes, self._serial = self._changes, 0
+            self._replaced, self._dropped, self._strays, self._emptied = [], {}, [], []
+            self._synced_changes, self._serial = self._changes, self._first_serial()
             self.failed = True  # until the files are gone, a put would be destroyed with them
             await self._disk.run(self._destroy_files)
             self.damaged = self.failed = False
-            self.shredded = Extent(0, 0, 0)
+            self.shredded = None
+
+    def _first_serial(self) -> int:
+        """Random, so that the names of a destroyed shelf, and with them its locators, do not come back."""
+        return 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
+
+    def _extent(self) -> Extent:
+        if self._active is None:
+            return Extent(self._serial + 1, 0, 0, len(self._places))
+        return Extent(self._serial, self._active.slots, self._active.end, len(self._places))
 
     def _lies_in(self, segment: Segment, key: bytes) -> bool:
         return key in self._places and split_place(self._places[key])[0] == segment.id
@@ -264,7 +261,7 @@ class Shelf:
                 if segment is self._active:
                     disk.write(segment.path, slot_offset(segment.slots), table)
                 else:
-                    self._named_changes = self._changes
+                    self._names_changed_at = self._changes
                     disk.create(segment.path)
                     # The whole table, so that shredding never needs free space.
                     disk.write(
@@ -277,7 +274,7 @@ class Shelf:
 
     def _take_back(self, appends: list[_Append]) -> None:
         self.failed = True  # unless all of this works
-        self._named_changes = self._changes
+        self._names_changed_at = self._changes
         for append in appends:
             segment = append.segment
             if segment is self._active:
@@ -288,6 +285,7 @@ class Shelf:
                 self._unsynced[segment.id] = segment
             else:
                 self._disk.remove(segment.path)
+        self._active = None  # were its bytes used again, a power loss could mix the two attempts
         self.failed = False
 
     def _durably(self, sync: Callable[[str], None], path: str) -> None:
@@ -299,14 +297,25 @@ class Shelf:
             self.failed = True
             raise
 
-    def _flush(self, marks: list[tuple[Segment, int, int]], names: bool) -> None:
-        for segment, _, _ in marks:
-            self._durably(self._disk.sync, segment.path)
-        if names:
+    async def _sync_now(self) -> None:
+        changes, segments, self._unsynced = self._changes, self._unsynced, {}
+        slots = {segment.path: segment.slots for segment in segments.values()}
+        try:
+            await self._disk.run(partial(self._flush, slots, self._names_changed_at > self._synced_changes))
+        except BaseException:
+            self._unsynced |= segments
+            raise
+        self._synced_changes = changes
+
+    def _flush(self, slots: dict[str, int], names_changed: bool) -> None:
+        for path in slots:
+            self._durably(self._disk.sync, path)
+        if names_changed:
             self._durably(self._disk.sync_folder, self._folder)
-        # Not synced itself. If it is lost, the count is too low, which is safe.
-        for segment, slots, _ in marks:
-            self._disk.write(segment.path, 0, layout.pack_header(self._cipher, slots))
+        # The count is not synced itself. If it is lost it is too low, which is safe.
+        for path, count in slots.items():
+            if count:
+                self._disk.write(path, 0, layout.pack_header(self._cipher, count))
 
     async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], places: list[Place]) -> int:
         by_segment: dict[int, list[Place]] = {}
@@ -326,12 +335,12 @@ class Shelf:
                     await self._disk.run(partial(self._durably, self._disk.sync, segment.path))
         return written
 
-    def _delete(self, emptied: list[Segment], strays: list[str]) -> None:
+    def _delete(self, emptied: list[str], strays: list[str]) -> None:
         for name in strays:
             path = f"{self._folder}/{name}"
             (self._disk.remove_tree if self._disk.is_folder(path) else self._disk.shred_file)(path)
-        for segment in emptied:
-            self._disk.remove(segment.path)
+        for path in emptied:
+            self._disk.remove(path)
         self._durably(self._disk.sync_folder, self._folder)
 
     def _destroy_files(self) -> None:

@@ -1,0 +1,61 @@
+"""Items and shelves for the storage tests."""
+
+import hashlib
+import random
+
+from efface.items import Body, Chunk, Head, Item, Kind
+from efface.lineage.encoding import encode
+from efface.storage.cipher import Cipher
+from efface.storage.disk import Disk
+from efface.storage.shelf import Shelf
+
+FOLDER = "shards/0/tenant"
+KEY = bytes(range(32))
+PLAIN = Cipher(None, random.Random(0).randbytes)
+
+
+def digest(name: object) -> bytes:
+    return hashlib.blake2b(str(name).encode(), digest_size=16).digest()
+
+
+def marker(number: int, stamp: int) -> bytes:
+    """Bytes that are in every chunk of this version of a record, and nowhere else."""
+    return f"<{number}@{stamp}>".encode()
+
+
+def record(number: int, stamp: int = 1, chunks: int = 2, dim: int = 8, subjects: int = 1) -> Item:
+    people = b"".join(digest(f"person {number} {index}") for index in range(subjects))
+    text = marker(number, stamp).decode()
+    content = [Chunk(f"{text} é {index}", (digest(text + str(index)) * dim)[: 4 * dim]) for index in range(chunks)]
+    head = Head(digest(number), Kind.RECORD, stamp, stamp, number, people, chunks=chunks)
+    return Item(head, Body(f"record-{number}-", "chunk", content, text.encode()))
+
+
+def summary(name: str, sources: list[int]) -> Item:
+    head = Head(digest(name), Kind.ARTIFACT, 1, 1, sources=encode(sources), chunks=1, job="recipe")
+    return Item(head, Body(name, "summary", [Chunk(f"summary {name}")], b""))
+
+
+def buried(item: Item) -> Item:
+    head = item.head
+    return Item(Head(head.key, head.kind, head.stamp + 1, head.version, head.number, buried=True), None)
+
+
+def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[Shelf, dict[bytes, Item]]:
+    shelf = Shelf(disk, FOLDER, cipher)
+    loaded = [item for item, _ in shelf.load()]
+    items = {item.head.key: item for item in loaded}
+    assert len(items) == len(loaded)
+    return shelf, items
+
+
+def by_key(items: list[Item]) -> dict[bytes, Item]:
+    return {item.head.key: item for item in items}
+
+
+def segment_paths(disk: Disk) -> list[str]:
+    return [f"{FOLDER}/{name}" for name in disk.listdir(FOLDER)]
+
+
+def contents(disk: Disk) -> bytes:
+    return b"".join(disk.read_file(path) or b"" for path in segment_paths(disk))

@@ -1,0 +1,202 @@
+"""A shelf against a dict, with the power cut or the process killed at any write."""
+
+import asyncio
+import random
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any
+
+import pytest
+from hypothesis import settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
+
+from efface.items import Item
+from efface.storage.cipher import Cipher
+from efface.storage.inspect import inspect
+from tests.fakes.disk import MemoryDisk, PowerCut
+from tests.storage.samples import FOLDER, PLAIN, by_key, digest, marker, record, reopen
+
+NUMBERS = range(6)
+numbers = st.sampled_from(NUMBERS)
+shapes = st.tuples(numbers, st.integers(0, 4), st.sampled_from([1, 64, 384]), st.sampled_from([0, 1, 1, 2, 25, 70]))
+batches = st.lists(shapes, min_size=1, max_size=5)
+cuts = st.none() | st.integers(0, 14)
+
+
+class ShelfAgainstDict(RuleBasedStateMachine):
+    @initialize(seed=st.integers(0, 1 << 30))
+    def start(self, seed: int) -> None:
+        self.disk, self.cipher = MemoryDisk(seed), Cipher(None, random.Random(seed).randbytes)
+        self.shelf, _ = reopen(self.disk, self.cipher)
+        self.now: dict[int, Item] = {}
+        self.allowed: dict[int, list[Item | None]] = {number: [None] for number in NUMBERS}  # after a power loss
+        self.written: list[tuple[int, int]] = []
+
+    def make(self, batch: list[tuple[int, int, int, int]]) -> list[Item]:
+        items = []
+        for number, chunks, dim, subjects in batch:
+            self.written.append((number, stamp := len(self.written)))
+            items.append(record(number, stamp, chunks, dim, subjects))
+            self.allowed[number].append(items[-1])
+        return items
+
+    def attempt(self, cut: int | None, kill_only: bool, action: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self.disk.cut_power_after = cut
+        try:
+            asyncio.run(action())
+        except PowerCut:
+            self.restart(kill_only)
+        self.disk.cut_power_after = None
+
+    @rule(kill_only=st.booleans())
+    def restart(self, kill_only: bool) -> None:
+        self.disk.cut_power_after = self.disk.capacity_bytes = None
+        if not kill_only:
+            self.disk.power_loss()
+        self.shelf, items = reopen(self.disk, self.cipher)
+        self.now = {item.head.number: item for item in items.values()}
+        assert not self.shelf.damaged
+        for number in NUMBERS:
+            assert self.now.get(number) in self.allowed[number]
+            if not kill_only:
+                self.allowed[number] = [self.now.get(number)]
+
+    @rule(batch=batches, cut=cuts, kill_only=st.booleans(), free_bytes=st.none() | st.integers(0, 8000))
+    def put(
+        self, batch: list[tuple[int, int, int, int]], cut: int | None, kill_only: bool, free_bytes: int | None
+    ) -> None:
+        async def action() -> None:
+            items = self.make(batch)
+            if free_bytes is not None:
+                self.disk.fill(free_bytes)
+            with suppress(OSError):
+                self.shelf.put(items)
+                self.now |= {item.head.number: item for item in items}
+            self.disk.capacity_bytes = None
+
+        self.attempt(cut, kill_only, action)
+
+    @rule(number=numbers)
+    def drop(self, number: int) -> None:
+        self.shelf.drop([digest(number)])
+        self.now.pop(number, None)
+        self.allowed[number].append(None)
+
+    @rule(cut=cuts, kill_only=st.booleans())
+    def sync(self, cut: int | None, kill_only: bool) -> None:
+        async def action() -> None:
+            await self.shelf.sync()
+            self.allowed |= {number: [item] for number, item in self.now.items()}
+
+        self.attempt(cut, kill_only, action)
+
+    @rule()
+    def fail_a_sync(self) -> None:
+        self.disk.failing_syncs = 1
+        with suppress(OSError):
+            asyncio.run(self.shelf.sync())
+        self.disk.failing_syncs = 0
+        if self.shelf.failed:
+            self.restart(kill_only=True)
+
+    @rule(cut=cuts, kill_only=st.booleans())
+    def shred(self, cut: int | None, kill_only: bool) -> None:
+        async def action() -> None:
+            await self.shelf.shred()
+            self.allowed = {number: [self.now.get(number)] for number in NUMBERS}
+            image = self.disk.copy()
+            image.power_loss()
+            live = {(number, item.head.stamp) for number, item in self.now.items()}
+            assert {version for version in self.written if image.holds(marker(*version))} == live
+            for upto in (None, self.shelf.shredded):
+                assert (await inspect(image, FOLDER, self.cipher, b"", deep=True, upto=upto)).clean
+
+        self.attempt(cut, kill_only, action)
+
+    @rule()
+    def compact(self) -> None:
+        self.shelf.put(self.shelf.get_many(self.shelf.sparse_keys(3)))
+
+    @invariant()
+    def holds_what_the_dict_does(self) -> None:
+        assert len(self.shelf) == len(self.now)
+        assert self.shelf.get_many([digest(number) for number in self.now]) == list(self.now.values())
+
+
+TestShelfAgainstDict = ShelfAgainstDict.TestCase
+TestShelfAgainstDict.settings = settings(max_examples=200, stateful_step_count=40, deadline=None)
+
+
+@pytest.mark.parametrize("sector_bytes", [512, 7])
+async def test_a_cut_at_each_write_of_a_shred_brings_back_nothing_older(sector_bytes: int) -> None:
+    """With sectors smaller than a slot, which no disk has, only the verdict on damage may be wrong."""
+    finished = 0
+    for seed in range(400):
+        shelf, _ = reopen(disk := MemoryDisk(seed, sector_bytes=sector_bytes))
+        shelf.put([record(1, subjects=20), record(2, subjects=20), record(3)])
+        shelf.put([record(1, stamp=2, subjects=20), record(2, stamp=2)])
+        await shelf.sync()
+        shelf.drop([digest(1)])
+        shelf.put([record(3, stamp=2)])
+        disk.cut_power_after = seed % 14
+        with suppress(PowerCut):
+            finished += await shelf.shred() > 0
+        disk.power_loss()
+        shelf, items = reopen(disk)
+        assert items.get(digest(1)) in (None, record(1, stamp=2, subjects=20))
+        assert items[digest(2)] == record(2, stamp=2)
+        assert items[digest(3)] in (record(3), record(3, stamp=2))
+        assert not shelf.damaged or sector_bytes < 512
+        await shelf.shred()
+        assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True)).clean
+    assert 0 < finished < 400
+
+
+async def test_a_cut_at_each_write_of_a_destroy_leaves_all_or_nothing() -> None:
+    outcomes = set()
+    for seed in range(100):
+        shelf, _ = reopen(disk := MemoryDisk(seed))
+        items = [record(number % 70, stamp=number) for number in range(100)]
+        for item in items:
+            shelf.put([item])
+        await shelf.sync()
+        disk.cut_power_after = seed % 20
+        with suppress(PowerCut):
+            await shelf.destroy()
+        disk.power_loss()
+        shelf, found = reopen(disk)
+        assert found in ({}, by_key(items)) and not shelf.damaged
+        outcomes.add(bool(found))
+        shelf.put([record(500)])
+        await shelf.shred()
+        assert reopen(disk)[1] == found | by_key([record(500)])
+        assert disk.holds(b"record-1-") == bool(found)
+    assert outcomes == {True, False}
+
+
+async def test_puts_and_drops_go_on_during_shredding_and_inspection() -> None:
+    rng = random.Random(1)
+    shelf, _ = reopen(disk := MemoryDisk())
+    now: dict[bytes, Item] = {}
+
+    async def write() -> None:
+        for stamp in range(3000):
+            item = record(rng.randrange(8), stamp)
+            if rng.random() < 0.4:
+                shelf.drop([item.head.key])
+                now.pop(item.head.key, None)
+            else:
+                shelf.put([item])
+                now[item.head.key] = item
+            await (shelf.sync() if rng.random() < 0.1 else asyncio.sleep(0))
+
+    writer, passes = asyncio.create_task(write()), 0
+    while not writer.done():
+        await shelf.shred()
+        assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=shelf.shredded)).clean
+        passes += 1
+    await writer
+    await shelf.shred()
+    disk.power_loss()
+    assert passes > 20 and reopen(disk)[1] == now

@@ -1,0 +1,197 @@
+"""Verification can fail: each planted fault is found, and loading and shredding repairs it."""
+
+import random
+import tracemalloc
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from efface.items import Head, Item, Kind
+from efface.storage import layout
+from efface.storage.cipher import Cipher
+from efface.storage.disk import Disk, RealDisk
+from efface.storage.inspect import inspect
+from efface.storage.reader import ChunkReader
+from efface.storage.shelf import Shelf
+from tests.fakes.disk import MemoryDisk
+from tests.storage.samples import (
+    FOLDER,
+    PLAIN,
+    buried,
+    by_key,
+    contents,
+    digest,
+    record,
+    reopen,
+    segment_paths,
+    summary,
+)
+
+LIVE = [record(1), record(3, subjects=4), record(4, dim=200, chunks=3), summary("s", [1, 3])]
+
+
+async def stocked(disk: Disk, cipher: Cipher = PLAIN) -> tuple[Shelf, int]:
+    """A shelf that holds LIVE, and the offset of a shredded frame."""
+    shelf, _ = reopen(disk, cipher)
+    locators = shelf.put([LIVE[0], record(2), *LIVE[1:]])
+    shelf.drop([digest(2)])
+    await shelf.shred()
+    assert (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=shelf.shredded)).clean
+    return shelf, (locators[1][0] >> 4) % layout.MAX_FILE_BYTES
+
+
+@pytest.mark.parametrize(
+    ("tombstone", "erased"),
+    [
+        (4, [4]),
+        ("s", ["s"]),
+        ("person 1 0", [1, "s"]),
+        *((f"person 3 {index}", [3, "s"]) for index in range(4)),
+        (2, []),
+        ("a stranger", []),
+    ],
+)
+async def test_erased_items_and_what_was_made_from_them(
+    disk: Disk, cipher: Cipher, tombstone: object, erased: list[object]
+) -> None:
+    await stocked(disk, cipher)
+    tombstones = b"".join(map(digest, [*range(100, 3000), tombstone]))
+    findings = await inspect(disk, FOLDER, cipher, tombstones, deep=False)
+    assert findings.erased == list(map(digest, erased))
+
+
+async def test_artifacts_with_a_buried_unknown_or_unreadable_source() -> None:
+    shelf, _ = reopen(disk := MemoryDisk())
+    far = 7 << 32
+    garbled = summary("garbled", [1])
+    shelf.put([record(1), buried(record(2)), record(3), Item(Head(digest("far"), Kind.SOURCE, number=far), None)])
+    shelf.put([summary("good", [1, 3, far]), summary("buried", [1, 2]), summary("unknown", [3, 4])])
+    shelf.put([Item(replace(garbled.head, sources=b"?"), garbled.body), Item(summary("emptied", [2]).head, None)])
+    findings = await inspect(disk, FOLDER, PLAIN, digest(2), deep=False)
+    assert findings.erased == [digest("buried"), digest("unknown"), digest("garbled")]
+
+
+async def test_a_buried_mark_does_not_excuse_content() -> None:
+    shelf, _ = reopen(disk := MemoryDisk())
+    shelf.put([Item(buried(record(1)).head, record(1).body)])
+    assert (await inspect(disk, FOLDER, PLAIN, digest(1), deep=False)).erased == [digest(1)]
+
+
+def plant_in_shredded_frame(disk: Disk, path: str, hole: int) -> None:
+    disk.write(path, hole + 20, b"PLANTED")
+
+
+def plant_after_last_frame(disk: Disk, path: str, hole: int) -> None:
+    disk.write(path, disk.size(path), b"PLANTED")
+
+
+def plant_in_unused_slot(disk: Disk, path: str, hole: int) -> None:
+    disk.write(path, layout.slot_offset(40), b"PLANTED")
+
+
+def plant_file(disk: Disk, path: str, hole: int) -> None:
+    disk.write_file(f"{path}.tmp", b"PLANTED")
+
+
+def plant_folder(disk: Disk, path: str, hole: int) -> None:
+    disk.write_file(f"{FOLDER}/old/copy", b"PLANTED")
+
+
+def plant_earlier_segment(disk: Disk, path: str, hole: int) -> None:
+    disk.write_file(f"{FOLDER}/00000006.seg", b"PLANTED" * 1000)
+
+
+def plant_later_segment(disk: Disk, path: str, hole: int) -> None:
+    disk.write_file(f"{FOLDER}/30000006.seg", b"PLANTED" * 1000)
+
+
+@pytest.mark.parametrize("plant", [value for name, value in globals().items() if name.startswith("plant_")])
+async def test_planted_bytes(disk: Disk, plant: Callable[[Disk, str, int], None]) -> None:
+    shelf, hole = await stocked(disk)
+    plant(disk, segment_paths(disk)[0], hole)
+    for upto in (None, shelf.shredded):
+        assert not (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=upto)).clean
+    shelf, items = reopen(disk)
+    assert shelf.dirty and items == by_key(LIVE)
+    await shelf.shred()
+    assert b"PLANTED" not in contents(disk)
+    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=shelf.shredded)).clean
+
+
+async def test_an_unshredded_version_counts_only_if_it_was_replaced_before_the_last_shred(disk: Disk) -> None:
+    shelf, _ = await stocked(disk)
+    shelf.put([record(1, stamp=2), *(record(number) for number in range(10, 300))])
+    assert (await inspect(disk, FOLDER, PLAIN, digest(10), deep=True, upto=shelf.shredded)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False)).leftovers == 1
+
+
+async def test_a_file_swapped_for_its_old_copy(tmp_path: Path) -> None:
+    shelf, _ = await stocked(disk := RealDisk(tmp_path))
+    (tmp_path / "old").write_bytes(contents(disk))
+    shelf.drop([digest(4)])
+    await shelf.shred()
+    (tmp_path / "old").replace(tmp_path / segment_paths(disk)[0])
+    findings = await inspect(disk, FOLDER, PLAIN, digest(4), deep=False, upto=shelf.shredded)
+    assert (findings.erased, findings.leftovers) == ([digest(4)], 1)
+
+
+async def test_a_missing_file(disk: Disk) -> None:
+    shelf, _ = await stocked(disk)
+    disk.remove(segment_paths(disk)[0])
+    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=shelf.shredded)).corrupt == len(LIVE)
+
+
+async def test_a_flipped_bit_anywhere_is_found_and_costs_at_most_one_item(cipher: Cipher) -> None:
+    shelf, _ = await stocked(original := MemoryDisk(), cipher)
+    (path,) = original.paths()
+    for offset in range(0, original.size(path), 7):
+        disk = original.copy()
+        disk.random.seed(offset)
+        disk.flip_bit(path, offset)
+        assert not (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=shelf.shredded)).clean, offset
+        repaired, items = reopen(disk, cipher)
+        assert all(item in LIVE for item in items.values())
+        assert len(items) == len(LIVE) or (len(items) == len(LIVE) - 1 and repaired.damaged), offset
+
+
+async def test_mangled_files_never_crash_the_parsers_or_make_them_allocate_much() -> None:
+    await stocked(original := MemoryDisk())
+    (path,) = original.paths()
+    tracemalloc.start()
+    try:
+        for seed in range(400):
+            disk, rng = original.copy(), random.Random(seed)
+            for _ in range(rng.randint(1, 4)):
+                mangle(disk, path, rng)
+            await inspect(disk, FOLDER, PLAIN, digest("person 3 2"), deep=True)
+            segment = int(path[-12:-4], 16)
+            chunk = ChunkReader(disk, PLAIN).read(FOLDER, segment << 33 | rng.randrange(1 << 17))
+            assert chunk is None or chunk.text.startswith(("<", "summary"))
+            shelf, items = reopen(disk)
+            assert all(item.body in [live.body for live in LIVE] for item in items.values())
+            await shelf.shred()
+            findings = await inspect(disk, FOLDER, PLAIN, b"", deep=True)
+            assert (findings.leftovers, findings.corrupt) == (0, 0), seed
+            assert reopen(disk)[1] == items
+        assert tracemalloc.get_traced_memory()[1] < 20 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def mangle(disk: MemoryDisk, path: str, rng: random.Random) -> None:
+    at, slot = rng.randrange(disk.size(path) + 1), layout.slot_offset(rng.randrange(9))
+    match rng.randrange(5):
+        case 0:
+            disk.write(path, at, rng.randbytes(rng.choice([1, 8, 600])))
+        case 1:
+            disk.write(path, at - at % 512, bytes(512))
+        case 2:
+            disk.truncate(path, at)
+        case 3:
+            disk.write(path, slot, disk.read(path, layout.slot_offset(rng.randrange(9)), 64))
+        case _:  # a wrong field under a right checksum
+            fields = bytearray(disk.read(path, slot, 60).ljust(60, b"\0"))
+            fields[rng.randrange(48, 60)] = rng.choice([0, 1, 127, 254, 255])
+            disk.write(path, slot, layout.with_checksum(bytes(fields)))
