@@ -17,9 +17,7 @@ from efface.client import Client
 from efface.errors import Refused
 
 erasure_argument = click.argument("erasure_id", type=ID, metavar="ID")
-output_option = click.option(
-    "--output", "-o", type=click.Path(dir_okay=False, path_type=Path), help="Write to this file, not to stdout."
-)
+OUTPUT = click.Path(dir_okay=False, path_type=Path)
 
 
 @click.group()
@@ -81,22 +79,26 @@ def show(client: Client, erasure_id: str, as_json: bool) -> None:
 
 @erasure.command()
 @erasure_argument
-@output_option
+@click.option("--output", "-o", type=OUTPUT, help="Write to this file, not to stdout.")
 @with_client
 def certificate(client: Client, erasure_id: str, output: Path | None) -> None:
     """Fetch the signed proof, which `efface verify` checks offline."""
-    _write(json.dumps(_fetch_certificate(client, erasure_id), indent=2), output)
+    text = json.dumps(_fetch_certificate(client, erasure_id), indent=2) + "\n"
+    if output:
+        _write(text, output)
+    else:
+        click.echo(text, nl=False)
 
 
 @erasure.command()
 @erasure_argument
-@output_option
+@click.option("--output", "-o", type=OUTPUT, help="The file to write.  [default: erasure-ID.html]")
 @with_client
 def report(client: Client, erasure_id: str, output: Path | None) -> None:
-    """Say in plain words what the certificate proves."""
+    """Save a printable page that says in plain words what the certificate proves."""
     from efface.proof.report import render  # loads the cryptography library, which no other command here needs
 
-    _write(render(_fetch_certificate(client, erasure_id)), output)
+    _write(render(_fetch_certificate(client, erasure_id)), output or Path(f"erasure-{erasure_id}.html"))
 
 
 def _fetch_certificate(client: Client, erasure_id: str) -> dict[str, Any]:
@@ -108,15 +110,12 @@ def _fetch_certificate(client: Client, erasure_id: str) -> dict[str, Any]:
         raise Stop(Exit.NOT_YET, refusal.message, f"`efface erasure show {erasure_id}` says why.") from refusal
 
 
-def _write(text: str, output: Path | None) -> None:
-    if output is None:
-        for line in text.rstrip("\n").split("\n"):
-            say(line)
-        return
+def _write(text: str, output: Path) -> None:
     try:
-        output.write_text(text.rstrip("\n") + "\n", encoding="utf-8")
+        output.write_text(text, encoding="utf-8")
     except OSError as error:
         raise Stop(Exit.BAD_INPUT, f"cannot write {output}: {error.strerror}") from error
+    remark(f"Wrote {output}.")
 
 
 def _time_left(found: Erasure) -> str | None:

@@ -73,7 +73,9 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureL
     entries: dict[str, Entry] = {}
     for row in sheet.rows():
         problem = sheet.misfit(row, max([index, *tenant_columns])) or _other_tenant(row, tenant_columns, tenant)
-        if problem := problem or _bad_id(row.cells[index].strip(), column):
+        if column and _is_header(row, sheet.header, index):
+            problem = "it looks like a second header, unlike the first; keep one table in the file"
+        if problem := problem or _bad_id(row.cells[index].strip()):
             problems.append((row.line, problem))
             continue
         name = row.cells[index].strip()
@@ -93,13 +95,17 @@ def _other_tenant(row: Row, columns: list[int], tenant: str) -> str | None:
     return None
 
 
-def _bad_id(name: str, column: str | None) -> str | None:
+def _is_header(row: Row, header: Row, index: int) -> bool:
+    """A second table may have its columns in another order, and its rows would then name other people."""
+    key, cells = heading(header.cells[index]), list(map(heading, row.cells))
+    return key in cells and (cells.index(key) == index or len({*cells} & {*map(heading, header.cells)} - {""}) > 1)
+
+
+def _bad_id(name: str) -> str | None:
     if not name:
         return "its id is empty; fill it in or delete the row"
     if len(name.encode()) > limits.ID_BYTES:
         return f"its id is longer than {limits.ID_BYTES} bytes; check the quotes and the column"
-    if column is not None and heading(name) == heading(column):
-        return "it looks like a second header, unlike the first; keep one table in the file"
     return ruined_id(name)
 
 

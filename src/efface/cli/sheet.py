@@ -42,6 +42,8 @@ def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
             yield file
     except BadFile as error:
         raise Stop(Exit.BAD_INPUT, f"{path}: {error.args[0]}", *error.args[1:]) from error
+    except UnicodeEncodeError:
+        raise  # about the output, not the file
     except UnicodeError as error:
         raise Stop(
             Exit.BAD_INPUT,
@@ -58,7 +60,8 @@ def ruined_id(text: str) -> str | None:
 
 
 def heading(text: str) -> str:
-    return " ".join(text.replace("_", " ").split()).casefold()
+    # Files that were joined end to end bring their byte-order marks along.
+    return " ".join(text.lstrip("\ufeff").replace("_", " ").split()).casefold()
 
 
 class Sheet:
@@ -90,14 +93,10 @@ class Sheet:
 
     def rows(self) -> Iterator[Row]:
         """Every row below the header, but for blank ones and repeats of the header."""
-        first = self._headings[0]
-        for row in self._rows:
-            # Files joined end to end bring their byte-order marks along.
-            if (
-                heading(row.cells[0].lstrip("\ufeff")) != first
-                or list(map(heading, row.cells[1:])) != self._headings[1:]
-            ):
-                yield row
+        return (row for row in self._rows if not self._has_headings(row.cells))
+
+    def _has_headings(self, cells: list[str]) -> bool:
+        return heading(cells[0]) == self._headings[0] and list(map(heading, cells)) == self._headings
 
     def misfit(self, row: Row, last_column: int) -> str | None:
         """Says why a row's cells may not be under their headings. `last_column` is the last one that is read."""

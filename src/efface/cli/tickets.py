@@ -111,6 +111,8 @@ def read_records(lines: Iterable[str]) -> Iterator[Parsed]:
 
 def _read_lines(lines: Iterable[str], parse: Callable[[str], Record]) -> Iterator[Parsed]:
     for number, line in enumerate(lines, 1):
+        if number == 1 and line.lstrip().startswith("["):
+            raise BadFile("it is one JSON array, not JSON Lines; convert it with: jq -c '.[]'")
         if not line.isspace():
             yield number, _attempt(parse, line)
 
@@ -118,7 +120,11 @@ def _read_lines(lines: Iterable[str], parse: Callable[[str], Record]) -> Iterato
 def _attempt(parse: Callable[[Any], Record], row: object) -> Record | str:
     try:
         return parse(row)
-    except (ValueError, msgspec.DecodeError) as error:
+    except msgspec.ValidationError as error:
+        return str(error)
+    except msgspec.DecodeError as error:
+        return f"it is not valid JSON ({error}); each value must be whole on its line"
+    except ValueError as error:
         return str(error)
     except RecursionError:
         return "its JSON is nested too deeply"

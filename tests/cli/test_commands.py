@@ -1,0 +1,183 @@
+"""The commands for users, against real nodes."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from efface.cli.exits import Exit
+from efface.cli.main import main
+from efface.client import Chunk, Client, Record
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.client_toml) as connected:
+        yield connected
+
+
+@pytest.fixture
+def efface(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    def run(*arguments, code=0, answer=None):
+        environment = {"EFFACE_CONFIG": str(cluster.client_toml), "EFFACE_TOKEN": None}
+        result = CliRunner().invoke(main, list(map(str, arguments)), answer, environment, catch_exceptions=False)
+        assert result.exit_code == code, result.output
+        return json.loads(result.stdout) if "--json" in arguments else result.output
+
+    return run
+
+
+@pytest.fixture
+def tenant(efface):
+    name = f"cli-{uuid.uuid4().hex}"
+    efface("import", name, EXAMPLES / "tickets.jsonl", "--meta-column", "status")
+    return name
+
+
+def test_importing_again_changes_nothing_and_leaves_the_erased_out(efface, client, tenant):
+    version = client.get_record(tenant, "T-1002").version
+    client.erase(tenant, "ada@example.com")
+    tally = efface("import", tenant, EXAMPLES / "tickets.jsonl", "--meta-column", "status", "--json")
+    assert tally == {"stored": 5, "erased": 3, "bad_rows": []}
+    assert client.get_record(tenant, "T-1002").version == version
+
+
+def test_import_reports_bad_rows_by_line_and_stores_the_rest(efface, client):
+    tenant = uuid.uuid4().hex
+    client.put_tenant(tenant, dim=2)
+    rows = ["id;subjects;text;v", "a;u;x;[1,0]", "b;;x;[1,0]", "c;u;x;[1,0,0]", "a;u;y;[1,0]", "d;u;x;[0,1]"]
+    Path("in.csv").write_text("\n".join(rows), encoding="utf-8-sig")
+    tally = efface("import", tenant, "in.csv", "--vector-column", "v", "--json", code=Exit.BAD_ROWS)
+    assert (tally["stored"], sorted(row["line"] for row in tally["bad_rows"])) == (2, [3, 4, 5])
+    assert client.get_record(tenant, "a").chunks[0].text == "x"
+
+
+def test_another_encoding_must_be_named(efface, client, tenant):
+    Path("in.csv").write_text("id,subjects,text\na,zoë,café\n", encoding="cp1252")
+    assert "--encoding" in efface("import", tenant, "in.csv", code=Exit.BAD_INPUT)
+    efface("import", tenant, "in.csv", "--encoding", "cp1252")
+    assert client.get_record(tenant, "a").subjects == ["zoë"]
+
+
+def test_search_filters(efface, tenant):
+    hits = efface("search", tenant, "invoice", "lamp", "--meta", "status=open", "--json")["hits"]
+    assert [hit["record"] for hit in hits] == ["T-1004"]
+
+
+def test_users_text_cannot_steer_the_terminal(efface, client, tenant):
+    hostile = "lamp \x1b[2J\x9b\x7f\u202e"
+    client.put_records(tenant, [Record(hostile, [hostile], [Chunk(hostile)])])
+    erasure = client.erase(tenant, "nobody", reference=hostile).ids[0]
+    shown = efface("search", tenant, "lamp") + efface("erase", tenant, hostile, "--dry-run")
+    shown += efface("erasure", "show", erasure) + efface("erasure", "list", "--tenant", tenant)
+    assert shown.replace("\n", "").isprintable()
+    assert shown.count(r"\x1b[2J\x9b\x7f\u202e") == 5
+    assert hostile in [hit["text"] for hit in efface("search", tenant, "lamp", "--json")["hits"]]
+
+
+@pytest.mark.parametrize("answer", ["n\n", "\n", ""])
+def test_erase_previews_and_does_nothing_unconfirmed(efface, client, tenant, answer):
+    shown = efface("erase", tenant, "ada@example.com", answer=answer, code=Exit.NOT_CONFIRMED)
+    assert "shared with 1 other person" in shown
+    assert client.count_erasures(tenant=tenant) == 0
+
+
+def test_from_erase_to_a_verified_certificate(efface, cluster, tenant):
+    efface("erase", tenant, "T-1002", "--records", answer="y\n")
+    result = efface("erase", tenant, "ada@example.com", "--yes", "--wait", "--reference", "CASE-1", "--json")
+    (target,) = result["targets"]
+    assert (target["records"], target["other_subjects"], target["state"]) == (3, 1, "complete")
+    erasure = target["erasure"]
+    assert [e["id"] for e in efface("erasure", "list", "--tenant", tenant, "--reference", "CASE-1", "--json")] == [
+        erasure
+    ]
+    efface("erasure", "certificate", erasure, "-o", "proof.json")
+    efface("verify", "proof.json", "--key", cluster.folder / "cluster.pub")
+    efface("erasure", "report", erasure)
+    assert "CASE-1" in Path(f"erasure-{erasure}.html").read_text()
+    assert "erased already" in efface("erase", tenant, "ada@example.com", "--yes")
+    assert tenant in efface("audit", "--limit", "0")
+
+
+def test_a_list_with_an_unmatched_id_erases_nobody_unless_that_is_allowed(efface, client, tenant):
+    Path("list.csv").write_text("Requests\ncase;subject\n1;ben@example.com\n2;bem@example.com\n", encoding="utf-8-sig")
+    shown = efface("erase", tenant, "--list", "list.csv", "--yes", code=Exit.NOT_CONFIRMED)
+    assert "may be mistyped:\n  line 4: subject bem@example.com" in shown
+    assert client.count_erasures(tenant=tenant) == 0
+    efface("erase", tenant, "--list", "list.csv", "--yes", "--allow-unmatched")
+    assert client.count_erasures(tenant=tenant) == 2
+
+
+def test_a_whole_tenant_needs_its_name_typed(efface, client, tenant):
+    efface("erase", tenant, "--everything", answer="y\n", code=Exit.NOT_CONFIRMED)
+    efface("erase", tenant, "--everything", "--yes", code=Exit.NOT_CONFIRMED)
+    efface("erase", tenant, "--everything", "--confirm", "other", code=Exit.NOT_CONFIRMED)
+    efface("erase", tenant, "ada@example.com", "--everything", code=Exit.BAD_INPUT)
+    assert client.get_record(tenant, "T-1001")
+    efface("erase", tenant, "--everything", answer=f"{tenant}\n")
+    assert client.get_record(tenant, "T-1001") is None
+
+
+def test_events_resume_from_the_cursor_file(efface, client, tenant):
+    first = client.erase(tenant, "ada@example.com").wait()[0].id
+    assert f"{first}  complete" in efface("events", "--cursor-file", "cursor")
+    second = client.erase(tenant, "ben@example.com").ids[0]
+    shown = efface("events", "--cursor-file", "cursor")
+    assert second in shown
+    assert first not in shown
+
+
+def test_rotating_the_token_in_use_updates_its_file(efface, cluster, tenant):
+    old = efface("token", "create", "admin", "--tenant", tenant, "--json")
+    Path("mine.toml").write_text(f"urls = {json.dumps(cluster.urls)}\ntoken = {json.dumps(old['token'])}\n")
+    efface("token", "revoke", old["id"], "--yes", "-c", "mine.toml", code=Exit.BAD_INPUT)
+    new = efface("token", "rotate", "--yes", "-c", "mine.toml", "--json")
+    assert efface("token", "list", "-c", "mine.toml", "--json") == [
+        {"id": new["id"], "role": "admin", "tenant": tenant}
+    ]
+    efface("token", "revoke", new["id"], "--yes")
+    assert "401" in efface("search", tenant, "x", "-c", "mine.toml", code=Exit.FAILED)
+
+
+def test_status_condense_and_snapshots(efface, cluster, tenant):
+    cluster.wait_healthy()
+    assert [node["url"] for node in efface("status", "--json")["nodes"]] == cluster.urls
+    assert efface("condense", tenant, "--json")["queued"] >= 1
+    snapshot = efface("snapshot", "create", "--json")["id"]
+    assert snapshot in efface("snapshot", "list")
+    efface("snapshot", "rebuild", snapshot, answer="n\n", code=Exit.NOT_CONFIRMED)
+    efface("snapshot", "delete", snapshot, "--yes")
+    assert snapshot not in efface("snapshot", "list")
+
+
+def test_a_missing_config_says_how_to_name_one(efface):
+    assert "--config" in efface("status", "-c", "absent.toml", code=Exit.BAD_INPUT)
+
+
+def start_demo(folder):
+    command = [sys.executable, "-u", "-m", "efface", "demo"]
+    return subprocess.Popen(command, env=os.environ | {"TMPDIR": str(folder)}, stdout=subprocess.PIPE, text=True)
+
+
+def test_the_demo_tells_its_story_and_cleans_up(tmp_path):
+    demo = start_demo(tmp_path)
+    assert "Every step held" in demo.communicate()[0]
+    assert (demo.returncode, list(tmp_path.iterdir())) == (0, [])
+
+
+def test_an_interrupted_demo_cleans_up(tmp_path):
+    with start_demo(tmp_path) as demo:
+        assert any("Load support tickets" in line for line in demo.stdout)
+        demo.send_signal(signal.SIGINT)
+        demo.communicate()
+    assert (demo.returncode, list(tmp_path.iterdir())) == (1, [])

@@ -1,0 +1,209 @@
+"""Retries, failover, routing and batching, against scripted nodes."""
+
+import asyncio
+import base64
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from efface import AsyncClient, Client
+from efface.client import Refused, Unavailable, encoding, session
+
+HITS = {"hits": [], "partial": False, "cached": False}
+
+
+def problem(status):
+    return status, {"error": {"code": "nope", "message": "it went wrong"}}
+
+
+def stored(request):
+    return 200, {"results": [{"id": r["id"], "status": "stored", "version": 1} for r in request.body["records"]]}
+
+
+def records(*ids):
+    return [{"id": name, "subjects": ["u"], "chunks": [{"text": str(number)}]} for number, name in enumerate(ids)]
+
+
+def sent(scripted):
+    return [[record["id"] for record in request.body["records"]] for request in scripted.requests]
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        problem(503),
+        problem(429),
+        (502, "a proxy"),
+        (200, {}),
+        b"",
+        b"garbage\r\n",
+        b"HTTP/1.1 200 OK\r\ncontent-le",
+        None,
+    ],
+)
+def test_a_bad_node_is_passed_over(node, connect, monkeypatch, fault):
+    monkeypatch.setattr("efface.client.calls.READ_PATIENCE_S", 0.2)
+    bad, good = node(lambda _: fault), node(lambda _: (200, HITS))
+    client = connect(urls=[bad.url, good.url], token="t")
+    for _ in range(3):
+        assert client.search("t", "x").hits == []
+    assert bad.requests
+
+
+def test_a_node_that_hung_up_is_left_alone_for_a_while(node, connect, monkeypatch):
+    monkeypatch.setattr("efface.client.routing.SHUN_S", 600)
+    bad, good = node(lambda _: b""), node(lambda _: (200, HITS))
+    client = connect(urls=[bad.url, good.url], token="t")
+    for _ in range(6):
+        client.search("t", "x")
+    assert len(bad.requests) == 1
+
+
+def test_a_refusal_is_never_repeated(node, connect):
+    scripted = node(lambda _: problem(400))
+    with pytest.raises(Refused, match="it went wrong") as raised:
+        connect(urls=[scripted.url], token="t").search("t", "x")
+    assert (raised.value.status, raised.value.code, len(scripted.requests)) == (400, "nope", 1)
+
+
+def test_it_gives_up_and_names_the_node_and_the_cause(node, connect):
+    scripted = node(lambda _: problem(503))
+    with pytest.raises(Unavailable, match=f"{scripted.url}: it went wrong"):
+        connect(urls=[scripted.url], token="t", retry_s=0.1).search("t", "x")
+
+
+def test_connections_are_kept_and_a_closed_one_is_replaced_without_a_retry(node, connect):
+    body = b'{"hits":[],"partial":false,"cached":false}'
+    closing = b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body)
+    answers = iter([(200, HITS), (200, HITS), closing, (200, HITS)])
+    scripted = node(lambda _: next(answers))
+    client = connect(urls=[scripted.url], token="t", retry_s=0)
+    for _ in range(4):
+        client.search("t", "x")
+    assert scripted.connections == 2
+
+
+def test_a_partial_search_is_tried_elsewhere_and_returned_if_none_does_better(node, connect):
+    partial, whole = node(lambda _: (200, HITS | {"partial": True})), node(lambda _: (200, HITS))
+    client = connect(urls=[partial.url, whole.url], token="t")
+    assert not any(client.search("t", "x").partial for _ in range(4))
+    partial.requests.clear()
+    assert connect(urls=[partial.url], token="t").search("t", "x").partial
+    assert len(partial.requests) == session.PARTIAL_ATTEMPTS
+
+
+def test_only_unavailable_items_are_sent_again_and_results_keep_their_order(node, connect):
+    def answer(request):
+        status, reply = stored(request)
+        if len(reply["results"]) == 3:
+            reply["results"][0]["status"], reply["results"][1]["status"] = "unavailable", "erased"
+        return status, reply
+
+    scripted = node(answer)
+    results = connect(urls=[scripted.url], token="t").put_records("t", records("a", "b", "c"))
+    assert [(result.id, result.status) for result in results] == [("a", "stored"), ("b", "erased"), ("c", "stored")]
+    assert sent(scripted) == [["a", "b", "c"], ["a"]]
+
+
+def test_an_item_that_stays_unavailable_raises(node, connect):
+    scripted = node(lambda _: (200, {"results": [{"id": "a", "status": "unavailable"}]}))
+    with pytest.raises(Unavailable, match="still unavailable"):
+        connect(urls=[scripted.url], token="t", retry_s=0.1).put_records("t", records("a"))
+
+
+def test_batches_are_cut_by_count_by_size_and_at_a_repeated_id(node, connect):
+    scripted = node(stored)
+    client = connect(urls=[scripted.url], token="t")
+    client.put_records("t", iter(records(*map(str, range(2001)))))
+    client.put_records("t", records("a", "b", "a"))
+    text = "x" * (encoding.BATCH_BYTES // 3)
+    client.put_records("t", [{"id": name, "subjects": ["u"], "chunks": [{"text": text}]} for name in "xyz"])
+    assert [len(ids) for ids in sent(scripted)] == [1000, 1000, 1, 2, 1, 2, 1]
+
+
+def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, connect):
+    def answer(request):
+        return 200, HITS if request.method == "POST" else {"shards": 1, "dim": 2, "urls": [replica.url, unlisted.url]}
+
+    replica, other, unlisted = node(answer), node(answer), node(answer)
+    client = connect(urls=[replica.url, other.url], token="t")
+    for _ in range(10):
+        client.search("t", "x")
+    other.requests.clear()
+    for _ in range(10):
+        client.search("t", "x")
+    assert other.requests == unlisted.requests == []
+    replica.answer = lambda _: b""
+    assert client.search("t", "x").hits == []
+
+
+def test_a_delete_whose_reply_was_lost_succeeds(node, connect):
+    answers = iter([b"", problem(404), problem(404)])
+    client = connect(urls=[node(lambda _: next(answers)).url], token="t")
+    client.revoke_token("x")
+    with pytest.raises(Refused):
+        client.revoke_token("x")
+
+
+def test_a_404_from_something_else_is_not_taken_for_an_erased_record(node, connect):
+    with pytest.raises(Refused, match="other than an efface node"):
+        connect(urls=[node(lambda _: (404, "no")).url], token="t").get_record("t", "r")
+
+
+def test_numpy_vectors_travel_as_base64_float32(node):
+    scripted = node(lambda _: (200, HITS))
+    with Client(urls=[scripted.url], token="t") as client:
+        client.search("t", vector=np.array([1.0, 9.0, 2.0])[::2])
+        with pytest.raises(ValueError, match="one dimension"):
+            client.search("t", vector=np.ones((2, 2)))
+    assert base64.b64decode(scripted.requests[0].body["vector"]) == np.array([1, 2], "<f4").tobytes()
+
+
+@pytest.mark.parametrize("bad", ["", ["a", "b"], None, 7])
+def test_a_bad_target_stops_the_erasure_before_anything_is_sent(node, connect, bad):
+    scripted = node(lambda _: problem(400))
+    with pytest.raises((TypeError, ValueError)):
+        connect(urls=[scripted.url], token="t").erase("t", *map(str, range(10_001)), bad)
+    assert scripted.requests == []
+
+
+async def test_a_cancelled_call_cannot_answer_the_next(node):
+    scripted = node(lambda request: None if request.body["text"] == "slow" else (200, HITS))
+    async with AsyncClient(urls=[scripted.url], token="t") as client:
+        slow = asyncio.create_task(client.search("t", "slow"))
+        while not scripted.requests:
+            await asyncio.sleep(0.01)
+        slow.cancel()
+        await asyncio.wait([slow])
+        await client.search("t", "quick")
+    assert scripted.connections == 2
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({}, "give the path"),
+        ({"config": "absent.toml"}, "cannot read absent.toml"),
+        ({"urls": ["node1:7400"], "token": "t"}, "not a node's URL"),
+        ({"urls": ["http://127.0.0.1:1"], "token": "t\r\nx: y"}, "line break"),
+        ({"urls": ["https://127.0.0.1:1"], "token": "t", "ca": "absent.pem"}, "cannot load the CA"),
+    ],
+)
+def test_bad_settings_name_their_cause(arguments, message):
+    with pytest.raises(ValueError, match=message):
+        Client(**arguments)
+
+
+def test_both_clients_have_the_same_calls():
+    def calls(client):
+        return {name for name in vars(client) if not name.startswith("_")}
+
+    assert calls(Client) == calls(AsyncClient)
+
+
+def test_servers_do_not_import_the_client_and_the_client_does_not_import_numpy():
+    script = "import sys, efface; assert 'efface.client' not in sys.modules\n"
+    script += "efface.Client; assert 'numpy' not in sys.modules"
+    assert subprocess.run([sys.executable, "-c", script], check=False).returncode == 0
