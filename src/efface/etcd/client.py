@@ -8,14 +8,14 @@ import asyncio
 import ssl
 from typing import Any, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.config import pki
 from efface.config.settings import ConfigError, Member, NodeConfig, Settings
 from efface.control.store import ControlStore, Tip
 from efface.errors import Unavailable
 from efface.etcd.gateway import Answer, Gateway, abandon, first_answer
-from efface.etcd.keys import Keys, KeyValue, Range, pack, unpack
+from efface.etcd.keys import Keys, Range, Ranged, pack, unpack
 from efface.etcd.notes import read_notes
 from efface.etcd.roster import client_url
 from efface.etcd.watch import Watch
@@ -29,11 +29,7 @@ WRITE_ROUNDS = 8
 POLL_S = 1.0  # how long a silent watch is believed
 PREFER_OWN_AFTER_S = 30.0
 PAGE_BYTES = 4 << 20
-PAGE_ENTRIES_MAX = 1024
-
-
-class _Ranged(Answer):
-    kvs: list[KeyValue] = []
+PAGE_ENTRIES_MAX = 128
 
 
 class _Response(Struct):
@@ -42,7 +38,7 @@ class _Response(Struct):
 
 class _Transacted(Answer):
     succeeded: bool = False
-    responses: list[_Response] = []
+    responses: list[_Response] = field(default_factory=list)
 
 
 class _Page(NamedTuple):
@@ -67,7 +63,9 @@ class EtcdStore(ControlStore):
         self._page_entries = 16
         self._watch: Watch | None = None
         self._poll_at = 0.0
-        self.use(read_notes(config).control.members)
+        notes = read_notes(config)
+        self.use(notes.former)
+        self.use(notes.control.members)
 
     def use(self, control: list[Member]) -> None:
         """Names the control nodes. Earlier ones stay as a last resort, for a log being replayed names stale sets."""
@@ -187,7 +185,7 @@ class EtcdStore(ControlStore):
             "serializable": True,
         }
         try:
-            answer = await self._gateway.post(url, "kv/range", request, _Ranged, TIMEOUT_S)
+            answer = await self._gateway.post(url, "kv/range", request, Ranged, TIMEOUT_S)
         except (Unavailable, asyncio.CancelledError):
             self._page_entries = max(1, request["limit"] // 2)  # the page may have been too large to arrive in time
             raise

@@ -7,10 +7,11 @@ import struct
 import zlib
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.control.store import Tip
 from efface.errors import Unavailable
+from efface.etcd.gateway import Answer
 
 FORMAT = 1
 _CHECKSUM = struct.Struct(">I")
@@ -24,6 +25,10 @@ class KeyValue(Struct):
 
 class Range(Struct):
     kvs: list[KeyValue] = []
+
+
+class Ranged(Answer):
+    kvs: list[KeyValue] = field(default_factory=list)
 
 
 class Stored(NamedTuple):

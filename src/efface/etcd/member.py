@@ -7,7 +7,6 @@ and the seat on disk, so an interrupted repair is simply begun again.
 
 import asyncio
 import collections
-import contextlib
 import logging
 from collections.abc import Mapping
 
@@ -34,6 +33,11 @@ CRASHES_TO_GIVE_UP = 3
 CRASH_MEMORY_S = 600.0
 STRANDED_AFTER_S = 5.0
 REMIND_EVERY_S = 10.0
+WITHOUT_MAJORITY = "If there will never be one, accept an old disk with --trust-disk, or restore from a snapshot"
+
+
+class DiskWentBack(Exception):
+    """The disk of a running node has turned out to be old. That verdict is recorded."""
 
 
 class EtcdMember:
@@ -65,20 +69,24 @@ class EtcdMember:
         return self.disk_is_current
 
     async def run(self) -> None:
-        """Runs until cancelled, and then stops etcd."""
+        """Runs until cancelled, and then stops etcd. After DiskWentBack the node must start again."""
         if self._notes.stamp == 0:
             raise RuntimeError("check_disk must come before run")
-        stamping = asyncio.create_task(self._stamper.run())
+        gateway = Gateway(pki.peer_context(self._config.folder, server=False))
+        tasks = [asyncio.create_task(self._stamper.run())]
+        if not self._config.settings.etcd_endpoints:
+            tasks.append(
+                asyncio.create_task(self._attend(Registrar(gateway), Upkeep(gateway, self._config.cluster_id)))
+            )
         try:
-            if self._config.settings.etcd_endpoints:
-                await asyncio.shield(stamping)
-            async with contextlib.AsyncExitStack() as stack:
-                gateway = Gateway(pki.peer_context(self._config.folder, server=False))
-                stack.push_async_callback(gateway.close)
-                await self._attend(Registrar(gateway), Upkeep(gateway))
+            ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
-            stamping.cancel()  # after etcd has stopped, so that the last stamp follows its last write
-            await asyncio.wait([stamping])
+            for task in reversed(tasks):  # etcd first, so that the last stamp follows its last write
+                task.cancel()
+                await asyncio.wait([task])
+            await gateway.close()
+        ended.pop().result()
+        raise DiskWentBack("a peer knows a later state of this node's disk")
 
     def _on_set_control(self, call: SetControl) -> bool:
         self._stamper.adopt(ControlSet(call.members, call.position))
@@ -120,9 +128,10 @@ class EtcdMember:
         """Removes this node's old identity and folder. Then, if the node is wanted, runs it as a new learner."""
         me = self._config.me
         self._voters = set()
-        if not self._others():
-            raise Unavailable("it is the only one, so it has none to catch up from. See --trust-disk")
-        roster = await registrar.current(self._others())
+        try:
+            roster = await registrar.current(self._others())
+        except Unavailable as error:
+            raise Unavailable(f"it needs a majority of the members without itself. {WITHOUT_MAJORITY}") from error
         if old := roster.find(me):
             log.info("removing this node's old etcd identity")
             await registrar.remove(roster.url, old.id)
@@ -248,5 +257,5 @@ class EtcdMember:
 
     def _others(self) -> list[str]:
         """Where to find etcd without this node's member."""
-        me = self._config.me.name
-        return [client_url(member) for member in self._notes.control.members if member.name != me]
+        known = (*self._notes.control.members, *self._notes.former)
+        return [client_url(member) for member in known if member.name != self._config.me.name]

@@ -17,7 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from efface.config.files import write_file
-from efface.config.settings import ConfigError, NodeConfig
+from efface.config.settings import ConfigError, Member, NodeConfig
 from efface.etcd.calls import ControlSet
 
 FORMAT = 1
@@ -42,6 +42,7 @@ class Notes(Struct):
     is_old: bool = False  # found old, and the log does not know yet
     seat: Seat = Seat.NONE
     heard: dict[str, int] = {}  # other nodes' stamps
+    former: list[Member] = []  # the latest to leave the control set, which may run etcd until their successors do
 
 
 def notes_path(config: NodeConfig) -> Path:

@@ -86,7 +86,8 @@ class Registrar:
             await self._gateway.post(url, "kv/deleterange", {"key": b"/efface/barrier"}, Answer, CHANGE_TIMEOUT_S)
             return await self._list(url)
 
-        return Roster(*await first_answer(urls, list_after_write, HEDGE_S, CHANGE_TIMEOUT_S))
+        # Each member is asked more than once: a proposal that meets a change of leader is lost without a word.
+        return Roster(*await first_answer([*urls] * 4, list_after_write, HEDGE_S, CHANGE_TIMEOUT_S))
 
     async def add_learner(self, url: str, node: Member) -> Roster:
         request = {"peerURLs": [peer_url(node)], "isLearner": True}

@@ -16,6 +16,8 @@ log = logging.getLogger(__name__)
 
 RISE_EVERY_S = 0.2
 RISES_PER_REPORT = 5  # for a node outside the control set, of which there may be hundreds
+RISES_PER_BRIEFING = 25  # how often a node passes on all that it has heard, for peers that are new or have forgotten
+FORMER_KEPT = 10
 CALL_TIMEOUT_S = 1.0
 ASK_AGAIN_S = 0.05
 REMIND_EVERY_S = 10.0
@@ -30,6 +32,7 @@ class Stamper:
         self._heard_first_hand: set[str] = set()
         self._swapping: set[str] = set()
         self._cannot_save = False
+        self._own_stamp_heard = 0
         self._learn_addresses()
         net.handle(SwapStamps, self._on_swap)
         net.handle(Recall, self._on_recall)
@@ -37,38 +40,48 @@ class Stamper:
 
     def adopt(self, control: ControlSet) -> None:
         """Takes a newer control set. It is on disk after the next rise."""
-        if control.position > self._notes.control.position and control.members:
-            self._notes.control = control
+        notes = self._notes
+        if control.position > notes.control.position and control.members:
+            former = [member for member in (*notes.control.members, *notes.former) if member not in control.members]
+            notes.control, notes.former = control, former[:FORMER_KEPT]
             self._learn_addresses()
 
     async def check_disk(self, trust: bool) -> None:
         """Waits for a verdict, and records it."""
         notes = self._notes
         verdict, highest = await self._gather_verdict(trust)
-        stamp = notes.stamp + 1 if verdict is Verdict.CURRENT and not trust else highest + LEAP
+        if self._own_stamp_heard > notes.stamp:  # from a peer that was not asked
+            verdict = Verdict.OLD
         if verdict is Verdict.FIRST_START:
+            if highest:
+                log.warning("this node has run before, but no node holds anything of that: starting afresh")
             notes.seat = Seat.FOUNDING if self._me in self._config.control else Seat.NONE
+            await self._save(highest + LEAP)
+            # Peers hear of the node before it acts, or a return with an empty disk could pass for a first start.
+            await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))
         elif trust and notes.stamp:
             log.warning("taking the disk as current on the operator's word (the check found it %s)", verdict.value)
-            if notes.is_old or notes.seat is not Seat.FOUNDING:
-                notes.seat = Seat.TRUSTED
-            notes.is_old = False
+            if notes.is_old:
+                notes.is_old, notes.seat = False, Seat.TRUSTED
+            await self._save(highest + LEAP)
         elif verdict is Verdict.OLD:
-            log.warning("the data folder is %s: catching up before serving", "old" if notes.stamp else "empty")
-            notes.is_old, notes.seat = True, Seat.NONE
-        while not await self._try_to_save(stamp):
-            await asyncio.sleep(1)
-        if verdict is Verdict.FIRST_START:  # so that a return with an empty disk cannot pass for another first start
-            await asyncio.gather(*(self._swap(peer) for peer in self._peers()))
+            await self._record_old(highest)
+        else:
+            await self._save(notes.stamp + 1)
 
     async def run(self) -> None:
+        """Runs until cancelled, or until a peer shows that the disk is old after all."""
         notes = self._notes
         try:
             async with asyncio.TaskGroup() as swaps:
                 for rise in itertools.count():
+                    if self._own_stamp_heard > notes.stamp:  # as when a machine is restored with its memory
+                        await self._record_old(self._own_stamp_heard)
+                        break
                     if self._is_control() or rise % RISES_PER_REPORT == 0:
+                        about = list(notes.heard) if rise % RISES_PER_BRIEFING == 0 else self._peers()
                         for peer in set(self._peers()) - self._swapping:
-                            swaps.create_task(self._swap(peer))
+                            swaps.create_task(self._swap(peer, about))
                     await asyncio.sleep(RISE_EVERY_S)
                     await self._try_to_save(notes.stamp + 1)
         finally:
@@ -102,17 +115,17 @@ class Stamper:
                     "this disk is current" if disk else "this node has run before",
                 )
             await asyncio.sleep(min(1, max(ASK_AGAIN_S, (loop.time() - started) / 20)))
-        return verdict, max(disk, memory or 0, *(answer.stamp for answer in answers.values()))
+        return verdict, max(disk, memory or 0, self._own_stamp_heard, *(answer.stamp for answer in answers.values()))
 
     async def _recall(self, peer: str, answers: dict[str, Recollection]) -> None:
         with contextlib.suppress(Unavailable):
             answers[peer] = await self._net.call(Address(peer, "supervisor"), Recall(self._me), CALL_TIMEOUT_S)
             self.adopt(answers[peer].control)
 
-    async def _swap(self, peer: str) -> None:
+    async def _swap(self, peer: str, about: list[str]) -> None:
         self._swapping.add(peer)
         try:
-            request = SwapStamps(self._stamps(with_peers=self._is_control()))
+            request = SwapStamps(self._stamps(about))
             self._hear(await self._net.call(Address(peer, "supervisor"), request, CALL_TIMEOUT_S))
         except Unavailable:
             pass
@@ -124,7 +137,7 @@ class Stamper:
         self._hear(call.mine)
         if is_stranger:
             await self._try_to_save()
-        return self._stamps(with_peers=True)
+        return self._stamps([call.mine.node, *self._peers()])
 
     def _on_recall(self, call: Recall) -> Recollection:
         notes = self._notes
@@ -136,20 +149,34 @@ class Stamper:
             self._notes.is_old = False
             await self._try_to_save()
 
-    def _stamps(self, with_peers: bool) -> Stamps:
+    def _stamps(self, about: list[str]) -> Stamps:
         # Passing on what we heard lets a peer speak for a node that it could not reach itself.
         notes = self._notes
-        stamps = {peer: notes.heard[peer] for peer in self._peers() if with_peers and peer in notes.heard}
+        stamps = {node: notes.heard[node] for node in about if node in notes.heard}
         return Stamps(self._me, stamps | ({self._me: notes.stamp} if notes.stamp else {}), notes.control)
 
     def _hear(self, news: Stamps) -> None:
         heard = self._notes.heard
         for node, stamp in news.stamps.items():
-            if node != self._me and stamp > heard.get(node, 0):
+            if node == self._me:
+                self._own_stamp_heard = max(self._own_stamp_heard, stamp)
+            elif stamp > heard.get(node, 0):
                 heard[node] = stamp
                 if node == news.node:
                     self._heard_first_hand.add(node)
         self.adopt(news.control)
+
+    async def _record_old(self, highest: int) -> None:
+        notes = self._notes
+        log.warning(
+            "the data folder is %s: this node will catch up before it serves", "old" if notes.stamp else "empty"
+        )
+        notes.is_old, notes.seat = True, Seat.NONE
+        await self._save(highest + LEAP)
+
+    async def _save(self, stamp: int) -> None:
+        while not await self._try_to_save(stamp):
+            await asyncio.sleep(1)
 
     async def _try_to_save(self, stamp: int = 0) -> bool:
         try:

@@ -1,4 +1,7 @@
-"""What the supervisor of etcd's leader does for all members, one step at a time: removals, and keeping files small."""
+"""What the supervisor of etcd's leader does for all members, one step at a time.
+
+It removes those that are not wanted, and those whose values have rotted (they join again), and keeps the files small.
+"""
 
 import asyncio
 import logging
@@ -8,13 +11,15 @@ from msgspec import Struct, field
 
 from efface.errors import Unavailable
 from efface.etcd.gateway import Answer, Gateway
-from efface.etcd.roster import Enrolled, Registrar, Roster, Status, next_removal
+from efface.etcd.keys import Damaged, Keys, Ranged, unpack
+from efface.etcd.roster import ASK_TIMEOUT_S, Enrolled, Registrar, Roster, Status, next_removal
 
 log = logging.getLogger(__name__)
 
 LEARNER_PATIENCE_S = 30.0
 SLACK_BYTES = 32 << 20
-CHECK_SIZES_EVERY_S = 30.0
+INSPECT_EVERY_S = 30.0
+ENTRIES_PER_AUDIT = 32
 SHRINK_TIMEOUT_S = 60.0
 NO_SPACE = "NOSPACE"
 
@@ -29,11 +34,14 @@ class _Alarms(Struct):
 
 
 class Upkeep:
-    def __init__(self, gateway: Gateway) -> None:
+    def __init__(self, gateway: Gateway, cluster_id: str) -> None:
+        self._keys = Keys(cluster_id)
         self._gateway = gateway
         self._registrar = Registrar(gateway)
         self._learner_since: dict[str, float] = {}
-        self._check_sizes_at = 0.0
+        self._damaged: set[str] = set()  # ids
+        self._audited_through = 0
+        self._inspect_at = 0.0
         self._rest_until = 0.0
 
     async def step(self, own: Status, roster: Roster, wanted: Collection[str]) -> None:
@@ -41,11 +49,13 @@ class Upkeep:
         now = asyncio.get_running_loop().time()
         learners = [member.id for member in roster.members if member.is_learner]
         self._learner_since = {learner: self._learner_since.get(learner, now) for learner in learners}
+        wanted = set(wanted) - {member.peer_url for member in roster.members if member.id in self._damaged}
         if learners or any(member.peer_url not in wanted for member in roster.members):
             await self._remove_one(own, roster.url, wanted, now)
         is_full = any(NO_SPACE in error for error in own.errors)
-        if now >= (self._rest_until if is_full else self._check_sizes_at):
-            self._check_sizes_at = now + CHECK_SIZES_EVERY_S
+        if now >= (self._rest_until if is_full else self._inspect_at):
+            self._inspect_at = now + INSPECT_EVERY_S
+            await self._audit(roster)
             await self._shrink(own, roster, is_full)
             took_s = asyncio.get_running_loop().time() - now
             self._rest_until = now + 10 * took_s  # a store that is full of live entries must not be kept busy
@@ -65,6 +75,32 @@ class Upkeep:
         heirs = [one for one in members if one.id in alive and one.peer_url in wanted and not one.is_learner]
         if heirs:
             await self._registrar.hand_over(url, heirs[0].id)
+
+    async def _audit(self, roster: Roster) -> None:
+        """Checks the tip and the next few entries on every voter."""
+        voters = [member for member in roster.members if member.client_urls and not member.is_learner]
+        asked = (self._read_back(voter.client_urls[0]) for voter in voters)
+        results = await asyncio.gather(*asked, return_exceptions=True)
+        if sound := [result for result in results if isinstance(result, int)]:  # else nobody has a better copy
+            self._damaged = {one.id for one, result in zip(voters, results, strict=True) if isinstance(result, Damaged)}
+            if self._damaged:
+                log.warning("etcd members hold damaged values, and will be made anew: %d", len(self._damaged))
+            else:
+                self._audited_through = min(sound)
+        else:
+            self._audited_through = 0
+
+    async def _read_back(self, url: str) -> int:
+        """Returns the position to go on from, or raises Damaged."""
+        keys = self._keys
+        tip = await self._gateway.post(url, "kv/range", {"key": keys.tip, "serializable": True}, Ranged, ASK_TIMEOUT_S)
+        if not tip.kvs and tip.header.revision > 1:  # the first write made it
+            raise Damaged("an etcd member has lost the tip")
+        span = {"key": keys.entry(self._audited_through + 1), "range_end": keys.past_entries}
+        request = span | {"limit": ENTRIES_PER_AUDIT, "serializable": True}
+        page = await self._gateway.post(url, "kv/range", request, Ranged, 5 * ASK_TIMEOUT_S)
+        positions = [unpack(pair.value).tip.position for pair in (*tip.kvs, *page.kvs)]
+        return positions[-1] if len(page.kvs) == ENTRIES_PER_AUDIT else 0
 
     async def _shrink(self, own: Status, roster: Roster, is_full: bool) -> None:
         voters = [member for member in roster.members if not member.is_learner]

@@ -1,0 +1,56 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from efface.etcd import binary
+from efface.etcd.binary import NoEtcd, find_etcd
+
+
+def fake_etcd(path, says):
+    path.write_text(f"#!/bin/sh\necho '{says}'\n")
+    path.chmod(0o755)
+    return str(path)
+
+
+def test_the_setting_comes_before_path(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    on_path = fake_etcd(tmp_path / "etcd", "etcd Version: 3.5.21")
+    named = fake_etcd(tmp_path / "named", "etcd Version: 3.10.0")
+    assert find_etcd(None) == (on_path, (3, 5))
+    assert find_etcd(named) == (named, (3, 10))
+
+
+@pytest.mark.parametrize(("says", "cause"), [("etcd Version: 3.3.27", "too old"), ("hello", "does not report")])
+def test_an_unusable_program_is_refused_with_advice(tmp_path, says, cause):
+    with pytest.raises(NoEtcd, match=f"{cause}.*apt install etcd-server"):
+        find_etcd(fake_etcd(tmp_path / "etcd", says))
+
+
+def test_a_named_program_that_is_missing_is_not_replaced(tmp_path):
+    with pytest.raises(NoEtcd, match="cannot be run"):
+        find_etcd(str(tmp_path / "missing"))
+
+
+def test_nodes_that_start_together_fetch_once(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    fetches = []
+
+    def fetch(target):
+        fetches.append(target)
+        fake_etcd(tmp_path / "draft", "etcd Version: 3.4.16")
+        (tmp_path / "draft").rename(target)
+
+    monkeypatch.setattr(binary, "_fetch", fetch)
+    with ThreadPoolExecutor(8) as pool:
+        found = set(pool.map(find_etcd, [None] * 8))
+    assert fetches == [tmp_path / "efface" / "etcd"]
+    assert found == {(str(fetches[0]), (3, 4))}
+
+
+def test_a_failed_fetch_says_what_to_install(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr("sys.executable", fake_etcd(tmp_path / "python", "fetches nothing"))
+    with pytest.raises(NoEtcd, match=r"could not be fetched.*apt install etcd-server"):
+        find_etcd(None)

@@ -1,0 +1,315 @@
+"""Nodes that come back with a current, old, empty, corrupt or full disk, with real members."""
+
+import asyncio
+import shutil
+import signal
+
+import pytest
+
+from efface.etcd import process, upkeep
+from efface.etcd.calls import DiskRecovered
+from efface.etcd.member import DiskWentBack
+from efface.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
+from efface.etcd.process import Folder
+from efface.etcd.roster import Registrar
+from tests.etcd.rig import PATIENCE_S, eventually
+
+
+async def restart(node, trust=False):
+    await node.start(trust)
+    return await node.checked
+
+
+async def logged(caplog, text):
+    async def has_it():
+        return text in caplog.text
+
+    await eventually(has_it)
+
+
+async def check_made_anew(rig, node, identity):
+    async def has_new_identity():
+        return await rig.identity(node) != identity
+
+    await eventually(has_new_identity)
+    await rig.settle()
+    await rig.append()
+    await rig.check_holds_everything(node)
+
+
+async def test_founders_wait_for_each_other_and_the_last_of_five_may_be_late(make_rig, caplog):
+    rig = make_rig(5)
+    for node in rig.nodes[:3]:
+        await node.start()
+    await logged(caplog, "waiting for n4, n5")
+    assert not any(node.checked.done() for node in rig.nodes[:3])
+    assert await restart(rig.nodes[3])
+    await rig.append()
+    assert await restart(rig.nodes[4])
+    await rig.check_holds_everything(rig.nodes[4])
+    assert "retiring" not in caplog.text
+
+
+@pytest.mark.parametrize("reboot", [False, True])
+async def test_an_old_disk_is_found_and_stays_old_until_the_log_knows(three, reboot):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    await node.kill()
+    node.copy_disk()
+    assert await restart(node)
+    await three.append()
+    await three.check_holds_everything(node)
+    assert await three.identity(node) == identity
+    await node.kill()
+    node.restore_disk()
+    if reboot:
+        node.forget_memory()
+
+    assert not await restart(node)
+    await check_made_anew(three, node, identity)
+    await node.kill()
+    assert not await restart(node)
+    await node.tell(DiskRecovered())
+    assert node.member.disk_is_current
+    await node.kill()
+    assert await restart(node)
+
+
+async def test_an_emptied_node_gives_no_vote_to_a_member_that_is_behind(three, caplog):
+    holder, behind, emptied = three.nodes
+    identity = await three.identity(emptied)
+    await behind.kill()
+    await three.append()
+    await asyncio.gather(holder.kill(), emptied.kill())
+    emptied.wipe()
+    emptied.forget_memory()
+
+    assert await restart(behind)
+    assert not await restart(emptied)
+    await logged(caplog, "needs a majority of the members without itself")
+    assert emptied.member.pid is None
+    assert not emptied.raft.exists()
+    assert await restart(holder)
+    await check_made_anew(three, emptied, identity)
+
+
+async def test_two_of_five_return_empty_at_once_and_later_one_while_another_is_dead(make_rig):
+    rig = make_rig(5)
+    await rig.start()
+    await rig.settle()
+    await rig.append()
+    for emptied, dead in ((rig.nodes[:2], []), (rig.nodes[2:3], rig.nodes[3:4])):
+        identities = [await rig.identity(node) for node in emptied]
+        await asyncio.gather(*(node.kill() for node in emptied + dead))
+        for node in emptied:
+            node.wipe()
+            node.forget_memory()
+        assert not any(await asyncio.gather(*map(restart, emptied)))
+        for node, identity in zip(emptied, identities, strict=True):
+            await check_made_anew(rig, node, identity)
+
+
+@pytest.mark.parametrize("size", [1, 3])
+async def test_all_nodes_lose_power_at_once(make_rig, size):
+    rig = make_rig(size)
+    await rig.start()
+    await rig.settle()
+    await rig.append()
+    identities = [await rig.identity(node) for node in rig.nodes]
+    await asyncio.gather(*(node.kill() for node in rig.nodes))
+    for node in rig.nodes:
+        node.forget_memory()
+    assert all(await asyncio.gather(*map(restart, rig.nodes)))
+    await rig.settle()
+    await rig.append()
+    assert [await rig.identity(node) for node in rig.nodes] == identities
+    await rig.check_holds_everything(rig.nodes[0])
+
+
+async def test_a_cluster_that_was_emptied_everywhere_is_founded_again(three):
+    await asyncio.gather(*(node.kill() for node in three.nodes))
+    for node in three.nodes:
+        node.wipe()
+    assert all(await asyncio.gather(*map(restart, three.nodes)))
+    await three.settle()
+    assert await three.store.read(0) == []
+
+
+async def test_the_operator_can_overrule_a_wait_and_a_verdict(three, caplog):
+    rebooted, restored, _ = three.nodes
+    await three.check_holds_everything(restored)
+    await asyncio.gather(*(node.kill() for node in three.nodes))
+    rebooted.forget_memory()
+    await rebooted.start()
+    await logged(caplog, "waiting for n2, n3")
+    await rebooted.kill()
+
+    restored.copy_disk()
+    assert await restart(restored)
+    await restored.kill()
+    restored.restore_disk()
+    assert not await restart(restored)
+    await logged(caplog, "needs a majority of the members without itself")
+    await restored.kill()
+
+    assert await restart(rebooted, trust=True)
+    assert await restart(restored, trust=True)
+    await three.append()
+    await three.check_holds_everything(restored)
+
+
+async def test_a_node_outside_the_control_set_is_checked_too(make_rig):
+    rig = make_rig(2)
+    await rig.start()
+    await rig.settle()
+    outsider = rig.nodes[1]
+    assert await outsider.checked
+    assert not outsider.raft.exists()
+    for wipe in (False, True):
+        await outsider.kill()
+        outsider.forget_memory()
+        if wipe:
+            outsider.wipe()
+        assert await restart(outsider) is not wipe
+
+
+async def test_a_machine_restored_with_its_memory_is_found_out_by_its_peers(three):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    await node.kill()
+    node.copy_disk()
+    assert await restart(node, trust=True)  # leaps, as a long run would have
+    await three.settle()
+    await node.kill()
+    node.restore_disk()
+    notebook = Notebook(node.config)
+    await notebook.save(notebook.notes.stamp)
+
+    if await restart(node):
+        with pytest.raises(DiskWentBack):
+            await asyncio.wait_for(node.task, PATIENCE_S)
+        node.task = None
+        await node.net.close()
+        assert not await restart(node)
+    await check_made_anew(three, node, identity)
+
+
+@pytest.mark.parametrize(
+    "step", [(Registrar, "remove"), (Folder, "wipe"), (Registrar, "add_learner"), (Registrar, "promote")]
+)
+async def test_a_repair_survives_a_crash_on_each_side_of_a_step(three, monkeypatch, step):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    await node.kill()
+    shutil.rmtree(node.raft / "member" / "wal")
+    real = getattr(*step)
+    for after in (False, True):
+        reached = asyncio.Event()
+
+        async def hang(*arguments, after=after, reached=reached):
+            if after:
+                await real(*arguments)
+            reached.set()
+            await asyncio.Future()
+
+        monkeypatch.setattr(*step, hang)
+        await node.start()
+        await asyncio.wait_for(reached.wait(), PATIENCE_S)
+        await node.kill()
+        await three.append()
+    monkeypatch.undo()
+    assert await restart(node)
+    await check_made_anew(three, node, identity)
+
+
+async def test_a_member_whose_files_are_corrupt_is_made_anew(three):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    await node.kill()
+    with next(node.raft.glob("member/wal/*.wal")).open("r+b") as wal:
+        wal.seek(100)
+        wal.write(b"\xff" * 20)
+    assert await restart(node)
+    await check_made_anew(three, node, identity)
+
+
+async def test_a_member_that_forgot_entries_behind_a_current_stamp_is_made_anew(three, caplog):
+    leader = await three.leader()
+    node = next(node for node in three.nodes if node is not leader)
+    identity = await three.identity(node)
+    await node.kill()
+    node.copy_disk()
+    await node.start()
+    await three.append()
+    await three.check_holds_everything(node)
+    await node.kill()
+    shutil.rmtree(node.raft)
+    (node.config.folder / "copy" / "etcd" / "raft").rename(node.raft)
+    assert await restart(node)
+    await check_made_anew(three, node, identity)
+    assert "has lost entries" in caplog.text
+
+
+async def test_a_rotten_value_is_never_served_and_its_member_is_made_anew(three, monkeypatch):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    await three.append(b"sound" * 20)
+    database = node.raft / "member" / "snap" / "db"
+
+    async def is_written():
+        return b"sound" * 20 in database.read_bytes()
+
+    await eventually(is_written)
+    await asyncio.gather(*(each.kill() for each in three.nodes))
+    database.write_bytes(database.read_bytes().replace(b"sound" * 20, b"decay" * 20))
+    monkeypatch.setattr(upkeep, "INSPECT_EVERY_S", 0)
+    await three.start()
+    store = three.open_store(node)
+    await eventually(lambda: store.read(0))
+    assert await store.read(0) == three.entries
+    await check_made_anew(three, node, identity)
+
+
+async def test_a_full_disk_causes_no_wipe(three, monkeypatch, tmp_path, caplog):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    real = node.member._binary
+    failing = tmp_path / "etcd"
+    failing.write_text("#!/bin/sh\necho 'panic: cannot commit'\nexit 2\n")
+    failing.chmod(0o755)
+    monkeypatch.setattr(process, "ROOM_BYTES", 1 << 62)
+    node.member._binary = real._replace(path=str(failing))
+    node.signal(signal.SIGKILL)
+
+    async def has_failed_often():
+        return caplog.text.count("cannot commit") > 3
+
+    await eventually(has_failed_often)
+    await three.append()
+    monkeypatch.undo()
+    node.member._binary = real
+    await three.check_holds_everything(node)
+    assert await three.identity(node) == identity
+
+
+async def test_a_torn_write_leaves_the_previous_notes(make_rig):
+    config = make_rig(1).nodes[0].config
+    notebook = Notebook(config)
+    for stamp in (10, 11, 12):
+        await notebook.save(stamp)
+    assert (read_notes(config).stamp, notebook.stamp_in_memory()) == (12, 12)
+    for slot, stamp_left in ((1, 11), (0, 0)):
+        with notes_path(config).open("r+b") as file:
+            file.seek(slot * SLOT_BYTES + 20)
+            file.write(b"torn")
+        assert read_notes(config).stamp == stamp_left
+
+
+async def test_a_disk_that_is_emptied_under_a_running_node_is_not_stamped_again(make_rig):
+    node = make_rig(1).nodes[0]
+    notebook = Notebook(node.config)
+    await notebook.save(10)
+    node.wipe()
+    with pytest.raises(FileNotFoundError):
+        await notebook.save(11)
+    assert (notebook.notes.stamp, notebook.stamp_in_memory()) == (10, 10)
