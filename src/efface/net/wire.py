@@ -89,9 +89,6 @@ class Framed(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        # Without this uvloop holds a write back until the loop's turn ends, which may be many searches later.
-        if transport.get_extra_info("ssl_object") is None:
-            self.transport.set_write_buffer_limits(0)
         connection = transport.get_extra_info("socket")
         if connection.family != socket.AF_UNIX:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
