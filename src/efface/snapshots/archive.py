@@ -14,7 +14,7 @@ from efface.snapshots.bundle import HEAD, Catalog, Head, KeyFile, KeyFileRef, Sl
 from efface.snapshots.objects import ArchiveError, ObjectStore
 from efface.snapshots.sealing import new_key, seal
 
-PARALLEL_SLICES = 8
+PARALLEL_SLICES = 4
 
 T = TypeVar("T")
 R = TypeVar("R")

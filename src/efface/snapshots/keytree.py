@@ -31,9 +31,11 @@ class KeyTree(Struct, array_like=True, frozen=True):
     def keys(self) -> list[bytes | None]:
         """The key of each row, or None where it was punctured."""
         keys: list[bytes | None] = [None] * self.rows
+        depth = self._depth
         for node, key in self.nodes.items():
-            levels, first = self._reach(node)
-            layer = [key]
+            levels = depth + 1 - node.bit_length()
+            first = (node << levels) - (1 << depth)
+            layer = [key] if first < self.rows else []
             for below in reversed(range(levels)):
                 needed = ((self.rows - first - 1) >> below) + 1
                 layer = [child for parent in layer for child in _children(parent)][:needed]
@@ -42,11 +44,13 @@ class KeyTree(Struct, array_like=True, frozen=True):
 
     def held(self) -> NDArray[np.bool_]:
         """Which rows still have a key."""
-        held = np.zeros(self.rows, np.bool_)
-        for node in self.nodes:
-            levels, first = self._reach(node)
-            held[first : first + (1 << levels)] = True
-        return held
+        nodes = np.fromiter(self.nodes, np.int64, len(self.nodes))
+        levels = self._depth + 1 - np.frexp(nodes)[1]
+        firsts = (nodes << levels) - (1 << self._depth)
+        edges = np.zeros((1 << self._depth) + 1, np.int8)
+        edges[firsts] += 1
+        edges[firsts + (1 << levels)] -= 1
+        return edges.cumsum()[: self.rows] > 0
 
     def without(self, rows: Iterable[int]) -> "KeyTree":
         first_leaf = 1 << self._depth
@@ -60,20 +64,12 @@ class KeyTree(Struct, array_like=True, frozen=True):
         for node in sorted(paths):  # parents first
             key = nodes.pop(node, None)
             if key is not None and node < first_leaf:
-                nodes[2 * node], right = _children(key)
-                if self._reach(2 * node + 1)[1] < self.rows:
-                    nodes[2 * node + 1] = right
+                nodes[2 * node], nodes[2 * node + 1] = _children(key)
         return KeyTree(self.rows, nodes)
 
     @property
     def _depth(self) -> int:
         return (self.rows - 1).bit_length()
-
-    def _reach(self, node: int) -> tuple[int, int]:
-        """How many levels lie below a node, and its first row."""
-        depth = self._depth
-        levels = depth + 1 - node.bit_length()
-        return levels, (node << levels) - (1 << depth)
 
 
 def _children(key: bytes) -> tuple[bytes, bytes]:

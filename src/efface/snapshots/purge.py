@@ -4,9 +4,10 @@ A row goes when a tombstone names its key or one of its subjects; when the live 
 covers a subject added after the snapshot; or when it is a version of an artifact with an erased source.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,8 +21,6 @@ from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import KeyFile, SliceName
 from efface.snapshots.content import ContentFile, Index
 from efface.snapshots.objects import fetch
-
-_SIEVE_SIZE = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -62,52 +61,67 @@ class _Search:
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
         self._tombstones = erased.tombstones
-        self._by_key: dict[bytes, set[bytes]] = {digest: {digest} for digest in erased.tombstones}
-        self._by_number: dict[int, set[bytes]] = {}
+        self._by_key = {digest: frozenset([digest]) for digest in erased.tombstones}
+        self._by_number: dict[int, frozenset[bytes]] = {}
         for head in erased.buried:
-            causes = self._by_key[head.key] = {head.key, *unpack(head.subjects)} & erased.tombstones
+            causes = self._by_key[head.key] = erased.tombstones.intersection([head.key, *unpack(head.subjects)])
             if head.kind is not Kind.ARTIFACT:
                 self._by_number[head.number] = causes
-        self._key_sieve, self._subject_sieve = _sieve(self._by_key), _sieve(erased.tombstones)
+        self._keys = _Sieve(_prefixes(b"".join(self._by_key)))
+        self._subjects = _Sieve(_prefixes(b"".join(erased.tombstones)))
 
     def condemned(self, file: ContentFile, index: Index) -> list[int]:
-        held = file.tree.held()
-        causes: defaultdict[int, set[bytes]] = defaultdict(set)
-        for row, key in _sifted(index.keys, self._key_sieve):
-            if key in self._by_key:
-                causes[row] |= self._by_key[key]
-        subject_ends, numbers = content.column(index.subject_ends), content.column(index.numbers)
-        for at, subject in _sifted(index.subjects, self._subject_sieve):
-            if subject in self._tombstones:
-                causes[int(subject_ends.searchsorted(np.uint64(at), side="right"))].add(subject)
-        if not file.artifacts:
-            for row, tombstones in causes.items():
-                self._by_number[int(numbers[row])] = tombstones | self._by_number.get(int(numbers[row]), set())
-        if index.sources and self._by_number:
-            erased_numbers = np.array(sorted(self._by_number), np.uint64)
-            for row, encoded in index.sources.items():
-                if held[row]:
-                    sources = decode(encoded)
-                    nearest = erased_numbers.take(erased_numbers.searchsorted(sources), mode="clip")
-                    for number in sources[nearest == sources].tolist():
-                        causes[row] |= self._by_number[number]
         starts, ends = index.frames()
-        rows, outlines = [row for row in causes if held[row] and ends[row] > starts[row]], set(index.outlines)
-        self.removed.update(tombstone for row in rows if row not in outlines for tombstone in causes[row])
+        open_rows = file.tree.held() & (ends > starts)
+        causes = self._named(index)
+        if file.artifacts:
+            self._add_derived(index, open_rows, causes)
+        else:
+            numbers = content.column(index.numbers)[list(causes)].tolist()
+            for number, tombstones in zip(numbers, causes.values(), strict=True):
+                self._by_number[number] = tombstones.union(self._by_number.get(number, ()))
+        rows, outlines = [row for row in causes if open_rows[row]], set(index.outlines)
+        self.removed.update(chain.from_iterable(causes[row] for row in rows if row not in outlines))
         return rows
 
+    def _named(self, index: Index) -> dict[int, frozenset[bytes]]:
+        causes = {}
+        for row in self._keys.sift(_prefixes(index.keys)).tolist():
+            if (key := _digest(index.keys, row)) in self._by_key:
+                causes[row] = self._by_key[key]
+        places = self._subjects.sift(_prefixes(index.subjects))
+        rows = content.column(index.subject_ends).searchsorted(places.astype(np.uint64), side="right")
+        for place, row in zip(places.tolist(), rows.tolist(), strict=True):
+            if (subject := _digest(index.subjects, place)) in self._tombstones:
+                causes[row] = causes.get(row, frozenset()) | {subject}
+        return causes
 
-def _sieve(digests: Iterable[bytes]) -> NDArray[np.bool_]:
-    """Which values the digests' first bits take. Digests are uniform, so this rules out nearly every row."""
-    sieve = np.zeros(_SIEVE_SIZE, np.bool_)
-    sieve[_prefixes(b"".join(digests))] = True
-    return sieve
+    def _add_derived(self, index: Index, open_rows: NDArray[np.bool_], causes: dict[int, frozenset[bytes]]) -> None:
+        erased = _Sieve(np.fromiter(self._by_number, np.uint64))
+        for row, encoded in index.sources.items():
+            if open_rows[row]:
+                sources = decode(encoded)
+                suspects = sources[erased.sift(sources)].tolist()
+                if found := [self._by_number[number] for number in suspects if number in self._by_number]:
+                    causes[row] = causes.get(row, frozenset()).union(*found)
 
 
-def _sifted(packed: bytes, sieve: NDArray[np.bool_]) -> list[tuple[int, bytes]]:
-    passed = np.flatnonzero(sieve[_prefixes(packed)]).tolist()
-    return [(at, packed[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]) for at in passed]
+class _Sieve:
+    """Remembers the low bits of some values, which rules out nearly all others in one array operation."""
+
+    def __init__(self, values: NDArray[np.uint64]) -> None:
+        self._seen = np.zeros(64 << len(values).bit_length(), np.bool_)
+        self._mask = np.uint64(len(self._seen) - 1)
+        self._seen[values & self._mask] = True
+
+    def sift(self, values: NDArray[np.uint64]) -> NDArray[np.intp]:
+        """The places of those values that may be among the remembered."""
+        return self._seen[values & self._mask].nonzero()[0]
 
 
-def _prefixes(packed: bytes) -> NDArray[np.uint32]:
-    return np.frombuffer(packed, np.uint32)[:: DIGEST_BYTES // 4] % _SIEVE_SIZE
+def _prefixes(digests: bytes) -> NDArray[np.uint64]:
+    return content.column(digests)[:: DIGEST_BYTES // 8]
+
+
+def _digest(digests: bytes, place: int) -> bytes:
+    return digests[place * DIGEST_BYTES : (place + 1) * DIGEST_BYTES]
