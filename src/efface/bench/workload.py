@@ -5,10 +5,10 @@ across all tenants; a record's id, which is also the first word of each of its c
 eight hex digits. No other word contains `MARK`, so a reply can be scanned for records without parsing it.
 """
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import astuple, dataclass
 from enum import IntEnum
-from functools import cached_property
+from functools import cache, cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +24,6 @@ RECORDS_PER_BLOCK = 250
 MARK = b"z"
 ID_DIGITS = 8
 VOCABULARY = 30_000
-WORDS_PER_CHUNK = 16
 WORDS_PER_QUERY = 3
 STOP_WORDS = 100  # The commonest words fill texts, but nobody searches for them.
 
@@ -61,7 +60,7 @@ class Records:
     texts: Letters
 
     def text(self, row: int) -> str:
-        return self.texts[row].tobytes().decode()
+        return bytes(self.texts[row]).decode()
 
 
 @dataclass(frozen=True)
@@ -72,10 +71,15 @@ class Workload:
     tenants: int = 1000
     dim: int = 64
     seed: int = 1
+    words: int = 16  # In each chunk, after the record's id: 121 bytes in all.
+    summaries_per_record: int = 4
 
     def __post_init__(self) -> None:
         if not 1 <= self.tenants <= self.records:
             raise ValueError(f"{self.chunks} chunks are too few for {self.tenants} tenants")
+
+    def __reduce__(self) -> tuple[Callable[..., "Workload"], tuple[int, ...]]:
+        return _shared, astuple(self)  # The cached tables are megabytes: each process makes its own, once.
 
     @property
     def records(self) -> int:
@@ -84,13 +88,18 @@ class Workload:
     @cached_property
     def starts(self) -> Ints:
         share = np.r_[0, np.cumsum(1 / np.arange(1, self.tenants + 1))]
-        spread = np.rint(share / share[-1] * (self.records - self.tenants)).astype(np.int64)
+        spread: Ints = np.rint(share / share[-1] * (self.records - self.tenants)).astype(np.int64)
         return spread + np.arange(self.tenants + 1)
 
     @cached_property
     def sizes(self) -> Ints:
         """Records of each tenant."""
         return np.diff(self.starts)
+
+    @cached_property
+    def large_tenants(self) -> int:
+        """How many tenants count as large: the fewest that hold half of the data."""
+        return int(np.searchsorted(self.starts, self.records / 2))
 
     def tenant_of(self, numbers: Ints) -> Ints:
         return np.searchsorted(self.starts, numbers, side="right") - 1
@@ -101,10 +110,12 @@ class Workload:
     def block_count(self, tenant: int) -> int:
         return -(-int(self.sizes[tenant]) // RECORDS_PER_BLOCK)
 
-    def block(self, tenant: int, index: int) -> Records:
+    def block_numbers(self, tenant: int, index: int) -> Ints:
         first = self.starts[tenant] + index * RECORDS_PER_BLOCK
-        numbers = np.arange(first, min(first + RECORDS_PER_BLOCK, self.starts[tenant + 1]))
-        return self.draw_records(tenant, numbers, self.random(Stream.BLOCK, tenant, index))
+        return np.arange(first, min(first + RECORDS_PER_BLOCK, self.starts[tenant + 1]), dtype=np.int64)
+
+    def block(self, tenant: int, index: int) -> Records:
+        return self.draw_records(tenant, self.block_numbers(tenant, index), self.random(Stream.BLOCK, tenant, index))
 
     def blocks(self, tenant: int) -> Iterator[Records]:
         return (self.block(tenant, index) for index in range(self.block_count(tenant)))
@@ -114,7 +125,7 @@ class Workload:
         points = np.repeat(centres, CHUNKS_PER_RECORD, axis=0)
         points += self._noise(rng, len(points), CHUNK_SPREAD)
         marks = np.repeat(record_ids(numbers), CHUNKS_PER_RECORD, axis=0)
-        texts = np.hstack([marks, self._words(rng, len(points), WORDS_PER_CHUNK, skip=0)])
+        texts = np.hstack([marks, self._words(rng, len(points), self.words, skip=0)])
         return Records(tenant, numbers, self._embed(points), texts)
 
     def query_tenants(self, rng: np.random.Generator, count: int) -> Ints:
@@ -132,7 +143,8 @@ class Workload:
     def _topics(self, rng: np.random.Generator, count: int) -> Vectors:
         """Blends of a main and a side topic. The blending is what makes clusters overlap in many dimensions."""
         main, side = (rng.random((2, count)) ** 2 * TOPICS).astype(np.int64)  # Squared: some are far more popular.
-        return self._centres[main] + self._centres[side] * rng.random((count, 1), np.float32)
+        blends: Vectors = self._centres[main] + self._centres[side] * rng.random((count, 1), np.float32)
+        return blends
 
     def _noise(self, rng: np.random.Generator, count: int, spread: float) -> Vectors:
         noise = rng.standard_normal((count, self.dim), np.float32)
@@ -147,7 +159,7 @@ class Workload:
     def _words(self, rng: np.random.Generator, count: int, words: int, skip: int) -> Letters:
         """Rows of Zipf words, each after a space."""
         ranks = np.exp(rng.uniform(np.log(skip + 1), np.log(VOCABULARY + 1), (count, words))).astype(np.int64) - 1
-        return self._vocabulary.take(ranks, axis=0, mode="clip").reshape(count, -1)
+        return self._vocabulary.take(ranks, axis=0, mode="clip").reshape(count, words * self._vocabulary.shape[1])
 
     @cached_property
     def _centres(self) -> Vectors:
@@ -172,8 +184,14 @@ class Workload:
         return np.hstack([spaces, *(syllables[place] for place in np.unravel_index(codes, shape))])
 
 
+@cache
+def _shared(*fields: int) -> Workload:
+    return Workload(*fields)
+
+
 def hex_digits(numbers: Ints) -> Letters:
-    return _HEX[(numbers[:, None] >> np.arange(4 * ID_DIGITS - 4, -1, -4)) & 15]
+    digits: Letters = _HEX[(numbers[:, None] >> np.arange(4 * ID_DIGITS - 4, -1, -4)) & 15]
+    return digits
 
 
 def record_ids(numbers: Ints) -> Letters:

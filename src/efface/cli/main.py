@@ -9,6 +9,7 @@ from efface.config.settings import ConfigError
 from efface.errors import Refused, Unavailable
 
 COMMANDS = {
+    "bench": "efface.cli.bench:bench",
     "init": "efface.cli.cluster:init",
     "node": "efface.cli.cluster:node",
     "up": "efface.cli.cluster:up",

@@ -1,0 +1,107 @@
+"""What everyone else does during a run: new records keep arriving, and some summaries are read once a second."""
+
+import asyncio
+import itertools
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from efface.bench.crew import Stop
+from efface.bench.people import Roster, summary_id
+from efface.bench.plan import Clock, Plan
+from efface.bench.results import Evidence, Fault
+from efface.bench.victims import Victims, Watch
+from efface.bench.workload import CHUNKS_PER_RECORD, Stream, tenant_name
+from efface.bench.writes import (
+    CALLS_PER_ROUND,
+    RECORDS_PER_CALL,
+    as_requests,
+    new_records,
+    owners_of_new,
+    time_until_searchable,
+)
+from efface.client import AsyncClient
+from efface.errors import Unavailable
+
+CALLS_PER_SAMPLE = 5
+SUMMARIES_READ = 30
+READ_EVERY_S = 1.0
+
+
+@dataclass
+class Written:
+    calls: list[int] = field(default_factory=list)  # Acknowledged.
+    evidence: Evidence = field(default_factory=Evidence)
+
+
+async def carry_on(plan: Plan, victims: Victims, clock: Clock, stop: Stop) -> Written:
+    async with plan.client() as client:
+        bystanders = _Bystanders(plan, victims, clock, stop, client)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(bystanders.keep_writing(tasks))
+            if plan.workload.summaries_per_record:
+                for reader in filter(plan.owns, range(SUMMARIES_READ)):
+                    tasks.create_task(bystanders.keep_reading(reader))
+    bystanders.watch.finish()
+    return bystanders.result
+
+
+class _Bystanders:
+    def __init__(self, plan: Plan, victims: Victims, clock: Clock, stop: Stop, client: AsyncClient) -> None:
+        self._plan, self._victims, self._clock, self._stop, self._client = plan, victims, clock, stop, client
+        self.result = Written()
+        self.watch = Watch(victims, self.result.evidence)
+
+    async def keep_writing(self, tasks: asyncio.TaskGroup) -> None:
+        plan = self._plan
+        for turn in itertools.count(plan.part, plan.parts):
+            due_s = turn * RECORDS_PER_CALL * CHUNKS_PER_RECORD / plan.chunk_writes_per_s
+            await asyncio.sleep(self._clock.until(due_s))
+            if self._stop.is_set():
+                return
+            tasks.create_task(self._write(plan.round * CALLS_PER_ROUND + turn, due_s))
+
+    async def _write(self, call: int, due_s: float) -> None:
+        workload, evidence = self._plan.workload, self.result.evidence
+        new = new_records(workload, call)
+        records, sent_s = as_requests(new, owners_of_new(workload, new.numbers)), self._clock.now()
+        try:
+            results = await self._client.put_records(tenant_name(new.tenant), records)
+        except Unavailable:
+            evidence.fault(Fault.UNACKNOWLEDGED)
+            return
+        evidence.time("written", self._clock.now() - due_s)
+        self.result.calls.append(call)
+        stored, doomed = np.array([result.status == "stored" for result in results]), self._victims.doomed(new.numbers)
+        evidence.fault(Fault.BYSTANDER, int(np.sum(~stored & ~doomed)))
+        evidence.count("late writes refused", int(np.sum(~stored & doomed)))
+        # Storing a write that was sent after its owner's erasure is as much a leak as returning one.
+        self.watch.see(" ".join(r.id for r in results if r.status == "stored").encode(), new.tenant, sent_s)
+        if call % CALLS_PER_SAMPLE == 0 and (safe := np.flatnonzero(stored & ~doomed)).size:
+            try:
+                await time_until_searchable(self._client, new.tenant, records[safe[0]], evidence)
+            except Unavailable:
+                evidence.fault(Fault.UNSEARCHABLE)
+
+    async def keep_reading(self, reader: int) -> None:
+        """Times how long one summary, which has a parent left, is missing in all."""
+        workload, clock = self._plan.workload, self._clock
+        rng = workload.random(Stream.SAMPLES, self._plan.round, reader, 0)
+        tenant = int(workload.query_tenants(rng, 1)[0])
+        summaries = Roster(workload, tenant).summaries
+        index = int(rng.integers(len(summaries)))
+        if self._victims.doomed(summaries[index]).all():
+            return
+        missing_s, due_s = 0.0, self._plan.burst_at_s + rng.random() * READ_EVERY_S
+        while not self._stop.is_set():
+            await asyncio.sleep(clock.until(due_s))
+            sent_s, due_s = clock.now(), due_s + READ_EVERY_S
+            try:
+                summary = await self._client.get_artifact(tenant_name(tenant), summary_id(index))
+            except Unavailable:
+                summary = None
+            if summary is None:
+                missing_s += READ_EVERY_S
+            else:
+                self.watch.see(summary.text.encode(), tenant, sent_s)
+        self.result.evidence.time("summary missing", missing_s)

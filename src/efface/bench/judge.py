@@ -1,0 +1,179 @@
+"""Turns the parts' observations into figures and a verdict. Pure: the same results always give the same report."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from efface.bench import meters
+from efface.bench.plan import CERTIFIED_WITHIN_S
+from efface.bench.results import Evidence, Fault, Finale, Load, Reading, Result, Run, Tally
+
+WINDOW_S = 10
+SEARCH_P99_MS = 50
+FAILED_SHARE = 0.001
+RECALL = 0.95
+BLOCKED_P99_MS = 100
+AIMED_TRUE_SHARE = 0.9
+CLOCK_SKEW_S = 1.0  # Allowed between machines. A part's own erasures are judged on its own clock, exactly.
+
+
+@dataclass
+class Report:
+    settings: dict[str, Any]
+    figures: dict[str, Any] = field(default_factory=dict)
+    broken: list[str] = field(default_factory=list)  # Promises.
+    missed: list[str] = field(default_factory=list)  # Conditions on speed, recall and the run itself.
+
+    @property
+    def valid(self) -> bool:
+        return not self.broken and not self.missed
+
+    def require(self, name: str, value: float | None, *, least: float = -math.inf, most: float = math.inf) -> None:
+        self.figures[name] = value
+        if value is None:
+            self.missed.append(f"{name} could not be measured")
+        elif not least <= value <= most:
+            self.missed.append(f"{name} is {value:.4g}, " + (f"over {most:g}" if value > most else f"under {least:g}"))
+
+
+def judge(results: Sequence[Result], whole: bool = True) -> Report:
+    """Raises ValueError unless the results are of one run, with each part once. Not `whole`: some parts are absent."""
+    report = Report(results[0].settings)
+    if any(result.settings != report.settings for result in results):
+        raise ValueError("the results come from runs with different options")
+    for stage in ("load", "run"):
+        parts = sorted(result.part for result in results if getattr(result, stage))
+        if whole and parts and parts != list(range(report.settings["parts"])):
+            raise ValueError(f"the {stage} stage needs one result from each of {report.settings['parts']} parts")
+    loads = [result.load for result in results if result.load]
+    runs = [result.run for result in sorted(results, key=lambda result: result.part) if result.run]
+    finales = [result.finale for result in results if result.finale]
+    stages: list[Load | Run | Finale] = [*loads, *runs, *finales]
+    evidence = Evidence().absorb(*(stage.evidence for stage in stages))
+    evidence.fault(Fault.LEAK, leaks(runs))
+    report.broken = [f"{fault} ({times} times)" for fault, times in evidence.faults.items()]
+    if runs:
+        _judge_run(report, runs)
+    if loads:
+        _judge_load(report, loads)
+    for finale in finales:
+        _judge_finale(report, finale)
+    report.figures["leaks"] = evidence.faults.get(Fault.LEAK, 0) + evidence.faults.get(Fault.FOREIGN, 0)
+    report.figures["lost_writes"] = evidence.faults.get(Fault.LOST, 0)
+    for name in ("replies scanned", "records audited", "summaries audited", "certificates verified"):
+        report.figures[name.replace(" ", "_")] = evidence.counts.get(name, 0)
+    return report
+
+
+def leaks(runs: Sequence[Run]) -> int:
+    """How many victims were shown by a request that was sent after their erasure was acknowledged."""
+    return len(
+        {
+            victim
+            for eraser in runs
+            for victim, acknowledged_s in eraser.acknowledged_s.items()
+            for seer in runs
+            if seer.evidence.sightings_s.get(victim, -math.inf)
+            > acknowledged_s + (0 if seer is eraser else CLOCK_SKEW_S)
+        }
+    )
+
+
+def worst_window_p99_ms(seconds: Sequence[Tally]) -> float | None:
+    """Over every stretch of `WINDOW_S` seconds, wherever it starts."""
+    windows = (seconds[first : first + WINDOW_S] for first in range(max(1, len(seconds) - WINDOW_S + 1)))
+    return max(filter(None, (Tally.total(list(window)).latency.quantile_ms(0.99) for window in windows)), default=None)
+
+
+def _judge_run(report: Report, runs: Sequence[Run]) -> None:
+    figures, settings, marks = report.figures, report.settings, runs[0].marks
+    evidence = Evidence().absorb(*(run.evidence for run in runs))
+    counts, end = evidence.counts, marks.certified or marks.rebuilt
+
+    def between(first: Reading, last: Reading) -> list[Tally]:
+        return [Tally.total([run.seconds.get(at_s, Tally()) for run in runs]) for at_s in range(first.at_s, last.at_s)]
+
+    def cpu_s(first: Reading, last: Reading) -> float:
+        return meters.growth(first.nodes, last.nodes, meters.CPU_S)
+
+    def grown(name: str) -> float:
+        return meters.growth(marks.burst.nodes, marks.rebuilt.nodes, f"efface_{name}_total")
+
+    calm, seconds = Tally.total(between(marks.calm, marks.burst)), between(marks.burst, end)
+    burst, to_rebuilt = Tally.total(seconds), Tally.total(between(marks.burst, marks.rebuilt))
+    in_burst, in_calm = (
+        _ratio(burst.answered, cpu_s(marks.burst, end)),
+        _ratio(calm.answered, cpu_s(marks.calm, marks.burst)),
+    )
+    report.require("searches_per_cpu_s", in_burst)
+    figures["calm_searches_per_cpu_s"] = in_calm
+    figures["burst_to_calm"] = _ratio(in_burst or 0, in_calm or 0)
+    figures["until_rebuilt_searches_per_cpu_s"] = _ratio(to_rebuilt.answered, cpu_s(marks.burst, marks.rebuilt))
+    figures["searches_per_s"] = _ratio(burst.answered, len(seconds))
+    figures["server_cores"] = _ratio(cpu_s(marks.burst, end), len(seconds))
+    figures["nodes_unmetered"] = runs[0].cluster_nodes - len(meters.steady(marks.burst.nodes, end.nodes))
+    for phase, tally in (("calm", calm), ("burst", burst)):
+        figures[f"{phase}_p50_ms"], figures[f"{phase}_p99_ms"] = map(tally.latency.quantile_ms, (0.5, 0.99))
+    report.require("worst_window_p99_ms", worst_window_p99_ms(seconds), most=SEARCH_P99_MS)
+    failed = sum(burst.failed.values())
+    report.require("failed_share", _ratio(failed, failed + burst.answered), most=FAILED_SHARE)
+    figures["failed"], figures["cached_share"] = burst.failed, _ratio(burst.cached, burst.answered)
+    for size in settings["tenant_sizes"]:
+        recall = _ratio(counts.get(f"{size} found", 0), counts.get(f"{size} wanted", 0))
+        report.require(f"recall_{size}", recall, least=RECALL)
+
+    figures["erasures_blocked"] = sum(len(run.acknowledged_s) for run in runs)
+    figures["blocked_p50_ms"] = _quantile(evidence, "blocked", 0.5, 1000)
+    report.require("blocked_p99_ms", _quantile(evidence, "blocked", 0.99, 1000), most=BLOCKED_P99_MS)
+    if counts.get("aimed"):
+        report.require("aimed_true_share", counts["aimed true"] / counts["aimed"], least=AIMED_TRUE_SHARE)
+    report.require("last_certificate_s", len(seconds) if marks.certified else None, most=CERTIFIED_WITHIN_S)
+    figures["last_certificate_after_burst_s"] = len(seconds) - settings["burst_s"] if marks.certified else None
+    figures["last_rebuild_s"] = marks.rebuilt.at_s - marks.burst.at_s
+    figures["summaries_invalidated"] = counts.get("summaries reached", 0)
+    figures["rebuilds_per_summary"] = _ratio(grown("summaries_rebuilt"), counts.get("summaries reached", 0))
+    figures["summary_missing_p50_s"] = _quantile(evidence, "summary missing", 0.5)
+    figures["summary_missing_max_s"] = _quantile(evidence, "summary missing", 1)
+    figures["bytes_written_per_byte_erased"] = _ratio(grown("purge_bytes_written"), grown("purge_bytes_erased"))
+    figures["write_p99_ms"] = _quantile(evidence, "written", 0.99, 1000)
+    figures["searchable_p99_s"] = _quantile(evidence, "searchable", 0.99)
+    figures["late_writes_refused"] = counts.get("late writes refused", 0)
+    figures["generator_lag_p99_ms"] = burst.generator_lag.quantile_ms(0.99)
+    figures["generator_cores"] = sum(run.generator_cpu_s / len(run.seconds) for run in runs)
+
+
+def _judge_load(report: Report, loads: Sequence[Load]) -> None:
+    figures, nodes = report.figures, loads[0].nodes
+    figures["ingest_chunks_per_s"] = sum(load.chunks for load in loads) / max(load.ingest_s for load in loads)
+    figures["ingest_searchable_p99_s"] = _quantile(Evidence().absorb(*(x.evidence for x in loads)), "searchable", 0.99)
+    figures["summaries_built_s"] = max(load.summaries_s for load in loads)
+    figures["settled"] = all(load.settled for load in loads)
+    for name, metric in {
+        "lineage_memory": 'efface_lineage_bytes{where="memory"}',
+        "lineage_disk": 'efface_lineage_bytes{where="disk"}',
+        "memory": "efface_memory_bytes",
+        "disk": "efface_disk_bytes",
+    }.items():
+        figures[f"{name}_bytes_per_chunk"] = _ratio(meters.total(nodes, metric), meters.total(nodes, "efface_chunks"))
+
+
+def _judge_finale(report: Report, finale: Finale) -> None:
+    figures, evidence = report.figures, finale.evidence
+    figures["repeated_searches_per_cpu_s"] = _ratio(finale.cached.answered, finale.cached_cpu_s)
+    figures["repeated_cached_share"] = _ratio(finale.cached.cached, finale.cached.answered)
+    figures["wide_person_summaries"] = evidence.counts.get("wide summaries")
+    figures["wide_person_others"] = evidence.counts.get("wide others")
+    figures["wide_person_rebuilt_s"] = _quantile(evidence, "wide rebuilt", 1)
+    figures["all_targets_in_one_call_s"] = _quantile(evidence, "one call", 1)
+
+
+def _ratio(above: float, below: float) -> float | None:
+    return above / below if below else None
+
+
+def _quantile(evidence: Evidence, name: str, share: float, unit: float = 1) -> float | None:
+    durations_s = evidence.timings.get(name)
+    return float(np.quantile(durations_s, share, method="higher")) * unit if durations_s else None

@@ -1,0 +1,76 @@
+"""Everything that decides a run. Each generator process, on every machine, is handed the same plan."""
+
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from efface.bench.workload import Workload
+from efface.client import AsyncClient
+
+Mode = Literal["vector", "keyword", "hybrid"]
+
+K = 10
+CANDIDATES = 100
+WARM_UP_S = 3
+LEAVING_TENANT = 0
+
+SEARCHABLE_WITHIN_S = 60
+CERTIFIED_WITHIN_S = 900
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Rates and counts are for all parts together. Seconds are counted from the start of the warm-up."""
+
+    workload: Workload
+    client_toml: Path
+    rate: float
+    mode: Mode
+    chunk_writes_per_s: float
+    erasures: int
+    calm_s: int
+    burst_s: int
+    tenant_leaves: bool
+    round: int  # Each round on one loaded cluster erases other people and writes other records.
+    shard_chunks: int | None
+    processes: int
+    part: int = 0
+    parts: int = 1
+
+    @property
+    def burst_at_s(self) -> int:
+        return WARM_UP_S + self.calm_s
+
+    @property
+    def give_up_at_s(self) -> int:
+        return self.burst_at_s + CERTIFIED_WITHIN_S
+
+    @property
+    def reference(self) -> str:
+        """The case number on this round's erasures."""
+        return f"bench-{self.workload.seed}-{self.round}"
+
+    def owns(self, number: int) -> bool:
+        """Whether this part has the job of that number."""
+        return number % self.parts == self.part
+
+    def client(self) -> AsyncClient:
+        return AsyncClient(self.client_toml)
+
+
+@dataclass(frozen=True)
+class Clock:
+    """Seconds since the start of a run. Every process of a machine reads the same clock, and it never steps."""
+
+    zero: float
+
+    @classmethod
+    def starting_at(cls, unix_time: float) -> "Clock":
+        return cls(time.monotonic() + unix_time - time.time())
+
+    def now(self) -> float:
+        return time.monotonic() - self.zero
+
+    def until(self, at_s: float) -> float:
+        return max(0.0, at_s - self.now())

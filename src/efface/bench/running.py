@@ -1,0 +1,132 @@
+"""The run stage: steady load through a warm-up, a calm phase and the burst, and then an audit.
+
+The parts of a run never talk to each other. They share a start time, and each asks the cluster when all is certified.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Awaitable
+
+import numpy as np
+
+from efface.bench import audit, bystanders, erasing, meters, recall, searching
+from efface.bench.crew import Crew, each, stop_at_exit
+from efface.bench.people import RECORDS_PER_SUMMARY
+from efface.bench.plan import WARM_UP_S, Clock, Plan
+from efface.bench.results import Evidence, Marks, Reading, Run, Tally
+from efface.bench.victims import Victims
+from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
+from efface.client import AsyncClient
+from efface.client.access import find_nodes
+from efface.errors import Unavailable
+
+SEARCHES_PER_PROCESS_S = 10_000
+OTHER_PROCESSES = 2  # One erases, and one writes.
+LEAD_S = 2.0
+OVERRUN_S = 2  # The other parts may see the end a poll later, and their last second must have the full load.
+BLOCKS_AUDITED = 100
+SUMMARIES_AUDITED = 25_000
+
+
+def search_processes(plan: Plan) -> int:
+    return math.ceil(plan.rate / plan.parts / SEARCHES_PER_PROCESS_S)
+
+
+async def find_routes(plan: Plan) -> list[list[int]]:
+    """For each tenant, the places in client.toml of the nodes that the cluster says to ask."""
+    places = {node.url: place for place, node in enumerate(find_nodes(plan.client_toml, None, None, None))}
+    routes: list[list[int]] = [[] for _ in range(plan.workload.tenants)]
+
+    async def ask(tenant: int) -> None:
+        if info := await client.get_tenant(tenant_name(tenant)):
+            routes[tenant] = [places[url] for url in info.urls if url in places]
+        elif tenant == plan.workload.tenants - 1 > 0:
+            raise Unavailable("the cluster does not hold this workload; run the load stage with the same options")
+
+    async with plan.client() as client:
+        await each(range(plan.workload.tenants), ask, audit.CALLS_AT_ONCE)
+    return routes
+
+
+async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) -> Run:
+    routes, aims = await asyncio.gather(find_routes(plan), erasing.take_aim(plan, victims, crew))
+    if start_at is not None and start_at < time.time():
+        raise Unavailable(f"this part was ready {time.time() - start_at:.0f} s after the start time; give a later one")
+    clock, count = Clock.starting_at(start_at or time.time() + LEAD_S), search_processes(plan)
+    async with plan.client() as client:
+        cluster_nodes = len((await client.cluster()).nodes)
+        with stop_at_exit() as stop:
+            shares = [searching.Share(index, count, routes) for index in range(count)]
+            searches = asyncio.gather(*(crew.do(searching.search, plan, s, victims, clock, stop) for s in shares))
+            writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
+            erasures = crew.do(erasing.erase, plan, aims, victims, clock)
+            marks = await _unless_failed(_follow(plan, client, clock), searches, writes, erasures)
+    searched, written, erased = await searches, await writes, await erasures
+    evidence = Evidence().absorb(written.evidence, erased.evidence, *(share.evidence for share in searched))
+    samples = [sample for share in searched for sample in share.samples]
+    audits = [recall.measure(crew, victims, samples), *_audits(plan, victims, crew, written.calls, erased.ids)]
+    evidence.absorb(*await asyncio.gather(*audits))
+    seconds = {
+        at_s: Tally.total([share.seconds[at_s] for share in searched if at_s in share.seconds])
+        for at_s in range(marks.rebuilt.at_s + OVERRUN_S)
+    }
+    generator_cpu_s = sum(share.cpu_s for share in searched)
+    return Run(seconds, erased.acknowledged_s, marks, cluster_nodes, generator_cpu_s, evidence)
+
+
+async def _follow(plan: Plan, client: AsyncClient, clock: Clock) -> Marks:
+    """Reads the meters where each phase ends, and returns when the load may stop."""
+
+    async def read_at(at_s: int) -> Reading:
+        await asyncio.sleep(clock.until(at_s))
+        return Reading(at_s, await meters.read(plan.client_toml))
+
+    def next_second() -> int:
+        return math.ceil(clock.now())
+
+    calm, burst = await read_at(WARM_UP_S), await read_at(plan.burst_at_s)
+    certified = None
+    await asyncio.sleep(clock.until(plan.burst_at_s + plan.burst_s - 0.5))
+    while certified is None and clock.now() < plan.give_up_at_s:
+        await asyncio.sleep(clock.until(next_second() + 0.8))  # Late in the second, as the phase ends on a whole one.
+        with contextlib.suppress(Unavailable):
+            complete = await client.count_erasures(state="complete", reference=plan.reference)
+            if complete >= plan.erasures + plan.tenant_leaves:
+                certified = await read_at(next_second())
+    rebuilt = certified or await read_at(next_second())
+    while meters.total(rebuilt.nodes, meters.JOBS_WAITING) and clock.now() < plan.give_up_at_s:
+        rebuilt = await read_at(max(rebuilt.at_s + 1, next_second()))
+    await asyncio.sleep(clock.until(rebuilt.at_s + OVERRUN_S))
+    return Marks(calm, burst, certified, rebuilt)
+
+
+async def _unless_failed(following: Awaitable[Marks], *jobs: Awaitable[object]) -> Marks:
+    """Raises a job's error at once, where waiting for the burst to end would hide it for minutes."""
+    marks = asyncio.ensure_future(following)
+    for finished in asyncio.as_completed([marks, *jobs]):
+        await finished
+        if marks.done():
+            break
+    return marks.result()
+
+
+def _audits(plan: Plan, victims: Victims, crew: Crew, calls: list[int], ids: list[str]) -> list[Awaitable[Evidence]]:
+    workload, shares = plan.workload, plan.processes
+    picks = workload.random(Stream.SAMPLES, plan.round, plan.part).integers(workload.records, size=BLOCKS_AUDITED)
+    tenants = workload.tenant_of(picks)
+    indexes = (picks - workload.starts[tenants]) // RECORDS_PER_BLOCK
+    blocks = np.unique(np.column_stack([tenants, indexes]), axis=0).tolist()
+    own_tenants = list(filter(plan.owns, range(workload.tenants)))
+    summaries = workload.records * workload.summaries_per_record / RECORDS_PER_SUMMARY
+    stride = max(1, math.ceil(summaries / plan.parts / SUMMARIES_AUDITED))
+    return [
+        job
+        for first in range(shares)
+        for job in (
+            crew.do(audit.summaries, plan, victims, own_tenants[first::shares], stride),
+            crew.do(audit.records, plan, victims, blocks[first::shares], calls[first::shares]),
+            crew.do(audit.certificates, plan, ids[first::shares]),
+        )
+    ]

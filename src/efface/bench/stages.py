@@ -1,0 +1,44 @@
+"""Runs the stages of one part of a benchmark against a cluster, and gathers what they saw."""
+
+import dataclasses
+import time
+from collections.abc import Callable, Collection
+from typing import Any
+
+from efface.bench import finale, loading, running
+from efface.bench.crew import Crew
+from efface.bench.plan import LEAVING_TENANT, Plan
+from efface.bench.results import Result
+from efface.bench.victims import Victims
+
+STAGES = ("load", "run", "finale")
+
+
+async def perform(
+    plan: Plan, victims: Victims, stages: Collection[str], start_at: float | None, say: Callable[[str], None]
+) -> Result:
+    result, began = Result(1, _settings(plan), plan.part), time.monotonic()
+
+    def reached(stage: str, doing: str) -> bool:
+        if stage in stages:
+            say(f"{time.monotonic() - began:4.0f} s  {doing}")
+        return stage in stages
+
+    async with Crew(max(plan.processes, running.search_processes(plan) + running.OTHER_PROCESSES)) as crew:
+        if reached("load", f"loading {plan.workload.chunks:,} chunks and their summaries"):
+            result.load = await loading.load(plan, crew)
+        if reached("run", f"{plan.rate:,.0f} searches a second: {plan.calm_s} s of calm, the burst, an audit"):
+            result.run = await running.run(plan, victims, crew, start_at)
+        if reached("finale", "the cached rate, the person in many summaries, all targets in one call"):
+            result.finale = await finale.finale(plan, victims, crew)
+    return result
+
+
+def _settings(plan: Plan) -> dict[str, Any]:
+    settings, workload = dataclasses.asdict(plan), plan.workload
+    for name in ("client_toml", "part"):
+        del settings[name]
+    # Which sizes of tenant have anything left for recall to be judged on.
+    large = set(range(workload.large_tenants)) - ({LEAVING_TENANT} if plan.tenant_leaves else set())
+    sizes = ["large"] * bool(large) + ["small"] * (workload.tenants > workload.large_tenants)
+    return {**settings.pop("workload"), **settings, "tenant_sizes": sizes}

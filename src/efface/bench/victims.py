@@ -1,0 +1,122 @@
+"""Who is erased in a burst, and the watch that looks for their records in every reply.
+
+The watch needs no word from the process that erases. It notes when each victim was last shown, by the time at which
+the request was sent; the judge later compares that with the time at which the erasure was acknowledged.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from efface.bench.people import WIDE_PERSON, Roster, people_starts
+from efface.bench.plan import LEAVING_TENANT, Plan
+from efface.bench.results import WHOLE_TENANT, Evidence, Fault
+from efface.bench.workload import ID_DIGITS, MARK, Ints, Stream, Workload
+from efface.bench.writes import owners_of_new, tenants_of_new
+
+NOBODY = -2
+REPLIES_PER_SCAN = 100
+
+_DIGIT_VALUES = np.full(256, -(16**ID_DIGITS), np.int64)  # So low that one bad digit makes a number negative.
+_DIGIT_VALUES[list(b"0123456789abcdef")] = np.arange(16)
+_PLACE_VALUES = 16 ** np.arange(ID_DIGITS - 1, -1, -1)
+
+
+@dataclass(frozen=True)
+class Victims:
+    workload: Workload
+    people: Ints  # In order of erasure, over all rounds so far.
+    earlier: int  # So many of them were erased in earlier rounds.
+    tenant_leaves: bool
+    records: Ints  # All that they owned at loading, sorted.
+    record_owners: Ints
+    sorted_people: Ints
+
+    @classmethod
+    def choose(cls, plan: Plan) -> "Victims":
+        workload, count = plan.workload, plan.erasures * (plan.round + 1)
+        starts = people_starts(workload)
+        if count > starts[-1] // 2:
+            raise ValueError(f"{count} erasures, over all rounds, would take more than half of {starts[-1]} people")
+        shuffled = workload.random(Stream.VICTIMS).permutation(starts[-1])
+        people = shuffled[shuffled != WIDE_PERSON][:count]
+        records, owners = [], []
+        for tenant in np.unique(np.searchsorted(starts, people, side="right") - 1):
+            roster = Roster(workload, int(tenant))
+            places = np.flatnonzero(np.isin(roster.owners, people, kind="table"))
+            records.append(roster.first_record + places)
+            owners.append(roster.owners[places])
+        earlier = count - plan.erasures
+        return cls(
+            workload, people, earlier, plan.tenant_leaves, np.hstack(records), np.hstack(owners), np.sort(people)
+        )
+
+    def tenants_of(self, numbers: Ints) -> Ints:
+        tenants, new = self.workload.tenant_of(numbers), numbers >= self.workload.records
+        tenants[new] = tenants_of_new(self.workload, numbers[new])
+        return tenants
+
+    def owners_of(self, numbers: Ints) -> Ints:
+        """For each record, its owner if that is a victim, or else NOBODY."""
+        places = np.searchsorted(self.records, numbers).clip(max=len(self.records) - 1)
+        owners = np.where(self.records[places] == numbers, self.record_owners[places], NOBODY)
+        new = numbers >= self.workload.records
+        people = owners_of_new(self.workload, numbers[new])
+        found = self.sorted_people.take(np.searchsorted(self.sorted_people, people), mode="clip")
+        owners[new] = np.where(found == people, people, NOBODY)
+        return owners
+
+    def doomed(self, numbers: Ints) -> NDArray[np.bool_]:
+        """Which of these records the burst erases."""
+        leaving = self.tenant_leaves & (self.tenants_of(numbers) == LEAVING_TENANT)
+        doomed: NDArray[np.bool_] = leaving | (self.owners_of(numbers) != NOBODY)
+        return doomed
+
+
+class Watch:
+    """Scans replies many at a time. `finish` adds what it saw to the evidence."""
+
+    def __init__(self, victims: Victims, evidence: Evidence) -> None:
+        self._victims, self._evidence = victims, evidence
+        self._replies: list[tuple[bytes, int, float]] = []
+        self._last_shown_s = np.full(len(victims.sorted_people), -np.inf)
+
+    def see(self, reply: bytes, tenant: int, sent_s: float) -> None:
+        self._replies.append((reply, tenant, sent_s))
+        if len(self._replies) >= REPLIES_PER_SCAN:
+            self._scan()
+
+    def finish(self) -> None:
+        self._scan()
+        earlier = set(self._victims.people[: self._victims.earlier].tolist())
+        for place in np.flatnonzero(np.isfinite(self._last_shown_s)):
+            if (person := int(self._victims.sorted_people[place])) in earlier:
+                self._evidence.fault(Fault.LEAK)
+            else:
+                self._evidence.sight(person, float(self._last_shown_s[place]))
+
+    def _scan(self) -> None:
+        if not self._replies:
+            return
+        replies, asked, sent = zip(*self._replies, strict=True)
+        self._replies.clear()
+        offsets, numbers = find_records(b" ".join(replies))
+        source = np.searchsorted(np.cumsum([len(reply) + 1 for reply in replies]), offsets, side="right")
+        sent_s, tenants = np.array(sent)[source], self._victims.tenants_of(numbers)
+        self._evidence.count("replies scanned", len(replies))
+        self._evidence.fault(Fault.FOREIGN, int(np.count_nonzero(tenants != np.array(asked)[source])))
+        owners = self._victims.owners_of(numbers)
+        shown = owners != NOBODY
+        np.maximum.at(self._last_shown_s, np.searchsorted(self._victims.sorted_people, owners[shown]), sent_s[shown])
+        if self._victims.tenant_leaves and (left := tenants == LEAVING_TENANT).any():
+            self._evidence.sight(WHOLE_TENANT, float(sent_s[left].max()))
+
+
+def find_records(text: bytes) -> tuple[Ints, Ints]:
+    """The offset and the number of each record id in a text."""
+    letters = np.frombuffer(text + b" " * ID_DIGITS, np.uint8)
+    offsets = np.flatnonzero(letters == MARK[0])
+    numbers = _DIGIT_VALUES[sliding_window_view(letters, ID_DIGITS)[offsets + 1]] @ _PLACE_VALUES
+    return offsets[numbers >= 0], numbers[numbers >= 0]

@@ -1,0 +1,168 @@
+"""`efface bench`: the reference workload against a cluster, judged from outside."""
+
+import contextlib
+import math
+import os
+import tempfile
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+import uvloop
+
+from efface.bench import stages
+from efface.bench.judge import Report, judge
+from efface.bench.plan import Plan
+from efface.bench.results import Result
+from efface.bench.victims import Victims
+from efface.bench.workload import Workload
+from efface.cli.cluster import _split as split_settings
+from efface.client.access import find_nodes
+from efface.node.local import LocalCluster
+
+CORES = len(os.sched_getaffinity(0))
+SEARCHES_PER_CORE_S = 300
+
+_count = click.IntRange(1)
+_rate = click.FloatRange(1, 1e8)
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--scale", type=click.FloatRange(1e-4, 1e3), default=1.0, help="Multiplies the workload's size.")
+@click.option("--dim", type=click.IntRange(2, 4096), default=64, help="Above 64, there are half as many chunks.")
+@click.option("--seed", type=click.IntRange(0), default=1)
+@click.option("--chunks", type=click.IntRange(1000, 10**10), show_default="4 million, scaled")
+@click.option("--tenants", type=click.IntRange(1, 999_999), show_default="1,000, scaled down")
+@click.option("--words", type=click.IntRange(0, 1000), default=16, help="In a chunk, after its record's id.")
+@click.option("--summaries-per-record", type=click.IntRange(0, 100), default=4)
+@click.option("--rate", type=_rate, show_default=f"{SEARCHES_PER_CORE_S} a core", help="Searches a second.")
+@click.option("--mode", type=click.Choice(["vector", "keyword", "hybrid"]), default="vector")
+@click.option("--write-rate", type=_rate, show_default="2,000, scaled down", help="Chunks a second.")
+@click.option("--erasures", type=_count, show_default="8,000, fewer for fewer chunks")
+@click.option("--calm-s", type=_count, show_default="20, scaled down", help="Length of the phase with no erasures.")
+@click.option("--burst-s", type=click.IntRange(1, 600), show_default="60, scaled down", help="Erasures span this.")
+@click.option("--tenant-leaves", is_flag=True, help="Erase the largest tenant halfway through the burst.")
+@click.option("--nodes", type=click.IntRange(1, 99), default=3, help="Of the cluster that the benchmark starts.")
+@click.option("--shards", type=_count, help="Of the cluster that the benchmark starts.")
+@click.option("--workers", type=_count, help="Short for --set workers=N.")
+@click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="A setting for the cluster that it starts.")
+@click.option(
+    "--cluster",
+    "client_toml",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Use this client.toml's cluster. It keeps the workload's tenants and tombstones, so use a throw-away one.",
+)
+@click.option("--shard-chunks", type=_count, help="Spread a tenant over a shard for each so many chunks.")
+@click.option("--stage", "chosen", type=click.Choice(stages.STAGES), multiple=True, help="Only these. Repeatable.")
+@click.option("--round", "round_", type=click.IntRange(0, 100), default=0, help="Count up to repeat the run stage.")
+@click.option("--part", default="0/1", metavar="I/N", help="This machine's share of the load, counted from 0.")
+@click.option("--start-at", type=click.FloatRange(0, 1e10), metavar="UNIX_TIME", help="When all parts start the run.")
+@click.option("--processes", type=click.IntRange(1, 256), help="For loading and auditing. The same in all parts.")
+@click.option("--output", type=click.File("wb", lazy=False), help="Write the observations here, for --merge.")
+@click.option("--merge", is_flag=True, help="Run nothing; judge the RESULTS of all parts together.")
+@click.argument("results", nargs=-1, type=click.Path(exists=True, dir_okay=False, path_type=Path))
+def bench(merge: bool, results: tuple[Path, ...], **given: Any) -> None:
+    """Measure searches a server CPU-second during a burst of erasures. Exit 0 only if the run is valid."""
+    if merge != bool(results):
+        raise click.UsageError("--merge and RESULTS go together")
+    report = _merge(results) if merge else _measure(given)
+    _show(report)
+    if not report.valid:
+        raise SystemExit(1)
+
+
+def _measure(given: dict[str, Any]) -> Report:
+    try:
+        plan = _plan(given)
+        victims = Victims.choose(plan)
+        if given["client_toml"]:
+            find_nodes(given["client_toml"], None, None, None)
+    except ValueError as error:
+        raise click.UsageError(str(error)) from error
+    chosen = given["chosen"] or stages.STAGES
+    if given["client_toml"] is None and ("load" not in chosen or plan.parts > 1 or plan.round):
+        raise click.UsageError("--part, --round and leaving out the load stage all need --cluster")
+    if given["client_toml"] and (given["pairs"] or given["workers"] or given["shards"]):
+        raise click.UsageError("--set, --workers and --shards cannot change the cluster that --cluster names")
+    if plan.parts > 1 and ("finale" in chosen or ("run" in chosen and given["start_at"] is None)):
+        raise click.UsageError("--part needs either --stage load, or --stage run with --start-at")
+    with _cluster(given) as client_toml:
+        plan = replace(plan, client_toml=client_toml)
+        result = uvloop.run(stages.perform(plan, victims, chosen, given["start_at"], _progress))
+    if given["output"]:
+        given["output"].write(msgspec.json.encode(result))
+    if plan.parts > 1:
+        _progress("These figures count this part's load alone. The whole run's come from --merge.")
+    return judge([result], whole=False)
+
+
+def _plan(given: dict[str, Any]) -> Plan:
+    part, _, parts = given["part"].partition("/")
+    if not (part.isdecimal() and parts.isdecimal() and int(part) < int(parts)):
+        raise ValueError("--part is I/N, with I from 0 to N - 1")
+    scale = given["scale"]
+    shrink = min(1.0, scale)
+    gently = max(0.1, math.sqrt(shrink))  # Rates and durations shrink less than sizes, or nothing could be timed.
+    reference_chunks = 4_000_000 if given["dim"] <= 64 else 2_000_000
+    chunks = given["chunks"] or max(1000, round(reference_chunks * scale))
+    tenants = given["tenants"] or max(4, round(1000 * shrink))
+    return Plan(
+        workload=Workload(chunks, tenants, given["dim"], given["seed"], given["words"], given["summaries_per_record"]),
+        client_toml=Path(),
+        rate=given["rate"] or max(100, round(SEARCHES_PER_CORE_S * CORES * gently)),
+        mode=given["mode"],
+        chunk_writes_per_s=given["write_rate"] or round(2000 * gently),
+        erasures=given["erasures"] or round(8000 * min(1.0, chunks / reference_chunks)),
+        calm_s=given["calm_s"] or round(20 * gently),
+        burst_s=given["burst_s"] or round(60 * gently),
+        tenant_leaves=given["tenant_leaves"],
+        round=given["round_"],
+        shard_chunks=given["shard_chunks"],
+        processes=given["processes"] or min(8, max(2, CORES // 2)),
+        part=int(part),
+        parts=int(parts),
+    )
+
+
+@contextlib.contextmanager
+def _cluster(given: dict[str, Any]) -> Iterator[Path]:
+    if given["client_toml"]:
+        yield given["client_toml"].absolute()
+        return
+    settings = split_settings(given["pairs"]) | ({"workers": given["workers"]} if given["workers"] else {})
+    with (
+        tempfile.TemporaryDirectory(prefix="efface-bench-") as scratch,
+        LocalCluster(Path(scratch, "cluster"), given["nodes"], given["shards"], **settings) as cluster,
+    ):
+        cluster.wait_healthy()
+        yield cluster.client_toml
+
+
+def _merge(paths: tuple[Path, ...]) -> Report:
+    try:
+        return judge([msgspec.json.decode(path.read_bytes(), type=Result) for path in paths])
+    except (ValueError, msgspec.DecodeError) as error:
+        raise click.ClickException(f"cannot merge these results: {error}") from error
+
+
+def _progress(text: str) -> None:
+    click.echo(text, err=True)
+
+
+def _show(report: Report) -> None:
+    figures = {name: _rounded(value) for name, value in report.figures.items()}
+    for name, value in figures.items():
+        click.echo(f"{name:<36}{'-' if value is None else value}")
+    problems = report.broken + report.missed
+    click.echo("NOT VALID: " + "; ".join(problems) if problems else "valid")
+    verdict = {"valid": report.valid, "broken": report.broken, "missed": report.missed}
+    click.echo(msgspec.json.encode({"settings": report.settings, **figures, **verdict}))
+
+
+def _rounded(value: Any) -> Any:
+    if not isinstance(value, float):
+        return value
+    return round(value) if abs(value) >= 1000 else float(f"{value:.4g}")
