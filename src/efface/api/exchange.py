@@ -9,17 +9,16 @@ import logging
 import traceback
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
 from types import CoroutineType
 from typing import Any
 
 import msgspec
 
-from efface.api.capacity import Allowance
+from efface.api.capacity import Allowance, Capacity
 from efface.api.responses import Response, failure, head
-from efface.api.router import Match
+from efface.api.router import Match, Router
 from efface.api.routes import HTML, JSON, PROMETHEUS, Call
-from efface.api.service import Service
+from efface.api.service import Grant, Service
 from efface.errors import Overloaded, Refused, Unavailable
 
 log = logging.getLogger(__name__)
@@ -34,90 +33,98 @@ _NOT_FRESH = failure(503, "unavailable", "this node cannot reach a majority of t
 _NEW_TOKEN = failure(503, "unavailable", "this node has only just learnt of the token; send the request again")
 _BROKEN = failure(503, "internal", "the node failed to answer; its log says where")
 OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")
+_NOBODY = Grant("", "read", "")  # stands in on routes that need no token
 
 
-@dataclass(slots=True)
 class Desk:
-    """What all exchanges of a process share."""
+    """What all connections and exchanges of a process share."""
 
-    service: Service
-    ordinary: Allowance
-    urgent: Allowance
-    replies: Counter[tuple[str, int]] = field(default_factory=Counter)  # by route name and status
-    tasks: set[asyncio.Task[None]] = field(default_factory=set)
+    def __init__(self, service: Service, router: Router, capacity: Capacity) -> None:
+        self.service, self.router, self.capacity = service, router, capacity
+        self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
+        self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
+        self.backlog_bytes = 0
+        self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
+        self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
+        self.tasks: set[asyncio.Task[None]] = set()
+        self.now_s = 0.0  # a coarse clock
+        self.draining = False
 
 
-class Exchange(Call):
-    __slots__ = ("_allowance", "_desk", "_done", "_reserved", "body", "head_only", "match", "response", "token")
-
-    def __init__(self, desk: Desk, match: Match | Response, token: bytes, done: Callable[[], None]) -> None:
-        self._desk, self.match, self.token, self._done = desk, match, token, done
-        self.body: bytes | bytearray | None = b""  # None: it was left unread because of the token
-        self.response: Response | None = None
-        self.head_only = False
-        self._reserved = 0
-        self._allowance = desk.ordinary
-        if type(match) is Match and match.route.urgent and self.is_permitted():
-            self._allowance = desk.urgent
+class Exchange(msgspec.Struct, eq=False):
+    desk: Desk
+    match: Match | Response
+    token: bytes
+    done: Callable[[], None]
+    body: bytes | bytearray | None = b""  # None: it was left unread because of the token
+    head_only: bool = False
+    response: Response | None = None
+    _allowance: Allowance | None = None
+    _reserved_bytes: int = 0
 
     def is_permitted(self) -> bool:
         """A first look at the token, by state that may be stale. It decides only what is spent on the request."""
         if not isinstance(self.match, Match):
             return False
         try:
-            self.match.route.authorize(self._desk.service.grant(self.token), self.match.tenant)
+            self.match.route.authorize(self.desk.service.grant(self.token), self.match.tenant)
         except (Refused, Unavailable):
             return False
         return True
 
     def reserve(self, size: int) -> bool:
         """Claims room for a body of this size in all, until `release`."""
-        more = size - self._reserved
-        if more > self._allowance.body_bytes:
+        allowance = self._allowance or self._choose_allowance()
+        more = size - self._reserved_bytes
+        if more > allowance.body_bytes:
             return False
-        self._allowance.body_bytes -= more
-        self._reserved = size
+        allowance.body_bytes -= more
+        self._reserved_bytes = size
         return True
 
     def release(self) -> None:
-        self._allowance.body_bytes += self._reserved
-        self._reserved = 0
+        if self._allowance:
+            self._allowance.body_bytes += self._reserved_bytes
+            self._reserved_bytes = 0
 
     def start(self) -> None:
         """Works out `response`, then calls `done`: perhaps before returning."""
-        match = self.match
-        self._allowance.requests -= 1
+        match, allowance = self.match, self._allowance or self._choose_allowance()
+        allowance.requests -= 1
         if not isinstance(match, Match):
             self._finish(match)
         elif not match.route.fresh:
             self._run(True)
-        elif self._allowance.requests < 0:
+        elif allowance.requests < 0:
             self._finish(OVERLOADED)
         else:
             try:
-                self._desk.service.when_fresh(self._run, self._allowance is self._desk.urgent)
+                self.desk.service.when_fresh(self._run, allowance is self.desk.urgent)
             except Exception as error:
                 self._finish(_response_to(error))
 
+    def _choose_allowance(self) -> Allowance:
+        urgent = type(self.match) is Match and self.match.route.urgent and self.is_permitted()
+        self._allowance = self.desk.urgent if urgent else self.desk.ordinary
+        return self._allowance
+
     def _run(self, fresh: bool) -> None:
-        match: Match = self.match  # type: ignore[assignment]  # start() has checked
-        route, service = match.route, self._desk.service
+        match: Match = self.match  # type: ignore[assignment]  # start() has checked, and cast() costs a call
+        route, service = match.route, self.desk.service
         if not fresh:
             self._finish(_NOT_FRESH)
             return
         try:
-            if route.roles is not None:
-                self.grant = route.authorize(service.grant(self.token), match.tenant)
+            grant = _NOBODY if route.roles is None else route.authorize(service.grant(self.token), match.tenant)
             if self.body is None:
                 response = _NEW_TOKEN
             else:
-                self.tenant, self.id, self.request = match.tenant, match.id, match.decode(self.body)
-                self.body = b""
-                answer = route.act(service, self)
+                body, self.body = self.body, b""
+                answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body)))
                 if type(answer) is CoroutineType:
                     task = asyncio.create_task(self._wait(answer, route.media))
-                    self._desk.tasks.add(task)
-                    task.add_done_callback(self._desk.tasks.discard)
+                    self.desk.tasks.add(task)
+                    task.add_done_callback(self.desk.tasks.discard)
                     return
                 response = _success(answer, route.media)
         except Exception as error:
@@ -135,12 +142,11 @@ class Exchange(Call):
 
     def _finish(self, response: Response) -> None:
         self.response = response
-        self.request = None
-        self._allowance.requests += 1
-        if self._reserved:
+        self._allowance.requests += 1  # type: ignore[union-attr]  # start() has chosen it
+        if self._reserved_bytes:
             self.release()
-        self._desk.replies[self.match.route.name if isinstance(self.match, Match) else "other", response.status] += 1
-        self._done()
+        self.desk.replies[self.match.route.name if type(self.match) is Match else "other", response.status] += 1
+        self.done()
 
 
 def _success(answer: Any, media: str) -> Response:

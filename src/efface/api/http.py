@@ -7,8 +7,8 @@ from collections.abc import Mapping
 import msgspec
 
 from efface.api import openapi
-from efface.api.capacity import Allowance, Capacity
-from efface.api.connection import Connection, Connections
+from efface.api.capacity import Capacity
+from efface.api.connection import Connection
 from efface.api.exchange import Desk
 from efface.api.responses import Response, head
 from efface.api.router import Router
@@ -20,9 +20,9 @@ _DRAIN_POLL_S = 0.02
 
 
 class Server:
-    def __init__(self, listener: asyncio.Server, desk: Desk, connections: Connections) -> None:
+    def __init__(self, listener: asyncio.Server, desk: Desk, connections: dict[Connection, None]) -> None:
         self._listener, self._desk, self._connections = listener, desk, connections
-        self._watcher = asyncio.create_task(connections.watch())
+        self._watcher = asyncio.create_task(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
 
     def reply_counts(self) -> dict[tuple[str, int], int]:
@@ -32,19 +32,28 @@ class Server:
     async def drain(self) -> None:
         """Takes no new request, answers those that have begun, and cuts off what is left after `drain_s`."""
         self._listener.close()
-        self._connections.draining = True
-        for connection in list(self._connections.open):
+        self._desk.draining = True
+        for connection in list(self._connections):
             connection.finish()
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._connections.capacity.drain_s
-        while (self._connections.open or self._desk.tasks) and loop.time() < deadline:
+        deadline = loop.time() + self._desk.capacity.drain_s
+        while (self._connections or self._desk.tasks) and loop.time() < deadline:
             await asyncio.sleep(_DRAIN_POLL_S)
-        for connection in list(self._connections.open):
+        for connection in list(self._connections):
             connection.abort()
         tasks = [self._watcher, *self._desk.tasks]
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
+
+    async def _watch(self) -> None:
+        tick_s = self._desk.capacity.tick_s
+        while True:
+            await asyncio.sleep(tick_s)
+            # Counting ticks, not reading the clock: time that this process spent frozen is not the clients' fault.
+            self._desk.now_s += tick_s
+            for connection in list(self._connections):
+                connection.check_patience()
 
 
 async def serve(
@@ -59,14 +68,10 @@ async def serve(
     capacity = capacity or Capacity()
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
     router = Router({"/openapi.json": description, **(pages or {})})
-    desk = Desk(
-        service,
-        ordinary=Allowance(capacity.requests, capacity.body_bytes),
-        urgent=Allowance(capacity.urgent_requests, capacity.urgent_body_bytes),
-    )
-    connections = Connections(capacity)
+    desk = Desk(service, router, capacity)
+    connections: dict[Connection, None] = {}
     listener = await asyncio.get_running_loop().create_server(
-        lambda: Connection(desk, router, connections),
+        lambda: Connection(desk, connections),
         host,
         port,
         backlog=_BACKLOG,

@@ -7,7 +7,9 @@ MIB = 1 << 20
 HEAD_BYTES = 32 * KIB
 BATCH_BODY_BYTES = 64 * MIB  # calls that carry records, artifacts, job results or targets
 BODY_BYTES = 1 * MIB  # all other calls
-BODY_VALUES = 8 * MIB  # a decoded value takes tens of bytes, however short its JSON is
+# Decoded, a value takes tens of bytes and an object hundreds, however short their JSON is.
+BODY_COMMAS = 8_000_000
+BODY_BRACKETS = 2_000_000  # `[` and `{`
 
 # Names and content
 ID_BYTES = 512

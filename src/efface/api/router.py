@@ -17,8 +17,7 @@ from efface.api.routes import ROUTES, Route
 from efface.errors import Refused
 
 _BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
-_REMEMBERED_URLS = 1 << 16
-_REMEMBERED_URL_BYTES = 256
+_PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
 _MESSAGE_CHARS = 500  # msgspec quotes an unknown field's name, which may be huge
 
 
@@ -36,13 +35,13 @@ class Match(msgspec.Struct, frozen=True, gc=False):
                 return msgspec.convert(_parameters(self.query), self.route.query, strict=False)
             if self.query:
                 raise Refused(400, "invalid_request", "this call takes no query parameters")
-            if len(body) > limits.BODY_VALUES and body.count(b",") + body.count(b"[") > limits.BODY_VALUES:
-                raise Refused(413, "too_large", f"the body holds more than {limits.BODY_VALUES} values")
+            if len(body) > limits.BODY_BRACKETS:
+                _check_density(body)
             return self.decoder and self.decoder.decode(body or b"{}")
         except msgspec.ValidationError as error:
             raise Refused(400, "invalid_request", str(error)[:_MESSAGE_CHARS]) from None
         except msgspec.DecodeError as error:
-            raise Refused(400, "invalid_json", str(error)) from None
+            raise Refused(400, "invalid_json", f"the body is not valid JSON: {error}") from None
         except UnicodeDecodeError:
             raise Refused(400, "invalid_json", "the body is not UTF-8") from None
         except RecursionError:
@@ -53,29 +52,18 @@ class Router:
     def __init__(self, pages: Mapping[str, Response]) -> None:
         self._pages = {path.encode(): page for path, page in pages.items()}
         self._decoders = {route: route.body and msgspec.json.Decoder(route.body) for route in ROUTES}
-        paths: dict[str, dict[bytes, Route]] = {}
+        self._routes: dict[tuple[bytes, ...], dict[bytes, Route]] = {}
         for route in ROUTES:
-            paths.setdefault(route.path, {})[route.method.encode()] = route
-        self._patterns = [
-            (re.compile(re.sub(r"\{(\w+)\}", r"(?P<\1>[^/]*)", path).encode()), methods)
-            for path, methods in paths.items()
-        ]
-        self._posts: dict[bytes, Match] = {}
+            shape = tuple(re.sub(rb"\{\w+\}", b"{}", route.path.encode()).split(b"/"))
+            self._routes.setdefault(shape, {})[route.method.encode()] = route
+        self._before_ids = {shape[:at] for shape in self._routes for at, part in enumerate(shape) if part == b"{}"}
 
     def find(self, method: bytes, url: bytes) -> Match | Response:
         """The route to run, or else the response: a fixed page or a refusal."""
-        if method == b"POST" and (known := self._posts.get(url)):
-            return known
         try:
-            found = self._find(b"GET" if method == b"HEAD" else method, url)
+            return self._find(b"GET" if method == b"HEAD" else method, url)
         except Refused as refusal:
             return failure(refusal.status, refusal.code, refusal.message)
-        # The URL of a POST names no person or record, so keeping it keeps nothing that an erasure must reach.
-        if method == b"POST" and isinstance(found, Match) and not found.query and len(url) <= _REMEMBERED_URL_BYTES:
-            if len(self._posts) >= _REMEMBERED_URLS:
-                self._posts.clear()
-            self._posts[url] = found
-        return found
 
     def _find(self, method: bytes, url: bytes) -> Match | Response:
         try:
@@ -87,13 +75,25 @@ class Router:
         path = parts.path or b"/"
         if path in self._pages:
             return self._pages[path] if method == b"GET" else _wrong_method([b"GET"])
-        for pattern, methods in self._patterns:
-            if found := pattern.fullmatch(path):
-                if not (route := methods.get(method)):
-                    return _wrong_method(list(methods))
-                ids = {name: _id(name, text) for name, text in found.groupdict().items()}
-                return Match(route, ids.get("tenant", ""), ids.get("id", ""), parts.query or b"", self._decoders[route])
-        raise Refused(404, "no_such_path", "no endpoint has this path; /openapi.json lists them")
+        shape: tuple[bytes, ...] = ()
+        ids = []
+        for part in path.split(b"/", _PATH_PARTS):
+            if shape in self._before_ids:
+                ids.append(part)
+                part = b"{}"
+            shape += (part,)
+        if not (methods := self._routes.get(shape)):
+            raise Refused(404, "no_such_path", "no endpoint has this path; /openapi.json lists them")
+        if not (route := methods.get(method)):
+            return _wrong_method(list(methods))
+        tenant = _id("tenant", ids.pop(0)) if "{tenant}" in route.path else ""
+        return Match(route, tenant, _id("id", ids[0]) if ids else "", parts.query or b"", self._decoders[route])
+
+
+def _check_density(body: bytes | bytearray) -> None:
+    if body.count(b",") > limits.BODY_COMMAS or body.count(b"[") + body.count(b"{") > limits.BODY_BRACKETS:
+        excess = f"more than {limits.BODY_COMMAS} commas or {limits.BODY_BRACKETS} opening brackets"
+        raise Refused(413, "too_large", f"the body has {excess}; send smaller batches")
 
 
 def _wrong_method(allowed: list[bytes]) -> Response:

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, get_args
 
+from msgspec import Struct
+
 from efface.api import limits
 from efface.api import schemas as s
 from efface.api.service import Grant, Service
@@ -17,10 +19,8 @@ ANY_ROLE: tuple[s.Role, ...] = get_args(s.Role)
 _OFFICERS: tuple[s.Role, ...] = ("erase", "audit")
 
 
-class Call:
+class Call(Struct, gc=False):
     """What a route's action is given."""
-
-    __slots__ = ("grant", "id", "request", "tenant")
 
     grant: Grant
     tenant: str  # from the path
@@ -106,7 +106,7 @@ SECTIONS: dict[str, list[Route]] = {
         Route("put_tenant", "PUT /v1/tenants/{tenant}", "Create a tenant, or set its shards and vector size",
               ("write",), lambda v, c: v.put_tenant(c.grant, c.tenant, c.request), s.TenantInfo, s.TenantSettings),
         Route("get_tenant", "GET /v1/tenants/{tenant}", "A tenant's settings and the nodes that hold it",
-              ("read",), lambda v, c: v.get_tenant(c.tenant), s.TenantInfo),
+              ("read", "write"), lambda v, c: v.get_tenant(c.tenant), s.TenantInfo),
         Route("write_records", "POST /v1/tenants/{tenant}/records", "Store or replace records",
               ("write",), lambda v, c: v.write_records(c.tenant, c.request), s.WriteResults, s.WriteRecords,
               body_bytes=_BATCH),

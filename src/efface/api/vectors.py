@@ -26,18 +26,14 @@ def dimensions(vector: Vector) -> int:
 
 def unit(vector: Vector, dim: int | None = None) -> bytes:
     """One vector, which must have `dim` dimensions if that is given."""
-    _check_size(vector, dim)
-    if isinstance(vector, list):
-        return _scaled(np.array([vector], np.float64)).tobytes()
-    # The square of a float32 neither overflows nor vanishes in float64, so this needs no scaling first.
-    values = np.frombuffer(vector, _FLOAT32).astype(np.float64)
-    squared = float(values.dot(values))
-    if abs(squared - 1) < _UNIT_TOLERANCE:
-        return vector
-    if not 0 < squared < math.inf:
-        raise _no_direction()
-    values /= math.sqrt(squared)
-    return values.astype(_FLOAT32).tobytes()
+    if isinstance(vector, bytes) and len(vector) == 4 * (dim or len(vector) // 4):
+        values = np.frombuffer(vector, _FLOAT32)
+        squared = float(np.vdot(values, values))
+        if abs(squared - 1) < _UNIT_TOLERANCE:
+            return vector
+        if 1e-20 < squared < 1e20:
+            return (values / math.sqrt(squared)).tobytes()
+    return units([vector], dim)[0]
 
 
 def units(vectors: Sequence[Vector], dim: int | None = None) -> list[bytes]:

@@ -1,0 +1,53 @@
+// Calls the public API with the user's token, which is kept for this tab only.
+
+const TOKEN = "efface-token";
+const POLL_MS = 2000;
+const PATIENCE_MS = 60_000;
+
+export const session = {
+  get token() {
+    return sessionStorage.getItem(TOKEN);
+  },
+  begin: (token) => sessionStorage.setItem(TOKEN, token),
+  end: () => sessionStorage.removeItem(TOKEN),
+};
+
+async function send(path, options = {}) {
+  const headers = { Authorization: `Bearer ${session.token}`, "Content-Type": "application/json" };
+  const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
+    throw new Error("This node does not answer. Try again, or open the console on another node.");
+  });
+  if (response.ok) return response;
+  if (response.status === 401) dispatchEvent(new Event("token-refused"));
+  const { message } = (await response.json()).error;
+  throw new Error(message[0].toUpperCase() + message.slice(1));
+}
+
+export const query = (values) => new URLSearchParams(Object.entries(values).filter(([, value]) => value));
+
+export const tenantPath = (tenant, rest) => `/v1/tenants/${encodeURIComponent(tenant)}/${rest}`;
+
+export const get = async (path, parameters = {}) => (await send(`${path}?${query(parameters)}`)).json();
+
+export const post = async (path, body) => (await send(path, { method: "POST", body: JSON.stringify(body) })).json();
+
+/** Saves the reply's exact bytes. */
+export async function download(path, filename) {
+  const url = URL.createObjectURL(await (await send(path)).blob());
+  Object.assign(document.createElement("a"), { href: url, download: filename }).click();
+  setTimeout(() => URL.revokeObjectURL(url), PATIENCE_MS);
+}
+
+/** Runs `step` now, then again while the page is shown, until it returns true or `signal` aborts. */
+export async function poll(signal, step, onError) {
+  for (let first = true; !signal.aborted; first = false) {
+    try {
+      const done = (first || !document.hidden) && (await step());
+      onError(null);
+      if (done === true) return;
+    } catch (error) {
+      onError(error);
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  }
+}

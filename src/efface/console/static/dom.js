@@ -1,0 +1,77 @@
+// Builds the page. A string only ever becomes a text node or an attribute's value, never markup.
+
+function build(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") node.addEventListener(name.slice("on".length), value);
+    else if (value !== false && value != null) node.setAttribute(name, value === true ? "" : value);
+  }
+  node.append(...present(children));
+  return node;
+}
+
+const present = (children) => children.flat(Infinity).filter((child) => child !== false && child != null);
+
+export const el = (tag, attributes = {}, ...children) => build(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const fill = (region, ...children) => region.replaceChildren(...present(children));
+
+/** Like fill, for content that is polled: leaves it alone if nothing changed, and keeps the keyboard's place. */
+export function refresh(region, ...children) {
+  const next = el("div", {}, children);
+  if (next.innerHTML === region.innerHTML) return;
+  const focused = region.contains(document.activeElement) && document.activeElement.id;
+  region.replaceChildren(...next.childNodes);
+  if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
+}
+
+export const card = (title, ...children) => el("section", { class: "card" }, title && el("h2", {}, title), children);
+
+export const notice = (tone, ...children) => el("p", { class: `notice ${tone}`, role: "alert" }, children);
+
+export const badge = (text, tone = text) => el("span", { class: `badge ${tone}` }, text);
+
+/** Isolated, so that right-to-left marks in a user's text cannot reorder what stands around it. */
+export const name = (text) => el("bdi", { class: "name" }, text);
+
+export const field = (label, control, hint) =>
+  el("div", { class: "field" }, el("label", { for: control.id }, label), control, hint && el("small", {}, hint));
+
+/** The browser must not remember what is typed here, nor send it to a spelling service: ids are personal data. */
+export const input = (id, attributes = {}, tag = "input") =>
+  el(tag, { id, autocomplete: "off", autocapitalize: "off", spellcheck: "false", ...attributes });
+
+export const select = (id, labels, chosen) =>
+  el(
+    "select",
+    { id },
+    Object.entries(labels).map(([value, label]) => el("option", { value, selected: value === chosen }, label)),
+  );
+
+export const tenantInput = (grant, attributes = {}) =>
+  input("tenant", grant.tenant === null ? attributes : { value: grant.tenant, readonly: true });
+
+export function table(headings, rows) {
+  const row = (cells, tag) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  const body = el("tbody", {}, rows.map((cells) => row(cells, "td")));
+  return el("div", { class: "scroll" }, el("table", {}, el("thead", {}, row(headings, "th")), body));
+}
+
+/** Wraps an event handler so that it runs once at a time, and its failure is shown in `region`. */
+export function action(region, handler) {
+  let running = false;
+  return async (event) => {
+    event.preventDefault();
+    if (running) return;
+    running = true;
+    try {
+      await handler();
+    } catch (error) {
+      fill(region, notice("bad", error.message));
+    } finally {
+      running = false;
+    }
+  };
+}

@@ -1,0 +1,29 @@
+// Looks up what erasing a person or a record would reach.
+
+import { get, tenantPath } from "./api.js";
+import { action, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
+import { picture } from "./picture.js";
+import { TARGETS, count } from "./words.js";
+
+export function lineagePage({ grant }) {
+  const tenant = tenantInput(grant, { required: true });
+  const kind = select("kind", { subject: TARGETS.subject, record: TARGETS.record });
+  const id = input("id", { required: true });
+  const outcome = el("div", { "aria-live": "polite" });
+
+  const onsubmit = action(outcome, async () => {
+    const target = { kind: kind.value, id: id.value };
+    const lineage = await get(tenantPath(tenant.value, "lineage"), { [target.kind]: target.id });
+    if (!lineage.totals.records && !lineage.totals.artifacts) {
+      fill(outcome, notice("warn", "Nothing matches. The id or the tenant is mistyped, or the data has been erased."));
+      return;
+    }
+    const others = lineage.other_subjects;
+    const shared = others > 0 && el("p", {}, `Shared with ${count(others, "other person", "other people")}.`);
+    fill(outcome, card("What an erasure would reach", el("div", { class: "scroll" }, picture(target, lineage)), shared));
+  });
+
+  const fields = [field("Tenant", tenant), field("Target", kind), field("Id", id)];
+  const form = el("form", { class: "row", onsubmit }, fields, el("button", { class: "primary" }, "Show lineage"));
+  return [card(null, form), outcome];
+}

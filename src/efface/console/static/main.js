@@ -1,0 +1,82 @@
+// Signs in, and shows the page that the address names. Ids of people and records never appear in an address.
+
+import { get, poll, session } from "./api.js";
+import { clusterPage } from "./cluster.js";
+import { action, badge, card, el, field, fill, input, name, notice, refresh } from "./dom.js";
+import { erasePage } from "./erase.js";
+import { erasurePage } from "./erasure.js";
+import { erasuresPage } from "./erasures.js";
+import { lineagePage } from "./lineage.js";
+
+const isOneOf = (...roles) => (grant) => roles.includes(grant.role);
+const isOfficer = isOneOf("erase", "audit", "admin");
+
+const PAGES = {
+  erasures: { title: "Erasures", show: erasuresPage, allows: isOfficer },
+  erasure: { title: "Erasure", show: erasurePage, allows: isOfficer, under: "erasures" },
+  erase: { title: "New erasure", show: erasePage, allows: isOneOf("erase", "admin") },
+  lineage: { title: "Lineage", show: lineagePage, allows: isOfficer },
+  cluster: { title: "Cluster", show: clusterPage, allows: (grant) => grant.tenant === null },
+};
+
+const [main, nav, account] = ["main", "nav", "#account"].map((selector) => document.querySelector(selector));
+let grant = null;
+let shown = new AbortController();
+
+function open(title) {
+  shown.abort();
+  shown = new AbortController();
+  document.title = `${title} · efface`;
+  const [heading, trouble] = [el("h1", { tabindex: -1 }, title), el("div")];
+  fill(main, heading, trouble);
+  heading.focus();
+  return trouble;
+}
+
+function showPage() {
+  if (!grant) return;
+  const allowed = Object.keys(PAGES).filter((key) => PAGES[key].allows(grant));
+  const [wanted, search] = location.hash.slice(1).split("?");
+  const key = allowed.includes(wanted) ? wanted : allowed[0];
+  const page = PAGES[key];
+  const link = (to) =>
+    el("a", { href: `#${to}`, "aria-current": to === (page.under ?? key) && "page" }, PAGES[to].title);
+  fill(nav, allowed.filter((to) => !PAGES[to].under).map(link));
+  if (!page) {
+    fill(open("Nothing to show"), notice("warn", "The console needs a token with the erase, audit or admin role."));
+    return;
+  }
+  const trouble = open(page.title);
+  const watch = (step) => poll(shown.signal, step, (error) => refresh(trouble, error && notice("bad", error.message)));
+  main.append(...page.show({ grant, parameters: Object.fromEntries(new URLSearchParams(search)), watch }));
+}
+
+async function signIn() {
+  grant = await get("/v1/whoami");
+  const leave = el("button", { onclick: () => signOut() }, "Sign out");
+  fill(account, badge(grant.role, "plain"), grant.tenant !== null && name(grant.tenant), leave);
+  showPage();
+}
+
+function signOut(reason) {
+  session.end();
+  grant = null;
+  fill(nav);
+  fill(account);
+  const trouble = open("Sign in");
+  fill(trouble, reason && notice("bad", reason));
+  const token = input("token", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*" });
+  const onsubmit = action(trouble, () => {
+    session.begin(token.value.trim());
+    return signIn();
+  });
+  const hint = "An erase, audit or admin token. It is kept in this tab only.";
+  const form = el("form", { onsubmit }, field("Token", token, hint), el("button", { class: "primary" }, "Sign in"));
+  main.append(el("div", { class: "narrow" }, card(null, form)));
+  token.focus();
+}
+
+addEventListener("hashchange", showPage);
+addEventListener("token-refused", () => signOut("That token is unknown or has been revoked."));
+if (session.token) signIn().catch((error) => session.token && signOut(error.message));
+else signOut();
