@@ -53,6 +53,7 @@ async def test_every_shape_of_item_comes_back(disk: Disk, cipher: Cipher) -> Non
     assert shelf.nbytes == len(contents(disk))
     for item, locators in zip(items, all_locators, strict=True):
         body = item.body or Body("", "", [], b"")
+        assert shelf.get_chunks(item.head.key) == body.chunks
         assert [reader.read(FOLDER, locator) for locator in locators] == [
             StoredChunk(body.id, body.label, item.head.version, index, chunk.text, chunk.vector)
             for index, chunk in enumerate(body.chunks)
@@ -146,6 +147,21 @@ async def test_a_cancelled_sync_is_not_taken_for_done() -> None:
     assert disk.syncs == 1
 
 
+@pytest.mark.parametrize("steps", range(20))
+async def test_a_cancelled_shred_is_finished_by_the_next(steps: int) -> None:
+    shelf, _ = reopen(disk := MemoryDisk())
+    shelf.put([record(1), record(1, stamp=2), record(2)])
+    shelf.drop([digest(1), digest(2)])
+    task = asyncio.create_task(shelf.shred())
+    for _ in range(steps):
+        await asyncio.sleep(0)
+    shelf.put([record(1, stamp=3)])
+    shelf.drop([digest(1)])
+    task.cancel()
+    await shelf.shred()
+    assert not shelf.dirty and disk.paths() == []
+
+
 async def test_a_failed_sync_is_never_retried() -> None:
     shelf, _ = reopen(disk := MemoryDisk())
     shelf.put([record(1)])
@@ -209,8 +225,9 @@ async def test_a_bad_frame_is_not_served_and_hides_no_other(disk: Disk, cipher: 
     locators = shelf.put([record(1), record(2, stamp=2), record(3)])
     await shelf.sync()
     disk.write(segment_paths(disk)[0], (locators[1][0] >> 4) % layout.MAX_FILE_BYTES + 30, b"rot!")
-    with pytest.raises(Corrupt):
-        shelf.get(digest(2))
+    for get in (shelf.get, shelf.get_chunks):
+        with pytest.raises(Corrupt):
+            get(digest(2))
     assert ChunkReader(disk, cipher).read(FOLDER, locators[1][0]) is None
     shelf, items = reopen(disk, cipher)
     assert shelf.damaged and items == by_key([record(1), record(3)])  # nor does its old version come back

@@ -53,9 +53,9 @@ class _Page:
         """Sorts the tail in, and drops the links of tags whose size is zero."""
         places = np.arange(self.first, self.first + len(self.starts) - 1, dtype=np.uint32) << _TAG_BITS
         folded = places.repeat(np.diff(np.asarray(self.starts))) | np.asarray(self.tags)
-        links = np.concatenate([folded, np.asarray(self.tail)], dtype=np.uint32)
+        links = np.concatenate([folded, np.sort(self.tail)], dtype=np.uint32)
         links = links[sizes.take(links & _TAGS - 1) != 0]
-        links.sort()
+        links.sort(kind="stable")  # a merge of the two sorted parts
         self.first, last = (int(links[0]) >> _TAG_BITS, int(links[-1]) >> _TAG_BITS) if len(links) else (0, -1)
         starts = links.searchsorted(np.arange(self.first, last + 2, dtype=np.uint32) << _TAG_BITS)
         code = "H" if len(links) < 1 << 16 else "I"
@@ -128,8 +128,10 @@ class _Bank:
         numbers = np.concatenate(sets)
         links = ((numbers & _IN_PAGE) << _TAG_BITS).astype(np.uint32)
         links |= np.array(tags, np.uint32).repeat([len(one) for one in sets])
-        order = numbers.argsort()
-        pages, packed = numbers[order] >> _PAGE_BITS, links[order].tobytes()
+        pages = numbers >> _PAGE_BITS
+        # Sorting by the low 16 bits is a radix sort. Pages that share them only arrive in more pieces.
+        order = pages.astype(np.uint16).argsort(kind="stable")
+        pages, packed = pages[order], links[order].tobytes()
         lasts = np.append(np.flatnonzero(pages[1:] != pages[:-1]), len(pages) - 1)
         start = 0
         for number, end in zip(pages[lasts].tolist(), (4 * lasts + 4).tolist(), strict=True):
@@ -146,7 +148,7 @@ class _Bank:
             self._sweeping, self._dead, self._dead_links = self._dead, array("H"), 0
             self._due = dict.fromkeys(self.pages)
             self._due[-1] = None  # no page: it marks the end of the sweep
-        for _ in range(min(len(self._due), 1 + min(links >> 10, 3))):
+        for _ in range(min(len(self._due), 1 + min(links >> 10, 2))):
             number = next(iter(self._due))
             del self._due[number]
             if number < 0:

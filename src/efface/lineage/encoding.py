@@ -24,7 +24,8 @@ def encode(numbers: Numbers | Sequence[int]) -> bytes:
     ordered = np.array(numbers, np.uint64)
     if not len(ordered):
         return b""
-    ordered.sort()
+    if np.count_nonzero(ordered[1:] < ordered[:-1]):  # sorting what is sorted is the slowest case of numpy's sort
+        ordered.sort()
     steps = ordered[1:] - ordered[:-1]
     gaps = np.concatenate([ordered[:1], steps[steps != 0] - 1])
     best_size, bits = 1 << 64, 0

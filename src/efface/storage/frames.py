@@ -96,51 +96,52 @@ def _seal(plain: bytes, cipher: Cipher, nonce: bytes) -> bytes:
 
 def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tuple[Item, Locators]:
     """The item that these slots and this frame hold. Every byte of both is checked; raises Corrupt."""
+    if not slots or not is_sound(slots):
+        raise Corrupt("a slot fails its checksum")
+    key, subjects, number, stamp, offset, length, count, kind, flags = SLOT.unpack_from(slots)
+    if count != 1 or len(slots) != SLOT_BYTES:
+        subjects = _all_subjects(slots, subjects, count) if count else b""
+    block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
+    if length != len(frame) or block.stamp != stamp or kind not in _KINDS:
+        raise Corrupt("a slot does not match its frame")
+    buried = flags & BURIED != 0
+    head = Head(
+        key, _KINDS[kind], stamp, block.version, number, subjects, block.sources, block.chunk_count, block.job, buried
+    )
+    return Item(head, None if block.id is None else Body(block.id, block.label, block.chunks, block.detail)), locators
+
+
+def unpack_chunks(frame: bytes, cipher: Cipher, key: bytes) -> list[Chunk]:
+    """The chunks in the frame of this key, which needs no slot. Raises Corrupt."""
+    return _open_blocks(frame, cipher, key, 0)[0].chunks
+
+
+def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int) -> tuple[_FirstBlock, Locators]:
+    """The first block, holding the chunks of all blocks."""
     try:
-        key, subjects, number, stamp, offset, length, count, kind, flags = SLOT.unpack_from(slots)
-        if not is_sound(slots) or length != len(frame) or len(slots) != slots_needed(count) * SLOT_BYTES:
-            raise ValueError
-        if count != 1:
-            subjects = (subjects + _more_subjects(slots))[: count * DIGEST_BYTES]
         at, nonce = BLOCK_PREFIX.unpack_from(frame)
         block = _decode_first(cipher.open(nonce, frame[PREFIX_BYTES:at], None))
-        chunks = block.chunks
-        base = segment << SEGMENT_SHIFT | offset << PLACE_BITS
-        locators: Locators = range(base, base + len(chunks))
-        if at < length:
+        locators: Locators = range(locator, locator + len(block.chunks))
+        if at < len(frame):
             locators = list(locators)
-            while at < length:
+            while at < len(frame):
                 size, nonce = BLOCK_PREFIX.unpack_from(frame, at)
                 more = decode_block(cipher.open(nonce, frame[at + PREFIX_BYTES : at + size], None))
-                if more.first != len(chunks) or more.id != block.id or more.version != block.version:
-                    raise ValueError
-                chunks += more.chunks
-                locator = base + (at << PLACE_BITS)
-                locators += range(locator, locator + len(more.chunks))
+                if more.first != len(locators) or more.id != block.id or more.version != block.version:
+                    break
+                block.chunks += more.chunks
+                first = locator + (at << PLACE_BITS)
+                locators += range(first, first + len(more.chunks))
                 at += size
-        if at != length or block.key != key or block.stamp != stamp:
-            raise ValueError
-        buried = flags & BURIED != 0
-        head = Head(
-            key,
-            _KINDS[kind],
-            stamp,
-            block.version,
-            number,
-            subjects,
-            block.sources,
-            block.chunk_count,
-            block.job,
-            buried,
-        )
-    except (InvalidTag, KeyError, ValueError, struct.error, msgspec.DecodeError):
-        # Without the cause: a decoder's message can quote content.
-        raise Corrupt(f"a frame of segment {segment:08x} fails its checks") from None
-    return Item(head, None if block.id is None else Body(block.id, block.label, chunks, block.detail)), locators
+    except (InvalidTag, UnicodeDecodeError, struct.error, msgspec.DecodeError):
+        raise Corrupt("a block fails its checksum") from None  # a decoder's message can quote content
+    if at != len(frame) or block.key != key:
+        raise Corrupt("a frame holds a block of another item")
+    return block, locators
 
 
-def _more_subjects(slots: bytes) -> bytes:
+def _all_subjects(slots: bytes, first: bytes, count: int) -> bytes:
     more = [SLOT.unpack_from(slots, at) for at in range(SLOT_BYTES, len(slots), SLOT_BYTES)]
-    if any(kind != MORE_SUBJECTS for *_, kind, _ in more):
-        raise ValueError
-    return b"".join(first + second for first, second, *_ in more)
+    if len(more) != slots_needed(count) - 1 or any(kind != MORE_SUBJECTS for *_, kind, _ in more):
+        raise Corrupt("a slot of further subjects is missing")
+    return (first + b"".join(one + other for one, other, *_ in more))[: count * DIGEST_BYTES]

@@ -7,7 +7,7 @@ every frame. The work is done inside `disk.run`, in short steps, and changes not
 import asyncio
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -23,12 +23,22 @@ from efface.storage.frames import unpack_frame
 from efface.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
 
 Digests = NDArray[np.uint64]  # two words a row
-Frame = tuple[int, str, bytes, int, int]  # segment, path, slots, offset, length
+Rows = NDArray[np.int64]  # ranges as (start, end), or frames as (slot, slot count, offset, length)
 
 _FRAMES_A_STEP = 64
 _GAPS_A_STEP = 256
 _FILTER_BITS = 18
 _SHREDDED_WORDS = np.frombuffer(layout.SHREDDED_SLOT, np.uint64)
+
+
+class _Table(NamedTuple):
+    """What is still to be read of a segment whose slots have been judged."""
+
+    segment: int
+    path: str
+    gaps: Rows
+    artifacts: Rows
+    others: Rows
 
 
 class Findings(Struct):
@@ -59,21 +69,19 @@ async def inspect(
     """
     look = await disk.run(partial(_Look, disk, folder, cipher, tombstones, upto))
 
-    async def in_steps(check: Callable[[list[Any]], object], work: list[Any], size: int) -> None:
-        for at in range(0, len(work), size):
+    async def in_steps(check: Callable[[_Table, Rows], object], table: _Table, rows: Rows, size: int) -> None:
+        for at in range(0, len(rows), size):
             before = look.findings.bytes_read
-            await disk.run(partial(check, work[at : at + size]))
+            await disk.run(partial(check, table, rows[at : at + size]))
             if bytes_per_s:
                 await asyncio.sleep((look.findings.bytes_read - before) / bytes_per_s)
 
-    artifacts: list[Frame] = []
-    for segment in look.segments:
-        gaps, its_artifacts, others = await disk.run(partial(look.check_table, segment, deep))
-        artifacts += its_artifacts
-        await in_steps(look.check_gaps, gaps, _GAPS_A_STEP)
-        await in_steps(look.check_frames, others, _FRAMES_A_STEP)
+    tables = [await disk.run(partial(look.check_table, segment, deep)) for segment in look.segments]
     await disk.run(look.check_keys)
-    await in_steps(look.check_lineage, artifacts, _FRAMES_A_STEP)
+    for table in tables:
+        await in_steps(look.check_gaps, table, table.gaps, _GAPS_A_STEP)
+        await in_steps(look.check_lineage, table, table.artifacts, _FRAMES_A_STEP)
+        await in_steps(look.check_frames, table, table.others, _FRAMES_A_STEP)
     look.findings.erased = list(dict.fromkeys(look.findings.erased))
     return look.findings
 
@@ -119,18 +127,16 @@ class _Look:
         self.segments, strays, _ = layout.sort_names(disk.listdir(folder))
         self.findings = Findings(leftovers=len(strays))
         if upto is not None:
-            later = [layout.serial_of(number) for number in self.segments if layout.serial_of(number) > upto.serial]
+            first_later = upto.serial + (upto.slots > 0)
+            later = [serial for serial in map(layout.serial_of, self.segments) if serial >= first_later]
             del self.segments[len(self.segments) - len(later) :]
             # A shelf numbers its files without gaps, so any other later file is not its own.
-            self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, upto.serial + 1))
+            self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, first_later))
 
-    def check_table(self, segment: int, deep: bool) -> tuple[list[tuple[str, int, int]], list[Frame], list[Frame]]:
-        """Judges a segment's slots. Returns the ranges that must be zero, its artifacts, and other frames to open."""
+    def check_table(self, segment: int, deep: bool) -> _Table:
         found, path = self.findings, f"{self._folder}/{layout.segment_name(segment)}"
         start = slot_offset(layout.capacity_of(segment))
         upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
-        if upto and not upto.slots:
-            return [], [], []
         size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
         front = self._disk.read(path, 0, start).ljust(start, b"\0")
         found.bytes_read += start
@@ -144,9 +150,9 @@ class _Look:
             used, size = upto.slots, min(size, upto.end)
         else:
             used = max(min(synced, len(slots)), _used_slots(front))
-        words, slots, table = words[:used], slots[:used], front[SLOT_BYTES : slot_offset(used)]
+        words, slots = words[:used], slots[:used]
 
-        sound = layout.sound_slots(table)
+        sound = layout.sound_slots(front[SLOT_BYTES : slot_offset(used)])
         found.corrupt += int(used - sound.sum())
         kinds = slots["kind"]
         rows = np.flatnonzero(sound & (kinds < layout.MORE_SUBJECTS))
@@ -159,24 +165,13 @@ class _Look:
         lengths = slots["length"][rows]
         gap_starts, gap_ends = np.append(start, offsets + lengths), np.append(offsets, max(size, start))
         found.corrupt += int((gap_starts > gap_ends).sum())
-        has_gap = gap_starts < gap_ends
-        gaps = [
-            (path, a, min(b, size))
-            for a, b in zip(gap_starts[has_gap].tolist(), gap_ends[has_gap].tolist(), strict=True)
-        ]
+        gaps = np.column_stack([gap_starts, np.minimum(gap_ends, size)])
 
         self._check_heads(slots, words, rows, more)
+        frames, inside = np.column_stack([rows, counts, offsets, lengths]), offsets + lengths <= size
         is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
-        inside = offsets + lengths <= size
-
-        def frames(chosen: NDArray[np.bool_]) -> list[Frame]:
-            columns = (column[chosen & inside].tolist() for column in (rows * SLOT_BYTES, counts, offsets, lengths))
-            return [
-                (segment, path, table[at : at + count * SLOT_BYTES], offset, length)
-                for at, count, offset, length in zip(*columns, strict=True)
-            ]
-
-        return gaps, frames(is_artifact), frames(~is_artifact) if deep else []
+        others = frames[inside & ~is_artifact & deep]
+        return _Table(segment, path, gaps[gaps[:, 0] < gaps[:, 1]], frames[inside & is_artifact], others)
 
     def _synced_slots(self, path: str, front: bytes) -> int:
         synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, path)
@@ -211,10 +206,10 @@ class _Look:
         self._keys.append(keys[rows])
         self._numbers.append(slots["number"][usable])
 
-    def check_gaps(self, gaps: list[tuple[str, int, int]]) -> None:
-        for path, start, end in gaps:
-            self.findings.leftovers += not is_zero(self._disk, path, start, end)
-            self.findings.bytes_read += max(0, end - start)
+    def check_gaps(self, table: _Table, gaps: Rows) -> None:
+        for start, end in gaps.tolist():
+            self.findings.leftovers += not is_zero(self._disk, table.path, start, end)
+            self.findings.bytes_read += end - start
 
     def check_keys(self) -> None:
         """Counts frames that should be gone or are missing, and prepares for `check_lineage`."""
@@ -223,34 +218,37 @@ class _Look:
         ordered = np.sort(hashes)
         repeated = ordered[1:][ordered[1:] == ordered[:-1]]
         suspects = keys[np.isin(hashes, repeated)] if len(repeated) else keys[:0]
-        replaced = len(suspects) - len(np.unique(suspects, axis=0))
+        replaced = len(suspects) - len({row.tobytes() for row in suspects})
         surplus = len(keys) - replaced - self._upto.items if self._upto else 0
         self.findings.leftovers += replaced + max(surplus, 0)
         if not self.findings.corrupt:
             self.findings.corrupt = max(-surplus, 0)  # whole files or slots have vanished
-        numbers = np.sort(np.concatenate(self._numbers))
+        numbers = np.sort(np.concatenate(self._numbers), kind="stable")  # quick on numbers nearly in order
         if len(numbers):
             jumps = np.flatnonzero(np.diff(numbers) > 1)
-            self._edges = np.sort(
-                np.concatenate([numbers[:1], numbers[jumps] + 1, numbers[jumps + 1], numbers[-1:] + 1])
-            )
+            firsts, lasts = numbers[np.append(0, jumps + 1)], numbers[np.append(jumps, -1)]
+            self._edges = np.column_stack([firsts, lasts + 1]).ravel()
 
-    def check_frames(self, frames: list[Frame]) -> list[Item]:
-        items = []
-        for segment, path, slots, offset, length in frames:
+    def check_frames(self, table: _Table, frames: Rows) -> list[Item]:
+        items, read = [], partial(self._disk.read, table.path)
+        for slot, count, offset, length in frames.tolist():
             self.findings.bytes_read += length
             try:
-                items.append(unpack_frame(slots, self._disk.read(path, offset, length), self._cipher, segment)[0])
+                slots = read(slot_offset(slot), count * SLOT_BYTES)
+                items.append(unpack_frame(slots, read(offset, length), self._cipher, table.segment)[0])
             except Corrupt:
                 self.findings.corrupt += 1
         return items
 
-    def check_lineage(self, artifacts: list[Frame]) -> None:
-        for item in self.check_frames(artifacts):
-            try:
-                # An odd number of edges lie at or below a number that is inside a run.
-                sound = (self._edges.searchsorted(decode(item.head.sources), "right") & 1).all()
-            except ValueError:
-                sound = np.False_  # lineage that cannot be read may hide anything
-            if not sound:
+    def check_lineage(self, table: _Table, artifacts: Rows) -> None:
+        for item in self.check_frames(table, artifacts):
+            if not self._may_be_used(item.head.sources):
                 self.findings.erased.append(item.head.key)
+
+    def _may_be_used(self, sources: bytes) -> bool:
+        try:
+            numbers = decode(sources)
+        except ValueError:
+            return False  # lineage that cannot be read may hide anything
+        # An odd number of edges lie at or below a number that is inside a run.
+        return int(np.count_nonzero(self._edges.searchsorted(numbers, "right") & 1)) == len(numbers)

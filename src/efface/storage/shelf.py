@@ -8,21 +8,21 @@ import asyncio
 import errno
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import chain
 
 from efface.digests import DIGEST_BYTES
-from efface.items import Item
+from efface.items import Chunk, Item
 from efface.storage import layout
 from efface.storage.cipher import Cipher
 from efface.storage.disk import Disk
-from efface.storage.frames import Locators, pack_frame, unpack_frame
+from efface.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame
 from efface.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_offset
 from efface.storage.segment import Place, Recovery, Segment, make_place, split_place
 
 SEGMENT_BYTES = 32 << 20
 _MIN_SLOTS, _MAX_SLOTS = 64, 8192
 _WORTH_MOVING_BYTES = 64 << 10
-_PLACES_A_STEP = 1024
+_PLACES_A_STEP = 512
 
 
 class _Append:
@@ -32,6 +32,15 @@ class _Append:
         self.segment, self.slots, self.end = segment, segment.slots, segment.end
         self.table: list[bytes] = []
         self.frames: list[bytes] = []
+
+
+async def _by_segment(places: Iterable[Place]) -> dict[int, list[Place]]:
+    grouped: dict[int, list[Place]] = {}
+    for count, place in enumerate(places, 1):
+        grouped.setdefault(split_place(place)[0], []).append(place)
+        if not count % _PLACES_A_STEP:
+            await asyncio.sleep(0)
+    return grouped
 
 
 class Shelf:
@@ -69,7 +78,7 @@ class Shelf:
     @property
     def dirty(self) -> bool:
         """Whether anything awaits `shred`."""
-        return bool(self._replaced or self._dropped or self._strays or self._emptied)
+        return bool(self._replaced or self._dropped or self._strays or self._emptied) or self._shredding.locked()
 
     def load(self) -> Iterator[tuple[Item, Locators]]:
         """The last-written item of each key. Raises Unreadable on another key or format."""
@@ -105,6 +114,11 @@ class Shelf:
 
     def get_many(self, keys: Sequence[bytes]) -> list[Item]:
         return [self.get(key) for key in keys]
+
+    def get_chunks(self, key: bytes) -> list[Chunk]:
+        """Only an item's chunks, for one read in place of two. Raises KeyError or Corrupt."""
+        segment, _, _, offset, length = split_place(self._places[key])
+        return unpack_chunks(self._disk.read(self._segments[segment].path, offset, length), self._cipher, key)
 
     def put(self, items: Sequence[Item]) -> list[Locators]:
         """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
@@ -146,24 +160,17 @@ class Shelf:
     async def shred(self) -> int:
         """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written."""
         async with self._shredding:
-            replaced, dropped = self._replaced[:], self._dropped.copy()
             emptied = [segment for segment in self._segments.values() if not segment.live_bytes]
             if self._active in emptied:
                 self._active = None
             extent = self._extent()
-            newest = list(dropped.values())
-
-            # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old
-            # frame nor its new one, an old frame in the place of a dropped one, or a live slot over a zeroed frame.
-            await self.sync()
-            written = await self._overwrite(Segment.shred_slots, replaced)
-            written += await self._overwrite(Segment.shred_slots, newest)
-            written += await self._overwrite(Segment.zero, replaced + newest)
-
-            del self._replaced[: len(replaced)]
-            for key, place in dropped.items():
-                if self._dropped[key] == place:
-                    del self._dropped[key]
+            replaced, dropped, self._replaced, self._dropped = self._replaced, self._dropped, [], {}
+            try:
+                written = await self._shred_places(replaced, dropped.values())
+            except BaseException:
+                self._replaced += replaced + [place for key, place in dropped.items() if key in self._dropped]
+                self._dropped = dropped | self._dropped
+                raise
             if emptied or self._emptied or self._strays:
                 async with self._syncing:
                     for segment in emptied:
@@ -317,22 +324,25 @@ class Shelf:
             if count:
                 self._disk.write(path, 0, layout.pack_header(self._cipher, count))
 
-    async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], places: list[Place]) -> int:
-        by_segment: dict[int, list[Place]] = {}
-        remaining = iter(places)
-        while step := list(islice(remaining, _PLACES_A_STEP)):
-            for place in step:
-                by_segment.setdefault(split_place(place)[0], []).append(place)
-            await asyncio.sleep(0)
-        written = 0
-        for number, its_places in by_segment.items():
-            if segment := self._segments.get(number):  # a key dropped twice can be listed again after its file is gone
-                for at in range(0, len(its_places), _PLACES_A_STEP):
-                    written += await self._disk.run(
-                        partial(write, segment, self._disk, its_places[at : at + _PLACES_A_STEP])
-                    )
-                async with self._syncing:
-                    await self._disk.run(partial(self._durably, self._disk.sync, segment.path))
+    async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
+        older, newest = await _by_segment(replaced), await _by_segment(dropped)
+        frames = {segment: older.get(segment, []) + newest.get(segment, []) for segment in older | newest}
+        # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old frame
+        # nor its new one, an old frame in the place of a dropped one, or a live slot over a zeroed frame.
+        await self.sync()
+        written = await self._overwrite(Segment.shred_slots, older)
+        written += await self._overwrite(Segment.shred_slots, newest)
+        return written + await self._overwrite(Segment.zero, frames)
+
+    async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], work: dict[int, list[Place]]) -> int:
+        disk, written = self._disk, 0
+        for number, places in work.items():
+            segment = self._segments[number]
+            places.sort()  # so that neighbours fall into the same step
+            for at in range(0, len(places), _PLACES_A_STEP):
+                written += await disk.run(partial(write, segment, disk, places[at : at + _PLACES_A_STEP]))
+            async with self._syncing:
+                await disk.run(partial(self._durably, disk.sync, segment.path))
         return written
 
     def _delete(self, emptied: list[str], strays: list[str]) -> None:
