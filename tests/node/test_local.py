@@ -1,0 +1,49 @@
+"""`efface up` and LocalCluster, on whole nodes."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from efface.errors import Unavailable
+from efface.node import ports
+from efface.node.local import LocalCluster
+
+
+def is_running(config):
+    return ports.obstacle(config.me.host, config.me.port) is not None
+
+
+@pytest.mark.parametrize(("number", "status"), [(signal.SIGINT, 0), (signal.SIGKILL, -signal.SIGKILL)])
+def test_nodes_end_with_up(tmp_path, number, status):
+    with contextlib.closing(LocalCluster(tmp_path, nodes=1, workers=1, stores=1)) as cluster:
+        command = [sys.executable, "-m", "efface", "up", tmp_path]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0) as up:
+            try:
+                assert any(line.startswith(f"Ready at {cluster.urls[0]}") for line in up.stdout)
+                assert is_running(cluster.configs[0])
+            finally:
+                os.killpg(up.pid, number)
+            assert up.wait(60) == status
+        while is_running(cluster.configs[0]):
+            time.sleep(0.05)
+
+
+def test_a_node_is_ready_again_after_a_crash_and_after_a_stop(tmp_path):
+    with LocalCluster(tmp_path, workers=1, stores=1) as cluster:
+        for end in (cluster.kill, cluster.stop):
+            end(1)
+            assert [is_running(config) for config in cluster.configs] == [True, False, True]
+            cluster.start(1)
+            cluster.wait_healthy()
+    assert not any(map(is_running, cluster.configs))
+
+
+def test_a_node_without_etcd_says_what_to_install(tmp_path):
+    cluster = LocalCluster(tmp_path, nodes=1, etcd_bin=tmp_path / "absent")
+    with pytest.raises(Unavailable, match=r"(?s)n1 has exited.*Error: .*Install etcd"), cluster:
+        pass
