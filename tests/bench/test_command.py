@@ -1,0 +1,91 @@
+"""The whole command, small. Only promises are asserted; a slow machine may miss the conditions on speed."""
+
+import asyncio
+import contextlib
+import json
+import sys
+import time
+
+import pytest
+from click.testing import CliRunner
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from efface.api import http
+from efface.bench.results import Fault
+from efface.cli.bench import bench
+from tests.bench.model import Model
+
+SMALL = ["--chunks", 12000, "--tenants", 4, "--dim", 16, "--erasures", 24, "--rate", 100, "--write-rate", 400]
+SMALL += ["--calm-s", 1, "--burst-s", 2, "--processes", 2]
+
+
+async def run(*arguments):
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "efface", "bench", *map(str, arguments), stdout=asyncio.subprocess.PIPE
+    )
+    output, _ = await process.communicate()
+    report = json.loads(output.splitlines()[-1])
+    assert (process.returncode == 0) == report["valid"]
+    return report
+
+
+@contextlib.asynccontextmanager
+async def served(model, folder):
+    server = await http.serve(model, "127.0.0.1", 0, None)
+    model.url = f"http://127.0.0.1:{server.port}"
+    (folder / "client.toml").write_text(f'urls = ["{model.url}"]\ntoken = "secret"\n')
+    (folder / "cluster.pub").write_bytes(model.issuer.key.public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo))
+    yield [*SMALL, "--cluster", folder / "client.toml"]
+    await server.drain()
+
+
+async def test_a_real_cluster_keeps_every_promise():
+    report = await run(*SMALL, "--shards", 2, "--workers", 1, "--set", "stores=1", "--set", "purge_interval_s=0.5")
+    assert report["broken"] == []
+    assert report["erasures_blocked"] == report["certificates_verified"] == 24
+    assert min(report["recall_large"], report["recall_small"]) >= 0.95
+    assert min(report["searches_per_cpu_s"], report["summaries_invalidated"], report["wide_person_summaries"]) > 0
+
+
+async def test_each_flaw_of_a_server_is_named(tmp_path):
+    async with served(Model("gate lags", "loses writes", "skips chunks", "forges"), tmp_path) as options:
+        report = await run(*options, "--stage", "load", "--stage", "run")
+    assert {line.split(" (")[0] for line in report["broken"]} == {Fault.LEAK, Fault.LOST, Fault.CERTIFICATE}
+    assert {"recall_large", "recall_small"} <= {line.split()[0] for line in report["missed"]}
+
+
+async def test_two_parts_merge_into_one_sound_run(tmp_path):
+    async with served(Model(), tmp_path) as options:
+
+        async def both(stage, *more):
+            paths = [tmp_path / f"{stage}{part}.json" for part in (0, 1)]
+            shares = [["--stage", stage, "--part", f"{part}/2", "--output", paths[part]] for part in (0, 1)]
+            await asyncio.gather(*(run(*options, "--tenant-leaves", *share, *more) for share in shares))
+            return paths
+
+        began = time.time()
+        loads = await both("load")
+        runs = await both("run", "--start-at", 2 * time.time() - began + 2)  # Getting ready is the lesser work.
+    report = await run("--merge", *loads, *runs)
+    assert report["broken"] == []
+    assert report["erasures_blocked"] == report["certificates_verified"] == 25
+    assert report["recall_large"] == report["recall_small"] == 1
+    assert "one result from each" in CliRunner().invoke(bench, ["--merge", str(runs[0])]).output
+
+
+@pytest.mark.parametrize(
+    ("arguments", "complaint"),
+    [
+        ("--part 2/2", "--part is I/N"),
+        ("--stage run", "need --cluster"),
+        ("--chunks 1000 --tenants 1000", "too few for 1000 tenants"),
+        ("--scale 0.001 --erasures 5000", "more than half"),
+        ("--merge", "go together"),
+        (f"--merge {__file__}", "cannot merge"),
+        (f"--cluster {__file__}", "not a client.toml"),
+    ],
+)
+def test_a_wrong_option_is_explained(arguments, complaint):
+    outcome = CliRunner().invoke(bench, arguments.split())
+    assert outcome.exit_code != 0
+    assert complaint in outcome.output

@@ -1,0 +1,93 @@
+"""Each condition, shown a history that breaks it and nothing else."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from efface.bench.histogram import Histogram
+from efface.bench.judge import judge
+from efface.bench.meters import CPU_S
+from efface.bench.results import Evidence, Fault, Marks, Reading, Result, Run, Tally
+
+VICTIM = 7
+
+
+def second(fast=1000, slow=0, **failed):
+    return Tally(fast + slow, 0, failed, Histogram.of([0.002] * fast + [0.06] * slow), Histogram.of([0.001]))
+
+
+def reading(at_s):
+    return Reading(at_s, {"n1": {CPU_S: 0.2 * at_s}, "n2": {CPU_S: 100 + 0.3 * at_s}})
+
+
+def sound(part=0, parts=1):
+    counts = {"large found": 96, "large wanted": 100, "small found": 100, "small wanted": 100}
+    evidence = Evidence({}, {VICTIM + part: 29.999}, counts | {"aimed": 10, "aimed true": 10}, {"blocked": [0.01] * 99})
+    marks = Marks(reading(3), reading(23), reading(93), reading(95))
+    run = Run({at_s: second() for at_s in range(97)}, {VICTIM + part: 30.0}, marks, 2, 1.0, evidence)
+    return Result(1, {"parts": parts, "burst_s": 60, "tenant_sizes": ["large", "small"]}, part, run=run)
+
+
+def test_a_sound_run_is_valid_and_counts_every_nodes_cpu():
+    report = judge([msgspec.json.decode(msgspec.json.encode(sound()), type=Result)])
+    assert report.valid
+    assert report.figures["searches_per_cpu_s"] == pytest.approx(2000)
+    assert (report.figures["last_certificate_s"], report.figures["last_certificate_after_burst_s"]) == (70, 10)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "complaint"),
+    [
+        (lambda run: run.evidence.sight(VICTIM, 30.001), Fault.LEAK),
+        (lambda run: run.evidence.fault(Fault.LOST), Fault.LOST),
+        (lambda run: run.seconds.update({50: second(800, 200)}), "worst_window_p99_ms"),
+        (lambda run: run.seconds.update({32: second(940, 60), 33: second(940, 60)}), "worst_window_p99_ms"),
+        (lambda run: run.seconds.update({92: second(partial=40, busy=40)}), "failed_share"),
+        (lambda run: run.evidence.count("small wanted", 6), "recall_small"),
+        (lambda run: run.evidence.counts.pop("large wanted"), "recall_large"),
+        (lambda run: run.evidence.time("blocked", 0.2, 0.2), "blocked_p99_ms"),
+        (lambda run: run.evidence.count("aimed", 5), "aimed_true_share"),
+        (lambda run: setattr(run.marks, "certified", None), "last_certificate_s"),
+        (lambda run: run.marks.certified.nodes.clear(), "searches_per_cpu_s"),
+    ],
+)
+def test_one_broken_condition_voids_the_run(spoil, complaint):
+    result = sound()
+    spoil(result.run)
+    report = judge([result])
+    [problem] = report.broken + report.missed
+    assert problem.startswith(complaint)
+    assert not report.valid
+
+
+def test_slowness_outside_the_burst_does_not_count():
+    result = sound()
+    result.run.seconds.update({22: second(0, 1000), 93: second(0, 1000)})
+    assert judge([result]).valid
+
+
+def test_a_restarted_node_is_reported_and_never_lowers_the_cpu_total():
+    result = sound()
+    result.run.marks.certified.nodes["n2"][CPU_S] = 1.0
+    figures = judge([result]).figures
+    assert (figures["nodes_unmetered"], figures["server_cores"]) == (1, pytest.approx(0.2))
+
+
+@pytest.mark.parametrize(("seen_s", "leaks"), [(30.5, 0), (31.1, 1)])
+def test_another_machines_sighting_is_allowed_only_the_clock_skew(seen_s, leaks):
+    results = [sound(0, 2), sound(1, 2)]
+    results[1].run.evidence.sight(VICTIM, seen_s)
+    figures = judge(results).figures
+    assert (figures["leaks"], figures["searches_per_s"]) == (leaks, 2000)
+
+
+@pytest.mark.parametrize("parts", [[(0, 2)], [(0, 2), (0, 2)], [(0, 2), (1, 3)]])
+def test_missing_repeated_or_unrelated_parts_are_refused(parts):
+    with pytest.raises(ValueError, match=r"from each|different options"):
+        judge([sound(*part) for part in parts])
+
+
+def test_a_quantile_is_never_low_and_at_most_one_percent_high():
+    durations_s = np.random.default_rng(1).lognormal(-6, 1, 10_000)
+    merged = Histogram.total(Histogram.of(part) for part in np.split(durations_s, 4))
+    assert 1 <= merged.quantile_ms(0.99) / 1000 / np.quantile(durations_s, 0.99, method="inverted_cdf") <= 1.01
