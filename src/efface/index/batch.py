@@ -1,0 +1,72 @@
+"""Flattens items into the arrays that the kernel takes, so that a whole batch costs one call."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from efface.digests import DIGEST_BYTES
+from efface.index.hits import encode_hit_lines, make_hit
+from efface.index.kernel import ffi, lib
+from efface.index.terms import label_tag, meta_tags, words
+from efface.items import Body, Head, Kind, record_detail
+
+Entry = tuple[Head, Body, Sequence[int]]
+
+
+class Batch:
+    """Items that have chunks, with distinct keys. If `resident`, their text and fine vectors stay in memory."""
+
+    def __init__(self, entries: Sequence[Entry], dim: int, resident: bool) -> None:
+        self.keys = [head.key for head, _, _ in entries]
+        chunks = [chunk for _, body, _ in entries for chunk in body.chunks]
+        locators = [locator for _, _, some in entries for locator in some]
+        vectors = [chunk.vector for chunk in chunks if chunk.vector]
+        self.rows = len(chunks)
+        self.dim = dim or (len(vectors[0]) // 4 if vectors else 0)
+        keys = b"".join(self.keys)
+        if set(map(len, vectors)) - {4 * self.dim} or self.dim > lib.MAX_DIM:
+            raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
+        if len(locators) != self.rows or len(keys) != DIGEST_BYTES * len(entries):
+            raise ValueError("every item needs a digest as its key, and a locator for each chunk")
+
+        tags = _tags(entries)
+        text = b"\xff".join([*[words(chunk.text) for chunk in chunks], b""])
+        hits = _hit_lines(entries) if resident else b""
+        self._arrays = {
+            "keys": ffi.from_buffer(keys),
+            "is_artifact": ffi.from_buffer(bytes([head.kind != Kind.RECORD for head, _, _ in entries])),
+            "has_vector": ffi.from_buffer(bytes([bool(chunk.vector) for chunk in chunks])),
+            "vectors": ffi.from_buffer(b"".join(vectors)),
+            "tags": ffi.from_buffer(b"".join(tags)),
+            "hits": ffi.from_buffer(hits),
+            "words": ffi.from_buffer(text),
+            "chunk_counts": ffi.new("uint32_t[]", [len(body.chunks) for _, body, _ in entries]),
+            "tag_counts": ffi.new("uint32_t[]", [len(some) // DIGEST_BYTES for some in tags]),
+            "locators": ffi.new("uint64_t[]", locators),
+        }
+        sizes = {"items": len(entries), "rows": self.rows, "hits_bytes": len(hits), "words_bytes": len(text)}
+        self.pointer = ffi.new("Batch *", {**self._arrays, **sizes, "dim": self.dim, "resident": resident})
+
+
+def _hit_lines(entries: Sequence[Entry]) -> bytes:
+    return encode_hit_lines(
+        [
+            make_hit(body.label, body.id, head.version, index, chunk.text)
+            for head, body, _ in entries
+            for index, chunk in enumerate(body.chunks)
+        ]
+    )
+
+
+def _tags(entries: Sequence[Entry]) -> list[bytes]:
+    by_meta = {b"{}": b"", b"": b""}
+    tags = []
+    for head, body, _ in entries:
+        if head.kind != Kind.RECORD:
+            tags.append(label_tag(body.label))
+            continue
+        meta = record_detail(body.detail).meta
+        if meta not in by_meta:
+            by_meta[meta] = meta_tags(msgspec.json.decode(meta))
+        tags.append(head.subjects + by_meta[meta])
+    return tags

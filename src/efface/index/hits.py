@@ -1,0 +1,34 @@
+"""A hit as clients see it. It is encoded once, without its score, which is spliced in for each reply."""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import Struct
+
+RECORD_LABEL = "chunk"
+
+
+class ChunkHit(Struct, tag_field="kind", tag=RECORD_LABEL, gc=False):
+    record: str
+    chunk: int
+    text: str
+
+
+class ArtifactHit(Struct, gc=False):
+    kind: str
+    artifact: str
+    version: int
+    text: str
+
+
+def make_hit(label: str, id: str, version: int, index: int, text: str) -> ChunkHit | ArtifactHit:
+    return ChunkHit(id, index, text) if label == RECORD_LABEL else ArtifactHit(label, id, version, text)
+
+
+_encoder = msgspec.json.Encoder()
+encode_hit = _encoder.encode
+encode_hit_lines = _encoder.encode_lines
+
+
+def encode_reply(scored: Iterable[tuple[float, bytes]]) -> bytes:
+    return b"[%b]" % b",".join([b'%b,"score":%.6f}' % (hit[:-1], score) for score, hit in scored])

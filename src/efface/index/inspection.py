@@ -1,0 +1,56 @@
+"""Verifies a part by reading what searches read. It takes the purge's word for nothing."""
+
+from collections.abc import Callable, Iterator
+from itertools import filterfalse
+from struct import iter_unpack
+
+from msgspec import Struct
+
+from efface.digests import DIGEST_BYTES
+from efface.index.kernel import Pointer, ffi, lib
+
+_ROWS_A_STEP = 8192
+_LISTS_A_STEP = 64
+
+
+class Findings(Struct):
+    keys: list[bytes] = []  # of rows that a search can return, though their item is not live
+    orphans: int = 0  # vectors, postings, terms, centroids and rows that no live item explains
+
+    @property
+    def clean(self) -> bool:
+        return not self.keys and not self.orphans
+
+
+def inspect_part(
+    writer: Pointer, part: Pointer, hidden: list[int], is_live: Callable[[bytes], bool], findings: Findings
+) -> Iterator[None]:
+    """Yields between steps. `hidden`, which may grow meanwhile, names the items that are rightly waiting for a purge.
+
+    Retired blocks must not be reclaimed until it has finished.
+    """
+    excused, excused_items = bytearray(), 0
+    in_lists, in_runs = bytearray(), bytearray()
+
+    def marks(seen: bytearray) -> tuple[Pointer, Pointer]:
+        nonlocal excused_items
+        for flags in (excused, seen):
+            flags.extend(bytes(lib.ix_row_capacity(writer, part) - len(flags)))
+        lib.ix_excuse(writer, part, hidden[excused_items:], len(hidden) - excused_items, ffi.from_buffer(excused))
+        excused_items = len(hidden)
+        return ffi.from_buffer(excused), ffi.from_buffer(seen)
+
+    keys, key_count = ffi.new("char[]", min(_ROWS_A_STEP, part.high_water) * DIGEST_BYTES), ffi.new("uint32_t *")
+    for start in range(0, part.high_water, _ROWS_A_STEP):
+        count = len(keys) // DIGEST_BYTES
+        findings.orphans += lib.ix_inspect_rows(writer, part, start, count, marks(in_lists)[0], keys, key_count)
+        found = iter_unpack(f"{DIGEST_BYTES}s", ffi.unpack(keys, key_count[0] * DIGEST_BYTES))
+        findings.keys += filterfalse(is_live, [key for (key,) in found])
+        yield
+    for start in range(0, part.list_count, _LISTS_A_STEP):
+        findings.orphans += lib.ix_inspect_lists(writer, part, start, _LISTS_A_STEP, *marks(in_lists))
+        yield
+    runs = lib.ix_runs(writer, part)
+    for run in ffi.unpack(runs.runs, runs.count):
+        findings.orphans += lib.ix_inspect_run(writer, part, run, *marks(in_runs))
+        yield

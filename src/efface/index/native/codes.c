@@ -1,0 +1,167 @@
+/* The forms that a vector takes: turned, a 4-bit code for scanning, and a 16-bit fine vector for scoring.
+
+   Nothing here is trained. After the rotation every coordinate of a unit vector is close to normally distributed,
+   whatever the vector, so one fixed quantiser suits them all. */
+#include "layout.h"
+
+#define CODE_ERROR 0.108f   /* the relative error that a code leaves, with that of an 8-bit probe */
+#define WINDOW_SIGMAS 3.0f
+
+enum { ROUNDS = 4 };
+static float SIGNS[ROUNDS][MAX_DIM] __attribute__((aligned(LINE)));
+
+__attribute__((constructor)) static void draw_signs(void) {
+    for (uint32_t index = 0; index < ROUNDS * MAX_DIM; index++)
+        SIGNS[index / MAX_DIM][index % MAX_DIM] = hash_bytes((char *)&index, sizeof index, 0) >> 63 ? 1 : -1;
+}
+
+static void hadamard_pass(const float *restrict from, float *restrict to, size_t half) {
+    for (size_t start = 0; start < half; start += LANES)
+        for (size_t i = 0; i < LANES; i++) {
+            float even = from[2 * (start + i)], odd = from[2 * (start + i) + 1];
+            to[start + i] = even + odd;
+            to[half + start + i] = even - odd;
+        }
+}
+
+static void hadamard(float *values, const float *signs, size_t size) {
+    float buffers[2][MAX_DIM] __attribute__((aligned(LINE)));
+    float scale = 1 / sqrtf(size);
+    for (size_t i = 0; i < size; i++) buffers[0][i] = values[i] * signs[i] * scale;
+    uint32_t passes = __builtin_ctzll(size);
+    for (uint32_t pass = 0; pass < passes; pass++)
+        hadamard_pass(buffers[pass % 2], pass + 1 == passes ? values : buffers[(pass + 1) % 2], size / 2);
+}
+
+static void mix_halves(float *restrict low, float *restrict high, size_t half) {
+    for (size_t i = 0; i < half; i++) {
+        float sum = low[i] + high[i], difference = low[i] - high[i];
+        low[i] = sum * (float)M_SQRT1_2, high[i] = difference * (float)M_SQRT1_2;
+    }
+}
+
+static float dot(const float *a, const float *b, size_t width) {
+    float sum = 0;
+    for (size_t i = 0; i < width; i++) sum += a[i] * b[i];
+    return sum;
+}
+
+static float largest(const float *values, size_t width) {
+    uint32_t most = 0; /* the bits of magnitudes sort as the magnitudes do, and integers vectorise */
+    for (size_t i = 0; i < width; i++) {
+        uint32_t bits;
+        memcpy(&bits, values + i, sizeof bits);
+        most = MAX(most, bits & INT32_MAX);
+    }
+    float magnitude;
+    memcpy(&magnitude, &most, sizeof most);
+    return MAX(magnitude, 1e-30f);
+}
+
+static inline int32_t rounded(float value) { return (int32_t)(value + copysignf(0.5f, value)); }
+
+/* Random signs and Hadamard transforms. A width that is no power of two is covered from alternate ends. */
+void rotate(const char *vector, uint32_t dim, float *turned) {
+    size_t width = padded(dim), size = (size_t)1 << (63 - __builtin_clzll(width));
+    memcpy(turned, vector, dim * sizeof(float));
+    memset(turned + dim, 0, (width - dim) * sizeof(float));
+    float length = sqrtf(dot(turned, turned, width));
+    if (!(length > 0 && length < INFINITY)) {
+        memset(turned, 0, width * sizeof(float));
+        return;
+    }
+    for (size_t i = 0; i < width; i++) turned[i] *= 1 / length;
+    for (uint32_t round = 0; round < (size == width ? ROUNDS - 1 : ROUNDS); round++) {
+        hadamard(turned + round % 2 * (width - size), SIGNS[round], size);
+        if (size < width) mix_halves(turned, turned + width / 2, width / 2);
+    }
+}
+
+/* The factor makes the code's product with its own vector 1, which takes the bias out of every estimate. */
+void encode_row(const float *turned, uint32_t width, uint32_t row, Line *blocks, uint32_t index) {
+    Line *block = blocks + (size_t)index / LANES * row_lines(width);
+    uint8_t levels[MAX_DIM];
+    float steps = sqrtf(width) / CODE_STEP, product = 0;
+    for (size_t i = 0; i < width; i++) {
+        int32_t level = (int32_t)(turned[i] * steps + 8);
+        level = MIN(15, MAX(0, level));
+        levels[i] = level;
+        product += (level - 7.5f) * turned[i];
+    }
+    for (size_t line = 0; line < width / 8; line++) {
+        uint32_t halves[2];
+        memcpy(halves, levels + 8 * line, sizeof halves);
+        block[1 + line].lane[index % LANES] = halves[0] | halves[1] << 4;
+    }
+    uint32_t factor = product > 0 ? MIN(FACTOR_MASK, FACTOR_ONE * steps / product + 0.5f) : 0;
+    block->lane[index % LANES] = row << FACTOR_BITS | factor;
+}
+
+void encode_fine(const float *turned, uint32_t width, char *fine) {
+    int16_t *values = (int16_t *)fine;
+    float steps = INT16_MAX / largest(turned, width), squares = 0;
+    for (size_t i = 0; i < width; i++) {
+        int32_t value = rounded(turned[i] * steps);
+        values[i] = value;
+        squares += (float)value * value;
+    }
+    *(float *)(values + width) = squares ? 1 / sqrtf(squares) : 0;
+}
+
+float fine_score(const char *fine, const float *turned, uint32_t width) {
+    const int16_t *values = (const int16_t *)fine;
+    float sum = 0;
+    for (size_t i = 0; i < width; i++) sum += values[i] * turned[i];
+    return sum * *(const float *)(values + width);
+}
+
+void encode_centroid(const float *direction, uint32_t width, Line *centroids, uint32_t index) {
+    Line *block = centroids + (size_t)index / LANES * centroid_lines(width);
+    uint8_t levels[MAX_DIM];
+    float steps = 63 / largest(direction, width);
+    int32_t squares = 0;
+    for (size_t i = 0; i < width; i++) {
+        int32_t level = rounded(direction[i] * steps);
+        levels[i] = level + 64;
+        squares += level * level;
+    }
+    for (size_t line = 0; line < width / 4; line++) memcpy(&block[1 + line].lane[index % LANES], levels + 4 * line, 4);
+    float scale = squares ? 1 / sqrtf(squares) : 0;
+    memcpy(&block->lane[index % LANES], &scale, sizeof scale);
+}
+
+void make_probe(const float *turned, uint32_t width, Probe *probe) {
+    float steps = INT8_MAX / largest(turned, width);
+    int32_t sum = 0;
+    for (size_t i = 0; i < width; i++) {
+        int32_t value = rounded(turned[i] * steps);
+        probe->values[i] = value;
+        sum += value;
+    }
+    probe->scale = 1 / steps, probe->sum = sum;
+}
+
+void probe_from_row(const Line *blocks, uint32_t index, uint32_t width, Probe *probe) {
+    const Line *block = blocks + (size_t)index / LANES * row_lines(width);
+    int8_t *values = probe->values;
+    for (size_t line = 0; line < width / 8; line++) {
+        uint64_t code = block[1 + line].lane[index % LANES], levels = (code | code << 28) & 0x0F0F0F0F0F0F0F0F;
+        uint64_t centred = (2 * levels + 0x7171717171717171) ^ 0x8080808080808080; /* 2 * level - 15, in each byte */
+        memcpy(values + 8 * line, &centred, sizeof centred);
+    }
+    int32_t sum = 0, squares = 0;
+    for (size_t i = 0; i < width; i++) sum += values[i], squares += values[i] * values[i];
+    probe->scale = 1 / sqrtf(squares), probe->sum = sum;
+}
+
+void copy_row(const Line *from, uint32_t from_index, Line *to, uint32_t to_index, uint32_t width) {
+    size_t lines = row_lines(width);
+    from += from_index / LANES * lines, to += to_index / LANES * lines;
+    for (size_t line = 0; line < lines; line++) to[line].lane[to_index % LANES] = from[line].lane[from_index % LANES];
+}
+
+/* A row whose estimate is this far below `score` is very unlikely to beat it. Errors shrink as vectors align. */
+float estimate_window(float score, uint32_t width) {
+    float sine = sqrtf(MAX(0.02f, 1 - score * score));
+    return WINDOW_SIGMAS * CODE_ERROR * sine / sqrtf(width) + 1.0f / FACTOR_ONE;
+}

@@ -1,0 +1,98 @@
+/* Verification. It shares no logic with the purge: it reads what is published and counts what no live row explains.
+
+   `excused` has a byte for each row, set for items hidden since the last purge began. */
+#include "layout.h"
+
+static const Rows *rows_in(const Writer *writer, const Part *part) { return at(writer->arena, part->rows); }
+
+static bool all_zero(const void *memory, size_t bytes) {
+    uint8_t any = 0;
+    for (size_t i = 0; i < bytes; i++) any |= ((const uint8_t *)memory)[i];
+    return !any;
+}
+
+/* Excuses every row of the items with these first rows. */
+void ix_excuse(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, char *excused) {
+    const Rows *rows = rows_in(writer, part);
+    for (uint32_t item = 0; item < count; item++)
+        for (uint32_t row = firsts[item]; row < rows->capacity; row = rows_of(rows, rows->capacity)[row].next) excused[row] = true;
+}
+
+/* Collects the keys of live rows. Counts other rows that are not blank. */
+uint32_t ix_inspect_rows(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *keys,
+                         uint32_t *key_count) {
+    const Rows *rows = rows_in(writer, part);
+    uint32_t orphans = 0;
+    size_t found = 0;
+    for (uint32_t number = from; number < MIN(from + count, rows->capacity); number++) {
+        const Row *row = rows_of(rows, rows->capacity) + number;
+        if (bit(rows->live, number)) {
+            if (!found || memcmp(keys + (found - 1) * DIGEST_BYTES, row->key, DIGEST_BYTES))
+                memcpy(keys + found++ * DIGEST_BYTES, row->key, DIGEST_BYTES);
+        } else if (!excused[number]) {
+            orphans += row->payload || row->locator || row->hit_bytes || row->flags || !all_zero(row->key, DIGEST_BYTES);
+        }
+    }
+    *key_count = found;
+    return orphans;
+}
+
+/* Whether an entry belongs to a row that may have one, and is the first seen for that row. */
+static bool explained(const Rows *rows, uint32_t row, const char *excused, char *seen) {
+    if (row >= rows->capacity || seen[row]) return false;
+    seen[row] = true;
+    return bit(rows->live, row) || excused[row];
+}
+
+static bool centroid_is_mean(const Table *table, uint32_t index, const Line *blocks, uint32_t width) {
+    uint32_t averaged = table_averaged(table, table->count)[index];
+    if (averaged > list_length(table->lists[index])) return false;
+    float sum[MAX_DIM];
+    Line expected[1 + MAX_DIM / 4];
+    sum_rows(blocks, averaged, width, sum);
+    encode_centroid(sum, width, expected, 0);
+    const Line *actual = table_centroids(table, table->count) + (size_t)index / LANES * centroid_lines(width);
+    for (uint32_t line = 0; line < centroid_lines(width); line++)
+        if (actual[line].lane[index % LANES] != expected[line].lane[0]) return false;
+    return true;
+}
+
+/* Counts codes with no row, codes left past the end of a list, and centroids that are not the mean of their rows. */
+uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen) {
+    const Table *table = at(writer->arena, part->lists);
+    uint32_t width = padded(writer->slice->dim), orphans = 0;
+    size_t lines = row_lines(width);
+    for (uint32_t index = from; index < MIN(from + count, table->count); index++) {
+        List list = table->lists[index];
+        const Line *blocks = at(writer->arena, list_blocks(list));
+        uint32_t length = list_length(list);
+        if (table->count > 1) orphans += !centroid_is_mean(table, index, blocks, width);
+        if (!list) continue;
+        for (uint32_t i = 0; i < length; i++)
+            orphans += !explained(rows_in(writer, part), blocks[i / LANES * lines].lane[i % LANES] >> FACTOR_BITS, excused, seen);
+        uint32_t stray = 0;
+        for (size_t line = length / LANES * lines; line < blocks_for(length) * lines; line++)
+            for (uint32_t lane = 0; lane < LANES; lane++) stray |= lane >= length % LANES ? blocks[line].lane[lane] : 0;
+        size_t used = blocks_for(length) * lines;
+        orphans += stray || !all_zero(blocks + used, heap_size(writer->heap, list_blocks(list)) - used * LINE);
+    }
+    return orphans;
+}
+
+/* Counts documents with no row, postings with no document, terms with no posting, and wrong statistics. */
+uint32_t ix_inspect_run(Writer *writer, Part *part, Offset offset, const char *excused, char *seen) {
+    const Run *run = at(writer->arena, offset);
+    uint32_t orphans = 0, end = 0;
+    uint64_t words = 0;
+    for (const Document *document = run_documents(run); document < run_documents(run) + run->documents; document++) {
+        orphans += !explained(rows_in(writer, part), document->row, excused, seen);
+        words += document->words;
+    }
+    const uint32_t *postings = run_postings(run);
+    for (size_t i = 0; i < run->postings; i++) orphans += postings[i] >> POSTING_SHIFT >= run->documents;
+    for (const Term *term = run_terms(run); term < run_terms(run) + run->terms; end = term++->end) orphans += term->end <= end;
+    return orphans + (words != run->words) + (end != run->postings);
+}
+
+const Runs *ix_runs(Writer *writer, Part *part) { return at(writer->arena, part->runs); }
+uint32_t ix_row_capacity(Writer *writer, Part *part) { return rows_in(writer, part)->capacity; }

@@ -1,0 +1,200 @@
+/* Vector search in one part: visit lists from the nearest centroid outwards until the part's rule says stop, keep every
+   allowed row whose estimate is within the codes' error of the best, and score those by their fine vectors. */
+#include "reader.h"
+
+enum {
+    BLOCKS_AT_ONCE = 8,
+    USUAL_CANDIDATES = 100,      /* the rule is calibrated for this many; asking for more buys more effort */
+    RESCORED_A_CANDIDATE = 100,  /* bounds the work when a great many rows are nearly equal */
+    SCANS_A_RESCORING = 24,      /* what scoring one fine vector costs, in codes scanned */
+    ROWS_A_HIT = 16,
+    LEAST_SPARSE_ROWS = 4096,    /* thinned out, a query's neighbours lie farther from its centroids */
+    PREFETCH_BYTES = 2048,
+};
+#define LOWEST (-4.0f)
+
+typedef struct {
+    float estimate;
+    uint32_t row;
+} Candidate;
+
+typedef struct {
+    Reader *reader;
+    const View *view;
+    bool sparse;    /* many rows are hidden or filtered out, so effort is counted in allowed rows */
+    float *leaders; /* the best `depth` estimates, best first */
+    uint32_t depth;
+    float floor;
+    Candidate *candidates;
+    uint32_t count, room, rows_seen;
+} Scan;
+
+static bool is_allowed(const View *view, uint32_t row) { return row < view->capacity && bit(view->allowed, row); }
+
+static void drop_hopeless(Scan *scan) {
+    uint32_t kept = 0;
+    for (uint32_t i = 0; i < scan->count; i++) {
+        scan->candidates[kept] = scan->candidates[i];
+        kept += scan->candidates[i].estimate >= scan->floor;
+    }
+    scan->count = kept;
+}
+
+static void keep(Scan *scan, float estimate, uint32_t row) {
+    if (scan->count == scan->room) {
+        drop_hopeless(scan);
+        scan->room = MAX(scan->room, 2 * scan->count + 1024);
+        scan->candidates = reserve(scan->reader, CANDIDATES, scan->room * sizeof(Candidate));
+    }
+    scan->candidates[scan->count++] = (Candidate){estimate, row};
+    float *leaders = scan->leaders;
+    uint32_t place = scan->depth - 1;
+    if (estimate <= leaders[place]) return;
+    for (; place && leaders[place - 1] < estimate; place--) leaders[place] = leaders[place - 1];
+    leaders[place] = estimate;
+    float last = leaders[scan->depth - 1];
+    scan->floor = MAX(scan->floor, last - estimate_window(last, scan->reader->width));
+}
+
+static void scan_blocks(Scan *scan, const Line *blocks, uint32_t count) {
+    float estimates[BLOCKS_AT_ONCE * LANES] __attribute__((aligned(LINE)));
+    uint16_t passed[BLOCKS_AT_ONCE];
+    uint32_t width = scan->reader->width;
+    scan_rows(blocks, blocks_for(count), width, &scan->reader->probe, scan->floor, estimates, passed);
+    scan->reader->results.rows_scanned += count;
+    for (uint32_t block = 0; block < blocks_for(count); block++)
+        for (uint32_t mask = passed[block]; mask; mask &= mask - 1) {
+            uint32_t lane = __builtin_ctz(mask), index = block * LANES + lane;
+            if (index >= count || estimates[index] < scan->floor) continue;
+            uint32_t row = blocks[block * row_lines(width)].lane[lane] >> FACTOR_BITS;
+            if (is_allowed(scan->view, row)) keep(scan, estimates[index], row);
+        }
+}
+
+static void scan_list(Scan *scan, List list) {
+    const Line *blocks = at(scan->reader->arena, list_blocks(list));
+    uint32_t step = scan->sparse ? LANES : BLOCKS_AT_ONCE * LANES;
+    for (uint32_t done = 0; done < list_length(list); done += step) {
+        const Line *block = blocks + (size_t)done / LANES * row_lines(scan->reader->width);
+        uint32_t count = MIN(step, list_length(list) - done), allowed = scan->sparse ? 0 : count;
+        if (scan->sparse)
+            for (uint32_t lane = 0; lane < count; lane++) allowed += is_allowed(scan->view, block->lane[lane] >> FACTOR_BITS);
+        scan->rows_seen += allowed;
+        if (allowed) scan_blocks(scan, block, count);
+    }
+}
+
+/* Yields lists in falling order of cosine. Only the first few are usually wanted, so nothing is sorted. */
+typedef struct {
+    const Table *table;
+    float *cosines, *peaks; /* the highest cosine of each LANES lists */
+    uint32_t groups;
+} Route;
+
+typedef struct {
+    float cosine;
+    List list;
+} Stop;
+
+static uint32_t highest(const float *values, uint32_t count) {
+    uint32_t best = 0;
+    float most = values[0];
+    for (uint32_t i = 1; i < count; i++) {
+        best = values[i] > most ? i : best;
+        most = values[i] > most ? values[i] : most;
+    }
+    return best;
+}
+
+static void find_peak(Route *route, uint32_t group) {
+    const float *cosines = route->cosines + group * LANES;
+    route->peaks[group] = cosines[highest(cosines, LANES)];
+}
+
+static Stop next_stop(Reader *reader, Route *route) {
+    uint32_t group = highest(route->peaks, route->groups);
+    uint32_t index = group * LANES + highest(route->cosines + group * LANES, LANES);
+    Stop stop = {route->cosines[index], LOAD(route->table->lists[index])};
+    check_pin(reader);
+    route->cosines[index] = LOWEST;
+    find_peak(route, group);
+    prefetch(at(reader->arena, list_blocks(stop.list)), MIN(PREFETCH_BYTES, list_length(stop.list) * reader->width / 2));
+    return stop;
+}
+
+static void follow_route(Scan *scan, const Table *table, uint32_t count, Rule rule, uint32_t least_rows) {
+    Reader *reader = scan->reader;
+    Route route = {table, reserve(reader, COSINES, (count + count / LANES) * sizeof(float)), .groups = count / LANES};
+    route.peaks = route.cosines + count;
+    scan_centroids(table_centroids(table, count), count, reader->width, &reader->probe, route.cosines);
+    for (uint32_t group = 0; group < route.groups; group++) find_peak(&route, group);
+    Stop stop = next_stop(reader, &route);
+    float fixed = rule.by_best * stop.cosine + rule.constant;
+    for (uint32_t left = count; left; left--) {
+        float enough = fixed + rule.by_kth * scan->leaders[CALIBRATION_DEPTH - 1];
+        if (stop.cosine < enough && scan->rows_seen >= least_rows) break;
+        List list = stop.list;
+        if (left > 1) stop = next_stop(reader, &route);
+        scan_list(scan, list);
+    }
+}
+
+static void keep_all_allowed(Scan *scan) {
+    const View *view = scan->view;
+    for (uint32_t word = 0; word < view->capacity / 64; word++)
+        for (uint64_t bits = view->allowed[word]; bits; bits &= bits - 1) {
+            uint32_t row = 64 * word + __builtin_ctzll(bits);
+            if (view->rows[row].flags & ROW_VECTOR) keep(scan, LOWEST, row);
+        }
+}
+
+static int by_falling_estimate(const void *a, const void *b) {
+    float first = ((const Candidate *)a)->estimate, second = ((const Candidate *)b)->estimate;
+    return (first < second) - (first > second);
+}
+
+static void rescore(Scan *scan, Best *best, Best *on_disk) {
+    enum { AHEAD = 12 };
+    Reader *reader = scan->reader;
+    const Row *rows = scan->view->rows;
+    const Candidate *candidates = scan->candidates;
+    for (uint32_t i = 0; i < scan->count; i++) __builtin_prefetch(rows + candidates[i].row);
+    for (uint32_t i = 0, fetched = 0; i < scan->count; i++) {
+        for (; fetched < MIN(i + AHEAD, scan->count); fetched++)
+            prefetch(at(reader->arena, rows[candidates[fetched].row].payload), fine_bytes(reader->width));
+        Found found = {candidates[i].estimate, candidates[i].row, .run = 0};
+        Offset payload = locate(reader, scan->view, &found);
+        if (payload) found.score = fine_score(at(reader->arena, payload), reader->turned, reader->width);
+        offer(payload ? best : on_disk, found);
+    }
+    reader->results.rows_rescored += scan->count;
+}
+
+/* Rows that are only on disk go to `on_disk`, with their estimates. */
+void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candidates, Best *best, Best *on_disk) {
+    if (!view->part.lists || !view->allowed_count) return;
+    const Table *table = at(reader->arena, view->part.lists);
+    uint32_t count = table->count, stored = view->part.taken;
+    Rule rule = table->rule;
+    List only = LOAD(table->lists[0]);
+    check_pin(reader);
+
+    Scan scan = {reader, view, view->allowed_count < stored - stored / 4, .depth = MAX(best->room, CALIBRATION_DEPTH), .floor = LOWEST};
+    scan.leaders = reserve(reader, LEADERS, scan.depth * sizeof(float));
+    for (uint32_t i = 0; i < scan.depth; i++) scan.leaders[i] = LOWEST;
+
+    float effort = MAX((float)candidates / USUAL_CANDIDATES, sqrtf((float)k / CALIBRATION_DEPTH));
+    uint32_t least_rows = rule.mean_rows * (effort > 1 || scan.sparse ? 1.5f * MAX(effort, 1) : 0.25f);
+    least_rows = MAX(least_rows, MAX(scan.sparse ? LEAST_SPARSE_ROWS : candidates, ROWS_A_HIT * k));
+    uint64_t rows_to_scan = count == 1 ? stored : MIN(stored, (uint64_t)least_rows * stored / view->allowed_count);
+    if (scan.sparse && !view->part.on_disk && (uint64_t)view->allowed_count * SCANS_A_RESCORING < rows_to_scan) {
+        keep_all_allowed(&scan);
+    } else {
+        if (count == 1) scan_list(&scan, only);
+        else follow_route(&scan, table, count, rule, least_rows);
+        drop_hopeless(&scan);
+        uint32_t most = RESCORED_A_CANDIDATE * MAX(candidates, k);
+        if (scan.count > most) qsort(scan.candidates, scan.count, sizeof(Candidate), by_falling_estimate), scan.count = most;
+    }
+    rescore(&scan, best, on_disk);
+}

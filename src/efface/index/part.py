@@ -1,0 +1,196 @@
+"""One part of a slice: up to a million rows, their vector lists and their runs of postings, and the upkeep of each.
+
+Methods run on the event loop. What they hand to `run` only reads published blocks and builds unpublished ones, so rows
+can be added and hidden meanwhile.
+"""
+
+import math
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
+from typing import Protocol, TypeVar
+
+from efface.index.batch import Batch
+from efface.index.calibration import calibrate
+from efface.index.kernel import Pointer, ffi, lib
+
+T = TypeVar("T")
+
+STEP_BYTES = 2 << 20  # about what can be copied or wiped in half a millisecond
+STEP_ITEMS = 1000
+
+_LEAST_TRAINED_ROWS = 1024
+_LEAST_TRAINED_BYTES = 96 << 10  # Codes smaller than this are scanned faster than they are routed.
+_LISTS_A_ROOT = 2.0
+_SAMPLE_ROWS_A_LIST = 32
+_TRAINING_ROUNDS = 5
+_RECALIBRATE_AFTER = 0.25  # of the rows added or removed
+_CATCH_UP_ROUNDS = 8
+
+_RUNS_A_MERGE = 4
+_INLINE_RUN_SIZE = 1 << 15  # postings; smaller merges are cheaper than a hand-over to a thread
+_FULL_RUN_SIZE = 1 << 18  # Never merged again, which bounds what erasing one row rewrites.
+
+
+class Run(Protocol):
+    def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+class Part:
+    def __init__(self, writer: Pointer) -> None:
+        self._writer = writer
+        self.shared = lib.ix_add_part(writer)
+        self.first_rows: dict[bytes, int] = {}  # of each live item
+        self.hidden: list[int] = []  # first rows of the items that the next purge removes
+        self._runs: dict[int, int] = {}  # offset -> size
+        self._tiers: dict[int, list[int]] = {}  # the runs that wait for others of their size
+        self._trained_rows = self._changes_since_training = self._changes_since_calibration = 0
+        self._evicted_until = 0
+
+    # Rows
+
+    def add_hidden(self, batch: Batch) -> list[int]:
+        """Returns the first row of each item."""
+        firsts = ffi.new("uint32_t[]", len(batch.keys))
+        vectors = self.shared.vectors
+        self._replace_runs([], lib.ix_add(self._writer, self.shared, batch.pointer, firsts))
+        self._count_changes(self.shared.vectors - vectors)
+        while (runs := self._mergeable()) and self._size(runs) <= _INLINE_RUN_SIZE:
+            self._replace_runs(runs, lib.ix_merge_runs(self._writer, self.shared, runs, len(runs)))
+        first_rows: list[int] = ffi.unpack(firsts, len(batch.keys))
+        return first_rows
+
+    def show(self, keys: Sequence[bytes], firsts: Sequence[int]) -> None:
+        lib.ix_switch(self._writer, self.shared, firsts, len(firsts), True)
+        self.first_rows.update(zip(keys, firsts, strict=True))
+
+    def hide(self, keys: Sequence[bytes]) -> None:
+        firsts = [self.first_rows.pop(key) for key in keys if key in self.first_rows]
+        if firsts:
+            lib.ix_switch(self._writer, self.shared, firsts, len(firsts), False)
+            self.hidden += firsts
+
+    def release(self, firsts: list[int]) -> Iterator[None]:
+        for start in range(0, len(firsts), STEP_ITEMS):
+            some = firsts[start : start + STEP_ITEMS]
+            lib.ix_release(self._writer, self.shared, some, len(some))
+            yield
+
+    @property
+    def has_payloads(self) -> bool:
+        return bool(self.shared.on_disk < self.shared.taken)
+
+    def evict_some(self) -> None:
+        start = self._evicted_until % self.shared.high_water
+        self._evicted_until = lib.ix_evict(self._writer, self.shared, start, 4 * STEP_ITEMS)
+
+    def retire_index(self) -> None:
+        if self.shared.lists:
+            lib.ix_publish_lists(self._writer, self.shared, 0)
+        self._replace_runs(list(self._runs), 0)
+
+    # Vectors
+
+    def sweep_lists(self) -> Iterator[None]:
+        start = 0
+        while start < self.shared.list_count:
+            vectors = self.shared.vectors
+            start = lib.ix_sweep_lists(self._writer, self.shared, start, STEP_BYTES)
+            self._count_changes(vectors - self.shared.vectors)
+            yield
+
+    def _count_changes(self, rows: int) -> None:
+        self._changes_since_training += rows
+        self._changes_since_calibration += rows
+
+    def _lists_wanted(self, dim: int) -> int:
+        rows = self.shared.vectors
+        if rows < _LEAST_TRAINED_ROWS or rows * (4 + max(dim, 32) // 2) < _LEAST_TRAINED_BYTES:
+            return 1
+        return 16 * math.ceil(_LISTS_A_ROOT * math.sqrt(rows) / 16)
+
+    def needs_training(self, dim: int) -> bool:
+        if self.shared.list_count <= 1:
+            return self._lists_wanted(dim) > 1
+        return bool(self._changes_since_training >= self._trained_rows or self.shared.vectors < self._trained_rows / 3)
+
+    async def train(self, dim: int, run: Run) -> None:
+        writer, shared, lists = self._writer, self.shared, self._lists_wanted(dim)
+        done = ffi.new("uint32_t[]", shared.list_count)
+        self._trained_rows = shared.vectors
+        self._changes_since_training = self._changes_since_calibration = 0
+
+        def build() -> int:
+            table: int = lib.ix_train(writer, shared, lists, _SAMPLE_ROWS_A_LIST, _TRAINING_ROUNDS)
+            lib.ix_transfer(writer, shared, table, done)
+            if lists > 1:
+                calibrate(writer, shared, table, lists)
+            return table
+
+        table = await run(build)
+        catch_up = partial(lib.ix_transfer, writer, shared, table, done)
+        for _ in range(_CATCH_UP_ROUNDS):
+            if shared.vectors - sum(done) <= STEP_ITEMS:
+                break
+            await run(catch_up)
+        catch_up()
+        lib.ix_publish_lists(writer, shared, table)
+
+    @property
+    def needs_calibration(self) -> bool:
+        return bool(
+            self.shared.list_count > 1 and self._changes_since_calibration > _RECALIBRATE_AFTER * self.shared.vectors
+        )
+
+    async def recalibrate(self, run: Run) -> None:
+        self._changes_since_calibration = 0
+        await run(partial(calibrate, self._writer, self.shared, self.shared.lists, self.shared.list_count))
+
+    # Words
+
+    @property
+    def needs_merge(self) -> bool:
+        return bool(self._mergeable())
+
+    async def merge(self, run: Run) -> None:
+        await self._rewrite(self._mergeable(), run)
+
+    async def sweep_runs(self, run: Run, pause: Callable[[], Awaitable[None]]) -> None:
+        """A run that is merged meanwhile needs no sweep, since a merge leaves out hidden rows too."""
+        for offset in list(self._runs):
+            if offset in self._runs and lib.ix_run_is_stale(self._writer, self.shared, offset):
+                await self._rewrite([offset], run)
+                await pause()
+
+    def _mergeable(self) -> list[int]:
+        full = [tier for tier, runs in self._tiers.items() if len(runs) >= _RUNS_A_MERGE]
+        return self._tiers[min(full)][:_RUNS_A_MERGE] if full else []
+
+    def _size(self, runs: Sequence[int]) -> int:
+        return sum(self._runs[offset] for offset in runs)
+
+    async def _rewrite(self, runs: list[int], run: Run) -> None:
+        self._withdraw(runs)
+        work = partial(lib.ix_merge_runs, self._writer, self.shared, runs, len(runs))
+        self._replace_runs(runs, work() if self._size(runs) <= 4 * _INLINE_RUN_SIZE else await run(work))
+
+    def _withdraw(self, runs: Sequence[int]) -> None:
+        for offset in runs:
+            waiting = self._tiers.get(_tier(self._runs[offset]), [])
+            if offset in waiting:
+                waiting.remove(offset)
+
+    def _replace_runs(self, old: Sequence[int], new: int) -> None:
+        self._withdraw(old)
+        for offset in old:
+            del self._runs[offset]
+        if new:
+            size = self._runs[new] = lib.ix_run_size(self._writer, new)
+            if size < _FULL_RUN_SIZE:
+                self._tiers.setdefault(_tier(size), []).append(new)
+        lib.ix_publish_runs(self._writer, self.shared, list(self._runs), len(self._runs))
+        for offset in old:
+            lib.ix_retire(self._writer, offset)
+
+
+def _tier(size: int) -> int:
+    return max(size, 64).bit_length() // 2

@@ -1,0 +1,94 @@
+import numpy as np
+import pytest
+
+from tests.index.harness import artifact, clustered, digest, numbered, record, unit
+
+
+@pytest.mark.parametrize("dim", [1, 2, 3, 17, 64, 100, 384, 1000, 4096])
+async def test_scores_are_cosines_in_any_dimension(node, rng, dim):
+    vectors = unit(rng.standard_normal((300, dim)))
+    await node.load(numbered(vectors))
+    for vector in unit(rng.standard_normal((5, dim))):
+        hits, cosines = node.search(vector), vectors @ vector
+        assert [hit["score"] for hit in hits] == pytest.approx(np.sort(cosines)[:-11:-1], abs=1e-4)
+        assert [hit["score"] for hit in hits] == pytest.approx([cosines[int(hit["record"])] for hit in hits], abs=1e-4)
+
+
+def test_hits_have_the_public_shape(node):
+    text = 'a "quoted"\nline \\ é \0'
+    node.add([record('r"1', ("no vector", None), (text, [1, 0])), artifact("s1", "summary", "digest", [-1, 0], 3)])
+    assert node.search([1, 0]) == [
+        {"kind": "chunk", "record": 'r"1', "chunk": 1, "score": pytest.approx(1, abs=1e-5), "text": text},
+        {"kind": "summary", "artifact": "s1", "version": 3, "score": pytest.approx(-1, abs=1e-5), "text": "digest"},
+    ]
+
+
+@pytest.mark.parametrize(
+    "draw",
+    [
+        lambda rng, n: clustered(rng, n, 64),
+        lambda rng, n: clustered(rng, n, 384, noise=2),
+        lambda rng, n: unit(rng.standard_normal((n, 64))),
+        lambda rng, n: unit(rng.random((n, 48))),
+        lambda rng, n: unit(rng.standard_normal((n, 8))),
+        lambda rng, n: unit((rng.random((n, 96)) < 0.05) * rng.random((n, 96)) + 1e-3 * rng.random((n, 96))),
+    ],
+    ids=["clusters", "wide", "uniform", "positive", "narrow", "sparse"],
+)
+async def test_recall_is_calibrated(node, rng, draw):
+    vectors = draw(rng, 15_000)
+    await node.load(numbered(vectors))
+    assert node.recall(vectors, draw(rng, 100)) >= 0.95
+    assert node.recall(vectors, draw(rng, 30), k=1) >= 0.9
+    assert node.recall(vectors, draw(rng, 5), k=1000) >= 0.95
+
+
+async def test_a_large_slice_is_not_scanned_whole(node, rng):
+    await node.load(numbered(clustered(rng, 20_000, 64, noise=0.5)))
+    for vector in clustered(rng, 50, 64, noise=0.5):
+        node.search(vector)
+    assert node.reader.work[0] / 50 < 2000
+
+
+async def test_near_duplicates_are_told_apart(node, rng):
+    centre = rng.standard_normal(64)
+    vectors = np.vstack([clustered(rng, 6000, 64), unit(centre + 0.02 * rng.standard_normal((2000, 64)))])
+    await node.load(numbered(vectors))
+    assert node.recall(vectors, unit(centre + 0.02 * rng.standard_normal((40, 64)))) >= 0.95
+
+
+async def test_topics_that_arrive_after_training_are_found(node, rng):
+    centres = rng.standard_normal((40, 64))
+    vectors = unit(np.repeat(centres, 400, axis=0) + 0.7 * rng.standard_normal((16_000, 64)))
+    await node.load(numbered(vectors), batch=200)
+    assert (
+        node.recall(vectors, unit(np.repeat(centres[-5:], 20, axis=0) + 0.7 * rng.standard_normal((100, 64)))) >= 0.95
+    )
+
+
+async def test_hidden_rows_and_filters_do_not_starve_the_result(node, rng):
+    vectors, queries = clustered(rng, 20_000, 64), clustered(rng, 50, 64)
+    numbers = np.arange(len(vectors))
+    await node.load(numbered(vectors))
+    assert node.recall(vectors, queries, numbers % 100 == 7, subject=digest("u7")) == 1
+    node.hide(*numbers[numbers % 10 > 0])
+    assert node.recall(vectors, queries, numbers % 10 == 0) >= 0.95
+
+
+async def test_rows_past_the_budget_come_from_disk(make_node, rng):
+    node = make_node(memory_mb=1)
+    vectors, queries = clustered(rng, 12_000, 128), clustered(rng, 50, 128)
+    await node.load(numbered(vectors))
+    assert node.recall(vectors, queries) >= 0.95
+    assert 0 < node.shelves.reads / 50 <= 100
+    assert node.recall(vectors, queries, np.arange(12_000) % 100 == 7, subject=digest("u7")) >= 0.99
+    assert node.ids(text="row11999") == node.ids(vectors[-1], text="row11999", k=1) == ["11999"]
+    assert node.heap.used_bytes < 12_000 * 250
+
+
+def test_vectors_of_another_size(node):
+    node.add([record("r1", ("text", [1, 0]))])
+    assert node.search([1, 0, 0]) == []
+    with pytest.raises(ValueError, match="same size"):
+        node.add([record("r1", ("text", [1, 0, 0]))])
+    assert node.ids([1, 0]) == ["r1"]

@@ -1,0 +1,114 @@
+import json
+
+import msgspec
+import pytest
+
+from efface.index.reader import Gathered, merge
+from tests.index.harness import TENANT, artifact, digest, plain_bm25, query, record
+
+
+def zipf_texts(rng, count):
+    return {str(n): " ".join(f"w{word}" for word in rng.zipf(1.2, rng.integers(1, 30)) % 2000) for n in range(count)}
+
+
+def expect_bm25(hits, texts, words, k=10):
+    scores = plain_bm25(texts, words)
+    assert [hit["score"] for hit in hits] == pytest.approx(sorted(scores.values(), reverse=True)[:k], rel=0.02)
+    assert [hit["score"] for hit in hits] == pytest.approx([scores[hit["record"]] for hit in hits], rel=0.02)
+
+
+QUERIES = ["w1", "w3 w40 w700", "w2 w2 w5 nowhere", "w1 w2 w3 w4 w90 w1500", "nowhere"]
+
+
+@pytest.mark.parametrize("batch", [1, 37, 3000])
+async def test_scores_are_bm25_and_forget_purged_rows(node, rng, batch):
+    texts = zipf_texts(rng, 3000)
+    await node.load([record(id, (text, None)) for id, text in texts.items()], batch)
+    for words in QUERIES:
+        expect_bm25(node.search(text=words), texts, words)
+    expect_bm25(node.search(text="w2 w9", k=1000), texts, "w2 w9", k=1000)
+    gone = [id for id, text in texts.items() if "w3" in text.split() and int(id) % 4]
+    node.hide(*gone)
+    assert not set(node.ids(text="w3", k=1000)) & set(gone)
+    await node.index.purge()
+    for words in QUERIES:
+        expect_bm25(node.search(text=words), {id: texts[id] for id in texts.keys() - gone}, words)
+
+
+def test_slices_on_several_nodes_score_as_one(make_node, rng):
+    texts = zipf_texts(rng, 1500)
+    items = [record(id, (text, None)) for id, text in sorted(texts.items(), key=lambda pair: "w40 " in pair[1])]
+    here, there = make_node(), make_node()
+    here.add(items[:500])
+    here.add(items[500:1400], here.heap.open(1, TENANT, "1/tenant"))
+    there.add(items[1400:])
+    for words in QUERIES:
+        asked = query(text=words)
+        parts = [node.reader.gather([(0, TENANT), (1, TENANT)], asked) for node in (here, there)]
+        reply, partial = merge(msgspec.msgpack.decode(msgspec.msgpack.encode(parts), type=list[Gathered]), asked)
+        expect_bm25(json.loads(reply), texts, words)
+        assert not partial
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ("Refund, PLEASE!", "please"),
+        ("Große Straße", "STRASSE"),
+        ("cafe\u0301 au lait", "CAFÉ"),
+        ("naïve—plain", "plain"),
+        ("Привет, мир", "привет"),
+        ("我想申请退款。", "退款"),
+        ("iPhoneを返品したい", "iphone"),
+        ("환불을 원합니다", "환불"),
+        ("मुझे हिन्दी पसंद है", "हिन्दी"),
+        ("ขอคืนเงินครับ", "คืนเงิน"),
+        ("\uff21\uff22\uff23", "abc"),
+        ("a\0b", "x\0b"),
+        ("x" * 60_000, "x" * 60_000),
+    ],
+    ids=lambda value: ascii(value[:12]),
+)
+def test_words_are_found_in_any_script(node, text, words):
+    node.add([record("wanted", (text, None)), record("other", ("unrelated हि", None), ("", None))])
+    assert node.ids(text=words) == ["wanted"]
+    assert node.ids(text="?!") == []
+
+
+def test_hybrid_prefers_what_both_searches_find(node):
+    node.add(
+        [
+            record("near", ("other", [1, 0])),
+            record("both", ("refund now", [0.8, 0.6])),
+            record("worded", ("refund", None)),
+        ]
+    )
+    hits = node.search([1, 0], text="refund")
+    assert [hit["record"] for hit in hits] == ["both", "worded", "near"]
+    assert hits[0]["score"] == pytest.approx(2 / 62, abs=1e-6)
+    assert node.search([1, 0], text="refund", shards=[0, 1]) == hits
+
+
+@pytest.mark.parametrize("asked", [{"text": "ticket"}, {"vector": [1, 0]}, {"text": "ticket", "vector": [1, 0]}])
+def test_filters(node, asked):
+    chunk = "ticket", [1, 0]
+    node.add(
+        [
+            record("r1", chunk, subjects=["u1", "u3"], meta={"status": "open", "rank": 1, "tags": {"a": [2.0]}}),
+            record("r2", chunk, subjects=["u2", "u3"], meta={"status": "closed", "rank": True}),
+            artifact("s1", "summary", *chunk),
+            artifact("n1", "note", *chunk),
+        ]
+    )
+
+    def found(**filters):
+        return sorted(node.ids(**asked, **filters))
+
+    assert found() == found(meta={}) == ["n1", "r1", "r2", "s1"]
+    assert found(kinds=["chunk"]) == found(subject=digest("u3")) == ["r1", "r2"]
+    assert found(kinds=["summary"]) == ["s1"]
+    assert found(kinds=["note", "chunk"]) == ["n1", "r1", "r2"]
+    assert found(meta={"rank": 1.0}) == found(meta={"tags": {"a": [2]}, "status": "open"}) == ["r1"]
+    assert found(subject=digest("u3"), meta={"rank": True}, kinds=["chunk", "note"]) == ["r2"]
+    assert found(subject=digest("u1"), meta={"status": "closed"}) == []
+    assert found(subject=digest("u1"), kinds=["summary"]) == found(kinds=[]) == found(meta={"rank": "1"}) == []
