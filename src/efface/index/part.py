@@ -54,8 +54,6 @@ class Part:
         vectors = self.shared.vectors
         self._replace_runs([], lib.ix_add(self._writer, self.shared, batch.pointer, firsts))
         self._count_changes(self.shared.vectors - vectors)
-        while (runs := self._mergeable()) and self._size(runs) <= _INLINE_RUN_SIZE:
-            self._replace_runs(runs, lib.ix_merge_runs(self._writer, self.shared, runs, len(runs)))
         first_rows: list[int] = ffi.unpack(firsts, len(batch.keys))
         return first_rows
 
@@ -146,6 +144,11 @@ class Part:
         await run(partial(calibrate, self._writer, self.shared, self.shared.lists, self.shared.list_count))
 
     # Words
+
+    def merge_small_runs(self) -> None:
+        """Only once the newest rows are shown, since a merge leaves out hidden ones."""
+        while (runs := self._mergeable()) and self._size(runs) <= _INLINE_RUN_SIZE:
+            self._replace_runs(runs, lib.ix_merge_runs(self._writer, self.shared, runs, len(runs)))
 
     @property
     def needs_merge(self) -> bool:

@@ -86,11 +86,12 @@ class SliceIndex:
         firsts = part.add_hidden(batch)
         if all(other.first_rows.keys().isdisjoint(batch.keys) for other in self._parts):
             part.show(batch.keys, firsts)
-            return
-        lib.ix_count_swap(self._writer)
-        self.hide(batch.keys)
-        part.show(batch.keys, firsts)
-        lib.ix_count_swap(self._writer)
+        else:
+            lib.ix_count_swap(self._writer)
+            self.hide(batch.keys)
+            part.show(batch.keys, firsts)
+            lib.ix_count_swap(self._writer)
+        part.merge_small_runs()
 
     def hide(self, keys: Iterable[bytes]) -> None:
         if self._published:
