@@ -35,6 +35,7 @@ def watch(*replies, victims=VICTIMS):
 
 def test_only_whole_ids_are_found():
     assert find_records(b'z0000001f "size" z0000zz12 z00000100 z00a')[1].tolist() == [31, 256]
+    assert [find_records(text)[1].tolist() for text in (b"", b"z00", b"zffffffff")] == [[], [], [2**32 - 1]]
 
 
 def test_a_victim_is_dated_by_the_last_request_that_showed_them():

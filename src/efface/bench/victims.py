@@ -7,7 +7,6 @@ the request was sent; the judge later compares that with the time at which the e
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from efface.bench.people import WIDE_PERSON, Roster, people_starts
@@ -19,9 +18,9 @@ from efface.bench.writes import owners_of_new, tenants_of_new
 NOBODY = -2
 REPLIES_PER_SCAN = 100
 
-_DIGIT_VALUES = np.full(256, -(16**ID_DIGITS), np.int64)  # So low that one bad digit makes a number negative.
+_DIGIT_VALUES = np.full(256, 0xFF, np.uint8)
 _DIGIT_VALUES[list(b"0123456789abcdef")] = np.arange(16)
-_PLACE_VALUES = 16 ** np.arange(ID_DIGITS - 1, -1, -1)
+_NOT_DIGITS = np.uint64(0xF0F0F0F0F0F0F0F0)
 
 
 @dataclass(frozen=True)
@@ -116,7 +115,10 @@ class Watch:
 
 def find_records(text: bytes) -> tuple[Ints, Ints]:
     """The offset and the number of each record id in a text."""
-    letters = np.frombuffer(text + b" " * ID_DIGITS, np.uint8)
-    offsets = np.flatnonzero(letters == MARK[0])
-    numbers = _DIGIT_VALUES[sliding_window_view(letters, ID_DIGITS)[offsets + 1]] @ _PLACE_VALUES
-    return offsets[numbers >= 0], numbers[numbers >= 0]
+    offsets = np.flatnonzero(np.frombuffer(text, np.uint8)[:-ID_DIGITS] == MARK[0])
+    # An id's eight digits are fetched, and checked, as one 64-bit word.
+    words = np.ndarray(max(0, len(text) - ID_DIGITS + 1), np.uint64, text, strides=(1,))
+    digits = _DIGIT_VALUES.take(words[offsets + 1].view(np.uint8))
+    whole = digits.view(np.uint64) & _NOT_DIGITS == 0
+    numbers = (digits[0::2] << 4 | digits[1::2]).view(">u4")
+    return offsets[whole], numbers[whole].astype(np.int64)
