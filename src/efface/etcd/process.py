@@ -43,7 +43,7 @@ _OUTSIDE_CAUSES = (
 
 class Ending(enum.Enum):
     KILLED = "was killed"
-    HINDERED = "lacks something that the machine must give"
+    HINDERED = "lacks disk space or another resource"
     FORGOT = "has lost entries that it had acknowledged"
     CRASHED = "stopped"
 
@@ -86,7 +86,7 @@ class Running:
         """The line that most likely says why it ended."""
         lines = self.output.splitlines() or ["no output"]
         causes = (line for line in lines if line.startswith(("panic", "fatal")) or '"level":"fatal"' in line)
-        return next(causes, lines[-1])[:400]
+        return next(causes, lines[-1]).partition(',"stacktrace"')[0][:600]
 
     async def _drain(self, process: asyncio.subprocess.Process) -> int:
         while process.stdout and (chunk := await process.stdout.read(OUTPUT_BYTES_KEPT)):
