@@ -46,7 +46,7 @@ async def test_an_old_copy_with_the_current_bundle_restores_everyone_but_the_era
     restored = await World(plain, old_copy, world.site.bundle.copy()).open(create=False)
     del expected["r0"], expected["r1"]
     assert await restored.texts(1) == expected | {"s-all": []}
-    assert sum(item.head.buried for item in await restored.items(1)) == 2
+    assert sum(item.head.buried for item in await restored.items(1)) == 3
     for text in ("text of r0.", "text of r1.", "summary of r0"):
         assert not world.site.content.holds(text)
 
@@ -125,7 +125,7 @@ async def test_files_and_keys_stay_few_over_many_snapshots_and_erasures():
     files = (await world.archive.key_file(SLICE)).files
     assert len(files) <= slices.SMALL_FILES_MAX + 1
     assert sum(len(file.tree.nodes) for file in files) < 130
-    assert sorted(await world.items(79), key=repr) == sorted(world.live.values(), key=repr)
+    assert (await world.texts(79)).keys() == {name for name, item in world.live.items() if item.body}
 
 
 @both_modes

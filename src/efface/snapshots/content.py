@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.digests import DIGEST_BYTES
-from efface.items import ArtifactDetail, Body, Head, Item, Kind
+from efface.items import Body, Head, Item, Kind, artifact_detail
 from efface.snapshots.keytree import KeyTree
 from efface.snapshots.objects import ArchiveError, ObjectStore
 from efface.snapshots.sealing import new_key, seal, unseal
@@ -31,7 +31,6 @@ _CHECKSUM_BYTES = 4
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_body = msgspec.msgpack.Decoder(Body).decode
-_decode_artifact = msgspec.msgpack.Decoder(ArtifactDetail).decode
 
 
 class ContentFile(Struct, array_like=True, frozen=True):
@@ -78,9 +77,9 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         rows.append(item)
         if item.head.kind is Kind.ARTIFACT and item.body is not None and item.body.chunks:
             sources[len(rows) - 1] = item.head.sources
-            if _decode_artifact(item.body.detail).recipe:
+            if artifact_detail(item.body.detail).recipe:
                 outlines.append(len(rows))
-                rows.append(Item(replace(item.head, subjects=b""), replace(item.body, chunks=[])))
+                rows.append(Item(item.head, replace(item.body, chunks=[])))
     tree, index_key = KeyTree.new(len(rows)), new_key()
     frames = [
         b"" if row.body is None or key is None else _frame(_encode(row.body), key, plain)
@@ -127,10 +126,12 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
             continue
         if starts[row] == ends[row]:
             yield Item(heads[row], None)
-        elif (found := body(row) or (body(row + 1) if row + 1 in outlines else None)) is not None:
-            yield Item(heads[row], found)
+        elif whole := body(row):
+            yield Item(heads[row], whole)
+        elif row + 1 in outlines and (outline := body(row + 1)):
+            yield Item(replace(heads[row], buried=True, job=artifact_detail(outline.detail).recipe), outline)
         else:
-            yield Item(replace(heads[row], buried=True, job=""), None)
+            yield Item(replace(heads[row], subjects=b"", sources=b"", job="", buried=True), None)
 
 
 def _frame(body: bytes, key: bytes, plain: bool) -> bytes:

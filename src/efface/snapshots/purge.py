@@ -26,7 +26,7 @@ from efface.snapshots.objects import fetch
 @dataclass(frozen=True)
 class Erased:
     tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
-    buried: Sequence[Head]  # of the live slice, once it has applied them
+    buried: Sequence[Head]  # of the live slice, once it has applied them; no artifact that will be rebuilt
 
 
 async def purge(archive: Archive, name: SliceName, erased: Erased) -> Counter[bytes]:
@@ -116,7 +116,7 @@ class _Sieve:
 
     def sift(self, values: NDArray[np.uint64]) -> NDArray[np.intp]:
         """The places of those values that may be among the remembered."""
-        return self._seen[values & self._mask].nonzero()[0]
+        return np.flatnonzero(self._seen[values & self._mask])
 
 
 def _prefixes(digests: bytes) -> NDArray[np.uint64]:
