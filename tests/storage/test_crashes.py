@@ -175,6 +175,16 @@ async def test_a_cut_at_each_write_of_a_destroy_leaves_all_or_nothing() -> None:
     assert outcomes == {True, False}
 
 
+def test_part_of_a_header_left_by_a_full_disk_is_not_damage() -> None:
+    shelf, _ = reopen(disk := MemoryDisk())
+    disk.fill(1)
+    disk.cut_power_after = 2
+    with pytest.raises(PowerCut):
+        shelf.put([record(1)])
+    shelf, items = reopen(disk)
+    assert (items, shelf.damaged, shelf.dirty) == ({}, False, True)
+
+
 async def test_puts_and_drops_go_on_during_shredding_and_inspection() -> None:
     rng = random.Random(1)
     shelf, _ = reopen(disk := MemoryDisk())

@@ -88,7 +88,8 @@ class Recovery:
             disk.truncate(segment.path, self._size)
         self._synced = min(synced or 0, segment.capacity)
         self._window, self._window_offset = b"", 0
-        self.damaged = synced is None and header != EMPTY_SLOT
+        # A new file can be left with no header by a power loss, or with part of one by a full disk.
+        self.damaged = synced is None and header != EMPTY_SLOT and self._size >= SLOT_BYTES
         self.junk: list[Place] = []  # slots and bytes that belong to no item
         self.appendable = synced is not None and self._size >= segment.start
         segment.slots = max(self._synced, -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES))
