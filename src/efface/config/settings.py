@@ -53,6 +53,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     stores: Annotated[int, Meta(ge=1, le=MAX_STORES)] = 1  # the same on every node, and fixed at init
     index_memory_mb: Annotated[int, Meta(ge=0)] = 0  # 0: a share of the machine's memory
     spread_at_chunks: Annotated[int, Meta(ge=1)] = 8_000_000
+    audit_pause_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
     encrypt: bool = True
     tls: bool = False
     etcd_bin: Path | None = None

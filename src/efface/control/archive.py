@@ -70,10 +70,6 @@ class Archive:
         raw = self._db.execute("SELECT state FROM checkpoint").get
         return ClusterState.decode(raw) if raw else ClusterState()
 
-    def clear(self) -> None:
-        with self._db:
-            self._db.execute("DELETE FROM entries; DELETE FROM tombstones; DELETE FROM checkpoint")
-
 
 class Tombstones:
     """The other processes' view of the archive. It is never behind what they have applied."""

@@ -15,10 +15,10 @@ from efface.proof.receipt import Receipt
 
 FORMAT = 1
 
-TARGET_KINDS = ("subject", "record", "everything")
+TARGET_KINDS: tuple[Literal["subject", "record", "everything"], ...] = ("subject", "record", "everything")
 
 
-class Base(Struct, tag=True, array_like=True, frozen=True):
+class Base(Struct, tag=True, array_like=True):
     pass
 
 
@@ -59,6 +59,7 @@ class Progress(Base):
 
 class Receipted(Base):
     receipt: Receipt
+    boot: int  # of the node that verified; its disk may be another after a restart
     removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
 
 

@@ -49,3 +49,7 @@ class Environment:
 
 class Reboot(Exception):
     """The node's processes must start again, from what is on disk."""
+
+    def __init__(self, reason: str, forget_log: bool = False) -> None:
+        super().__init__(reason)
+        self.forget_log = forget_log  # its databases are to be made again from the cluster's log

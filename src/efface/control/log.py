@@ -103,7 +103,9 @@ class Log:
         while True:
             entries = await attempt(self._store.wait(self._tip.position, 2.0))
             before = self._tip
-            stuck = not self._take(raw for _, raw in entries or ()) and any(p > before.position for p, _ in entries or ())
+            stuck = not self._take(raw for _, raw in entries or ()) and any(
+                p > before.position for p, _ in entries or ()
+            )
             if entries is None or stuck:
                 await asyncio.sleep(0.1)
 
@@ -213,13 +215,16 @@ class Log:
     async def _append(self, commands: list[c.Command]) -> int:
         while True:
             after = self._tip
-            raw = c.encode(c.Entry(c.FORMAT, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands))
+            raw = c.encode(
+                c.Entry(c.FORMAT, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands)
+            )
             ours = Tip(after.position + 1, c.link_of(raw))
             tip = await self._store.append(after, raw, ours.link)
             if tip == ours:
                 self._take([raw])
             elif tip.position > after.position:
-                if await attempt(self._reach(tip.position)) is None and self._tip.position < tip.position:
+                await attempt(self._reach(tip.position))
+                if self._tip.position < tip.position:
                     await self._check_continues(after)
                     raise Unavailable("this node lacks part of the log")
             else:
@@ -278,8 +283,7 @@ class Log:
             after += len(page)
             erasures += [command for raw in page for command in c.decode(raw).commands if isinstance(command, c.Erase)]
         self._env.disk.write_file(RESCUED, c.encode(c.Entry(c.FORMAT, 0, b"", 0, 0, erasures)))
-        self._archive.clear()
-        raise Reboot("the control store has forked")
+        raise Reboot("the control store has forked", forget_log=True)
 
     # Keeping etcd small
 

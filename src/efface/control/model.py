@@ -22,12 +22,15 @@ class Node(Struct):
     member: Member
     incarnation: int = 1  # rises when a revoked node comes back
     boot: int = 0  # of its latest start; 0 before the first
+    started: bool = True  # false for an added node until it first runs
     leaving: bool = False
     revoked_at: int = 0  # a position
 
     @property
-    def state(self) -> Literal["active", "leaving", "revoked"]:
-        return "revoked" if self.revoked_at else "leaving" if self.leaving else "active"
+    def state(self) -> Literal["active", "leaving", "revoked", "removed"]:
+        if self.leaving:
+            return "removed" if self.revoked_at else "leaving"
+        return "revoked" if self.revoked_at else "active"
 
     @property
     def secret(self) -> str:
@@ -62,6 +65,7 @@ class Tenant(Struct, array_like=True, gc=False):
     starts: tuple[int, ...] = ()  # the first slot of each range of record keys
     owners: tuple[int, ...] = ()  # the shard of each range
     dim: int = 0
+    shaped_at: int = 0  # the position at which its shards or dim last changed
     erased_at: int = 0  # the position of its latest tombstone
     gone: bool = False
 

@@ -19,6 +19,7 @@ _EVERYTHING = c.TARGET_KINDS.index("everything")
 class ClusterState(Struct):
     position: int = 0
     nodes: dict[str, Node] = {}
+    size: int = 0  # how many nodes have started and are not leaving
     control: tuple[str, ...] = ()
     former_control: tuple[str, ...] = ()  # until a majority of them has heard of the change
     control_changed_at: int = 0
@@ -42,8 +43,7 @@ class ClusterState(Struct):
     @property
     def min_disks(self) -> int:
         """How many disks must hold a write before it is acknowledged."""
-        count = sum(not node.leaving for node in self.nodes.values())
-        return 3 if count >= 5 else min(count, 2)
+        return 3 if self.size >= 5 else min(self.size, 2)
 
     @property
     def keepers(self) -> tuple[str, ...]:
@@ -62,6 +62,9 @@ class ClusterState(Struct):
             return False
         if name in self.control and len(self.keepers) - 1 < majority(len(self.control)):
             return False
+        for dealing in self.dealings.values():
+            if sum(other != name and self.usable(other) for other in dealing.keepers) < dealing.threshold:
+                return False
         needed = min(2, self.min_disks)
         return all(
             sum(other != name for other in shard.trusted) >= needed for shard in self.shards if name in shard.holders
@@ -91,7 +94,7 @@ class ClusterState(Struct):
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
             case c.AddNode() if command.member.name not in self.nodes:
-                self.nodes[command.member.name] = Node(command.member)
+                self.nodes[command.member.name] = Node(command.member, started=False)
             case c.Retire() if command.node in self.nodes:
                 self.nodes[command.node].leaving = True
             case c.Revoke() if self.can_revoke(command.node):
@@ -111,6 +114,8 @@ class ClusterState(Struct):
                 self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
             case c.RemoveToken():
                 self._remove_token(command.id)
+        if isinstance(command, c.Found | c.Restarted | c.Retire):
+            self.size = sum(node.started and not node.leaving for node in self.nodes.values())
 
     def _found(self, command: c.Found) -> None:
         self.nodes = {member.name: Node(member) for member in command.members}
@@ -128,8 +133,9 @@ class ClusterState(Struct):
 
     def _put_tenant(self, command: c.PutTenant) -> None:
         tenant = self._tenant(command.tenant, command.sealed_name)
-        if tenant.gone:
+        if tenant.gone or (tenant.shards and (tenant.dim or not command.dim)):
             return
+        tenant.shaped_at = self.position
         if not tenant.shards:
             count = min(command.shards, len(self.shards))
             tenant.shards = tenant.owners = tuple((self.next_shard + n) % len(self.shards) for n in range(count))
@@ -171,7 +177,7 @@ class ClusterState(Struct):
         node = self.nodes[command.node]
         if node.boot and node.boot != command.boot:
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
-        node.boot = command.boot
+        node.boot, node.started = command.boot, True
 
     def _revoke(self, command: c.Revoke) -> None:
         name, node = command.node, self.nodes[command.node]

@@ -59,7 +59,9 @@ class Announcer:
                 done.set_exception(Unavailable("a majority of the control nodes cannot be reached"))
 
         for node in asked:
-            reply = asyncio.ensure_future(self._env.net.call(Address(node, "serve", ANY), Witness(position), ANNOUNCE_S))
+            reply = asyncio.ensure_future(
+                self._env.net.call(Address(node, "serve", ANY), Witness(position), ANNOUNCE_S)
+            )
             reply.add_done_callback(lambda reply, node=node: answered(node, reply))  # type: ignore[misc]
         await done
         self.announced = max(self.announced, position)

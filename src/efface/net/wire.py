@@ -43,7 +43,7 @@ class Codec(NamedTuple):
 @functools.cache
 def codec(kind: type[Call[Any]]) -> Codec:
     bases = (base for parent in kind.__mro__ for base in vars(parent).get("__orig_bases__", ()))
-    replies = [get_args(base)[0] for base in bases if get_origin(base) is Call]
+    replies = [get_args(base)[0] for base in bases if issubclass(get_origin(base) or base, Call) and get_args(base)]
     if not replies:
         raise TypeError(f"{kind.__name__} does not declare its reply, as in Call[int]")
     return Codec(zlib.crc32(kind.__name__.encode()), msgspec.msgpack.Decoder(kind), msgspec.msgpack.Decoder(replies[0]))

@@ -127,8 +127,9 @@ def _inherited(parents: Sequence[Item]) -> np.ndarray[tuple[int], np.dtype[np.ui
 def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.Status | None:
     catalog = held.catalog
     found = {abroad.verdict(held, key) for key in draft.records}
-    if "unknown_parent" in found:  # a record that was erased before it ever came
-        found |= {"erased"} if held.fittings.door.tombstones(held.tenant, [Head(key, Kind.RECORD) for key in draft.records]) else set()  # fmt: skip
+    unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
+    if held.fittings.door.tombstones(held.tenant, unseen):  # erased before it ever came
+        found.add("erased")
     below = catalog.descendants(draft.key)
     for key, version in draft.artifacts:
         head = catalog.heads.get(key)
@@ -200,5 +201,7 @@ def parents_of(held: Slice, item: Item, body: Body) -> tuple[list[bytes], list[t
     """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
     detail, catalog = artifact_detail(body.detail), held.catalog
     numbers = decode(item.head.sources if detail.records is None else detail.records).tolist()
-    artifacts = [(key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)]
+    artifacts = [
+        (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)
+    ]
     return catalog.keys_of(numbers), artifacts

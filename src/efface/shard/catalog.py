@@ -1,6 +1,6 @@
 """The heads of one slice, in memory: who is alive, what descends from what, and a fingerprint to compare replicas by.
 
-An item is *doomed* from the moment that a tombstone reaches it until it is buried on disk. Doomed or buried, it is dead.
+An item is *doomed* from the moment that a tombstone reaches it until it is buried on disk. Either way it is dead.
 """
 
 import sys

@@ -109,7 +109,9 @@ class Link:
     async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
         """Takes every item of which the member has a later stamp. Any of them may have been acknowledged."""
         async for tenant, ours, theirs in self._differences():
-            newer = sorted((key for key, mark in theirs.items() if mark >> 1 > ours.get(key, 0) >> 1), key=theirs.__getitem__)
+            newer = sorted(
+                (key for key, mark in theirs.items() if mark >> 1 > ours.get(key, 0) >> 1), key=theirs.__getitem__
+            )
             while newer and not self._replica.state.tenants[tenant].gone:
                 items = await self._call(calls.Fetch, tenant, newer[:512])
                 if not items:

@@ -89,7 +89,9 @@ class Primary:
     async def _become_whole(self) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
         if not self.replica.shard.trusted:
-            while not all(n in self._links and self._links[n][0].merged for n in self._others(self.replica.shard.in_sync)):
+            while not all(
+                n in self._links and self._links[n][0].merged for n in self._others(self.replica.shard.in_sync)
+            ):
                 await self._progress.wait(1.0)
             for held in list(self.replica.slices.values()):
                 with self.replica.guard(held.tenant):
@@ -139,7 +141,8 @@ class Primary:
         candidates = [name for name in shard.wanted if name in outside]
         if answering < self.state.min_disks:
             # Former holders have the least to copy. Other shards start elsewhere in the list, which spreads the spares.
-            order = {name: -1 if name in shard.holders else (at + self.replica.number) % len(outside) for at, name in enumerate(outside)}  # fmt: skip
+            order = {name: (at + self.replica.number) % len(outside) for at, name in enumerate(outside)}
+            order |= dict.fromkeys(shard.holders, -1)
             spares = [nodes[name].member for name in outside if name not in candidates and not nodes[name].leaving]
             by_zone: dict[str, list[str]] = {}
             for member in ranked(spares, [nodes[name].member for name in shard.members], order):
@@ -159,7 +162,8 @@ class Primary:
         if not self.current:
             raise Unavailable(f"shard {self.replica.number} has a newer primary")
 
-    def _is_writable(self) -> bool:
+    @property
+    def is_writable(self) -> bool:
         shard = self.replica.shard
         return (
             self._whole
@@ -171,7 +175,7 @@ class Primary:
 
     async def writable(self) -> None:
         problem = f"shard {self.replica.number} has too few replicas in sync"
-        await self._progress.until(lambda: not self.current or self._is_writable(), WRITABLE_S, problem)
+        await self._progress.until(lambda: not self.current or self.is_writable, WRITABLE_S, problem)
         self.check()
         if self._uncommitted_bytes > UNCOMMITTED_BYTES:
             raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
@@ -193,7 +197,7 @@ class Primary:
         return max(held.catalog.last_number, self.term << TERM_SHIFT)
 
     def put(self, held: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
-        """Stores stamped items here and starts them on their way. `again` are held already, and must be on every member."""
+        """Stores stamped items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
         with self.replica.guard(held.tenant):
             sent = [*again, *(held.admit(items) if items else ())]

@@ -14,11 +14,17 @@ async def purge(held: Slice) -> None:
 async def purge_locked(held: Slice) -> None:
     doomed, metrics = held.catalog.doomed, held.fittings.env.metrics
     while doomed and not held.closed:
-        held.admit(held.export(list(islice(doomed, STEP_ITEMS // 2))))
+        keys = list(islice(doomed, STEP_ITEMS // 2))
+        before = sum(map(held.shelf.stored_bytes, keys))
+        held.admit(held.export(keys))
+        graves = sum(map(held.shelf.stored_bytes, keys))
+        metrics["efface_purge_bytes_erased_total"] += before
+        metrics["efface_purge_bytes_written_total"] += graves
         await asyncio.sleep(0)
     if held.closed:
         return
     # No turn of the event loop comes between the last burial and this, so the files are cut at a whole lineage.
-    metrics["efface_purge_bytes_written_total"] += await held.shelf.shred()
+    shredded_bytes = await held.shelf.shred()
+    metrics["efface_purge_bytes_written_total"] += shredded_bytes
     if not held.closed:
         await held.index.purge()

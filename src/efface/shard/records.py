@@ -116,7 +116,9 @@ def _same_content(old: Item, new: Item) -> bool:
     return (
         before.detail == after.detail
         and len(before.chunks) == len(after.chunks)
-        and all(a.text == b.text and b.vector in (None, a.vector) for a, b in zip(before.chunks, after.chunks, strict=True))
+        and all(
+            a.text == b.text and b.vector in (None, a.vector) for a, b in zip(before.chunks, after.chunks, strict=True)
+        )
     )
 
 

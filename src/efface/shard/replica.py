@@ -20,7 +20,8 @@ from efface.shard.catalog import BUCKETS, bucket_of
 from efface.shard.purge import purge
 from efface.shard.slice import STEP_ITEMS, Fittings, Slice
 from efface.storage.errors import Corrupt
-from efface.tasks import Signal, insist, now_s, paced
+from efface.storage.shelf import Shelf
+from efface.tasks import Signal, insist, paced
 
 log = logging.getLogger(__name__)
 
@@ -57,7 +58,7 @@ class Replica:
         self.departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
         self.changed = Signal()  # its members, or whether it is open
-        self.heard_s = now_s()
+        self.heard = 0  # calls from its primary
         self._broken: dict[bytes, None] = {}
         self._disk_failed = False
         self._seen = (0, 0, 0)
@@ -65,6 +66,10 @@ class Replica:
     @property
     def shard(self) -> Shard:
         return self.state.shards[self.number]
+
+    @property
+    def needs_reload(self) -> bool:
+        return bool(self._broken)
 
     def publish(self) -> None:
         """Tells the node's other processes whether this replica may answer."""
@@ -96,7 +101,9 @@ class Replica:
 
     async def load(self) -> None:
         """Opens the replica. If anything may have been lost, the log knows before it opens."""
-        wanted = list(self._broken) or [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]
+        wanted = list(self._broken) or [
+            bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)
+        ]
         suspect = bool(self._broken)
         if suspect:
             await self._declare_suspect()
@@ -107,8 +114,9 @@ class Replica:
             if old := self.slices.pop(tenant, None):
                 async with old.upkeep:
                     old.close()
+                    await old.index.wait_closed()
             if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-                await Slice.destroy_files(self.fittings, self.number, tenant)
+                await Shelf(self.env.disk, f"{self.folder}/{tenant.hex()}", self.fittings.cipher).destroy()
                 continue
             self.slices[tenant] = held = Slice(self.fittings, self.number, tenant)
             async with held.upkeep:
@@ -118,7 +126,7 @@ class Replica:
         if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
             await self._declare_suspect()
-        self.open, self.heard_s = not self._broken, now_s()
+        self.open = not self._broken
         self.publish()
 
     async def _declare_suspect(self) -> None:
@@ -138,7 +146,9 @@ class Replica:
             yield
         except (OSError, Corrupt) as failure:
             self._disk_failed |= isinstance(failure, OSError)
-            self.env.metrics["efface_disk_errors_total" if isinstance(failure, OSError) else "efface_corruption_total"] += 1
+            self.env.metrics[
+                "efface_disk_errors_total" if isinstance(failure, OSError) else "efface_corruption_total"
+            ] += 1
             self.condemn(tenant)
             raise Unavailable(f"the disk of {self.env.node} failed for shard {self.number}") from failure
 
@@ -160,18 +170,17 @@ class Replica:
         if held := self.departed.get(tenant):
             async with held.upkeep:
                 await held.shelf.destroy()
+                await held.index.wait_closed()
             self.departed.pop(tenant, None)
 
     # As a backup
 
-    async def follow(self, call: calls.FromPrimary[Any], batch: int = 0) -> bool:
-        """Checks that the call is from the primary's newest link. Returns whether this batch is new."""
+    async def follow(self, call: calls.FromPrimary[Any], batch: int = 0) -> None:
+        """Checks that the call is from the primary's newest link, and fences all earlier ones."""
         await self.mirror.reach(call.position)
         self._check_link(call)
-        self.heard_s = now_s()
-        order = (call.term, call.link, batch)
-        new, self._seen = order > self._seen, max(order, self._seen)
-        return new
+        self.heard += 1
+        self._seen = max(self._seen, (call.term, call.link, batch))
 
     def _check_link(self, call: calls.FromPrimary[Any]) -> None:
         self.require_open()
@@ -197,7 +206,6 @@ class Replica:
                     await asyncio.sleep(0)
         await self.sync(touched)
         self._check_link(call)
-        self.heard_s = now_s()
 
     def _overwrite(self, held: Slice, items: list[Item], drops: list[bytes]) -> bool:
         """Returns whether something must leave the disk before the primary hears back."""
@@ -213,7 +221,7 @@ class Replica:
             if drops:
                 held.drop(drops)
             kept = held.admit(fresh)
-        # This replica may already have signed for the erasure that refused an item, and now has its old version to purge.
+        # This replica may already have signed for the erasure that refused an item, whose old version is still here.
         return bool(drops) or any(now is not sent for now, sent in zip(kept, fresh, strict=True))
 
     async def sync(self, touched: dict[Slice, bool]) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from efface.control.environment import Environment
+from efface.errors import Unavailable
 from efface.index.writer import IndexHeap
 from efface.items import Item, Kind, record_detail
 from efface.lineage.encoding import decode
@@ -46,6 +47,7 @@ class Slice:
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
         self.writing = asyncio.Lock()
+        self.condensing = asyncio.Lock()
         self.closed = False
 
     async def load(self) -> None:
@@ -61,12 +63,15 @@ class Slice:
 
     def admit(self, items: Sequence[Item]) -> list[Item]:
         """Stores each item, or its buried form, in place of the one with its key. Not yet synced."""
+        if self.closed:
+            raise Unavailable("the tenant has just been erased, or its replica is reloading")
         screened = self.fittings.door.screen(self, items)
         self._enter(list(zip(screened, self.shelf.put(screened), strict=True)), {})
         return screened
 
     def _enter(self, stored: Sequence[tuple[Item, Sequence[int]]], refused: dict[bytes, None]) -> None:
-        catalog, searchable, hidden, died = self.catalog, {}, [], []
+        catalog, hidden, died = self.catalog, [], []
+        searchable: dict[bytes, tuple[Item, Sequence[int]]] = {}
         for entry in stored:
             head, body = entry[0].head, entry[0].body
             key = head.key
@@ -104,7 +109,9 @@ class Slice:
     def erase(self, targets: Iterable[bytes]) -> None:
         """Applies tombstones: what they cover, and all that descends from it, is dead on return."""
         catalog = self.catalog
-        covered = {head.key: None for target in targets for head in catalog.covered_by(target) if not catalog.is_dead(head)}
+        covered = {
+            head.key: None for target in targets for head in catalog.covered_by(target) if not catalog.is_dead(head)
+        }
         self._doom(list(covered), [])
 
     def _doom(self, keys: list[bytes], died: list[int]) -> None:
@@ -126,7 +133,9 @@ class Slice:
     def export(self, keys: Sequence[bytes]) -> list[Item]:
         """The items as they may leave this replica: the dead in their buried form."""
         catalog = self.catalog
-        doomed = [head for key in keys if key in catalog.doomed and (head := catalog.heads[key]).kind is not Kind.ARTIFACT]
+        doomed = [
+            head for key in keys if key in catalog.doomed and (head := catalog.heads[key]).kind is not Kind.ARTIFACT
+        ]
         erased = self.fittings.door.tombstones(self.tenant, doomed) if doomed else set()
         graves = {head.key: bury_record(head, erased) for head in doomed}
         read = iter(self.shelf.get_many([key for key in keys if key not in graves]))
@@ -148,4 +157,3 @@ class Slice:
         if not self.closed:
             self.closed = True
             self.index.close()
-            self.phrases = Phrases()

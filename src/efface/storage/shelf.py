@@ -112,6 +112,9 @@ class Shelf:
         table = read(path, slot_offset(slot), slots * SLOT_BYTES)
         return unpack_frame(table, read(path, offset, length), self._cipher, segment)[0]
 
+    def stored_bytes(self, key: bytes) -> int:
+        return split_place(self._places[key])[4]
+
     def get_many(self, keys: Sequence[bytes]) -> list[Item]:
         return [self.get(key) for key in keys]
 

@@ -1,0 +1,171 @@
+"""A store process as a custodian: it purges and verifies when its steward asks, and audits itself without end."""
+
+import asyncio
+import logging
+from collections import deque
+from typing import NoReturn
+
+from efface.control import commands as c
+from efface.digests import unpack
+from efface.erasure import calls
+from efface.erasure.verify import find_leftovers
+from efface.errors import Unavailable
+from efface.items import Kind
+from efface.shard.purge import purge, purge_locked
+from efface.shard.replica import Replica
+from efface.shard.slice import Slice
+from efface.shard.store import Store
+from efface.tasks import Signal, attempt, together
+
+log = logging.getLogger(__name__)
+
+AUDIT_BYTES_PER_S = 4 << 20
+AUDIT_SLICE_S = 60.0
+
+
+class Custody:
+    def __init__(self, store: Store) -> None:
+        self._store, self._env, self._state = store, store.env, store.state
+        self._uncounted: deque[tuple[Slice, bytes, int]] = deque()
+        self._stirred = Signal()
+        self._counted: dict[int, dict[bytes, tuple[int, list[int]]]] = {number: {} for number in store.replicas}
+        store.mirror.on_command.append(self._on_command)
+        self._env.net.handle(calls.Purge, self._purge)
+        self._env.net.handle(calls.Verify, self._verify)
+        self._env.net.handle(calls.DropReplica, self._drop)
+
+    async def run(self) -> None:
+        await together(self._count(), self._audit_forever())
+
+    # Counting what each erasure reached, before rebuilds replace it
+
+    def _on_command(self, entry: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Erase):
+            for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
+                if held := replica.slices.get(command.tenant) or replica.departed.get(command.tenant):
+                    self._uncounted += ((held, target, entry.position) for target in unpack(command.digests))
+                    self._stirred.notify()
+
+    async def _count(self) -> NoReturn:
+        while True:
+            if not self._uncounted:
+                await self._stirred.wait(60)
+            self._count_some()
+            await asyncio.sleep(0)
+
+    def _count_some(self) -> None:
+        for _ in range(min(8, len(self._uncounted))):
+            held, target, position = self._uncounted.popleft()
+            self._counted[held.shard].setdefault(target, (position, _census(held, target)))
+
+    # Erasures
+
+    async def _replica(self, call: calls.Purge | calls.Verify) -> Replica:
+        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure."""
+        await self._store.mirror.reach(call.position)
+        replica = self._store.replicas[call.shard]
+        replica.require_open()
+        if self._env.node not in replica.shard.trusted:
+            raise Unavailable(f"shard {call.shard} is catching up")
+        return replica
+
+    async def _purge(self, call: calls.Purge) -> None:
+        replica = await self._replica(call)
+        if primary := self._store.primaries.get(call.shard):
+            await primary.committed()  # what was admitted before the tombstone has reached every member's door
+        while self._uncounted and self._uncounted[0][2] <= call.position:
+            self._count_some()
+            await asyncio.sleep(0)
+        for tenant in call.tenants:
+            with replica.guard(tenant):
+                if held := replica.slices.get(tenant) or replica.departed.get(tenant):
+                    await (replica.destroy_departed(tenant) if held.closed else purge(held))
+
+    async def _verify(self, call: calls.Verify) -> dict[bytes, list[int]]:
+        replica = await self._replica(call)
+        term, removed = replica.shard.term, {}
+        counted = self._counted[call.shard]
+        for tenant, targets in call.targets.items():
+            held = replica.slices.get(tenant)
+            if held:
+                await self._examine(replica, held, targets)
+            elif self._env.disk.listdir(f"{replica.folder}/{tenant.hex()}"):
+                self._fail(replica, tenant, {"row": 1})
+            for target in unpack(targets):
+                counts = counted[target][1] if target in counted else _census(held, target) if held else []
+                if any(counts):
+                    removed[target] = counts
+        await self._replica(call)
+        if replica.shard.term != term:
+            raise Unavailable(f"shard {call.shard} changed while it was verified")
+        for target in [t for t, (position, _) in counted.items() if position <= call.position and t not in removed]:
+            del counted[target]
+        return removed
+
+    async def _examine(self, replica: Replica, held: Slice, targets: bytes, bytes_per_s: float | None = None) -> None:
+        with replica.guard(held.tenant):
+            async with held.upkeep:
+                if held.shelf.shredded is None or bytes_per_s:
+                    await purge_locked(held)
+                found = await find_leftovers(held, targets, bytes_per_s)
+            if held.closed:
+                raise Unavailable("the slice was closed while it was verified")
+            if "row" in found:
+                await held.doom_orphans()
+                await purge(held)
+        if found:
+            self._fail(replica, held.tenant, found)
+
+    def _fail(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> NoReturn:
+        """Loading the slice afresh repairs it: all that it holds passes the door again, and its peers fill any gap."""
+        for kind, count in found.items():
+            self._env.metrics[f'efface_leftovers_found_total{{kind="{kind}"}}'] += count
+        log.error("verification of shard %d failed, and it will be repaired", replica.number, extra={"found": found})
+        replica.condemn(tenant)
+        raise Unavailable(f"verification of shard {replica.number} found leftovers")
+
+    async def _drop(self, call: calls.DropReplica) -> None:
+        await self._store.mirror.reach(call.position)
+        replica = self._store.replicas[call.shard]
+        if self._env.node in replica.shard.members:
+            raise Unavailable(f"this node is a member of shard {call.shard} again")
+        await replica.destroy()
+
+    # The audit
+
+    async def _audit_forever(self) -> NoReturn:
+        """Rereads every byte of every replica in sync, slowly. A large slice goes faster: purges wait for it."""
+        while True:
+            await asyncio.sleep(self._env.settings.audit_pause_s)
+            for replica, held in self._store.slices():
+                if (
+                    replica.open
+                    and not held.closed
+                    and not held.catalog.doomed
+                    and self._env.node in replica.shard.trusted
+                ):
+                    pace = max(AUDIT_BYTES_PER_S, held.shelf.nbytes / AUDIT_SLICE_S)
+                    await attempt(self._examine(replica, held, b"", pace))
+                    self._env.metrics["efface_audited_slices_total"] += 1
+            self._env.metrics["efface_audit_passes_total"] += 1
+
+
+def _census(held: Slice, target: bytes) -> list[int]:
+    """What an erasure reaches in a slice, in the order of REMOVED."""
+    catalog = held.catalog
+    if target == held.fittings.env.digests.of(held.tenant, "everything"):
+        phrases = sum(held.phrases.counts.values())
+        return [catalog.records, catalog.chunks, phrases, len(catalog.waiting), catalog.artifacts, 0]
+    heads = catalog.covered_by(target)
+    records = [head for head in heads if head.kind is Kind.RECORD]
+    lost = [held.lost_with.get(head.key, (0, 0)) for head in records]
+    reached = catalog.ancestry.reached([head.number for head in heads]) if heads else ()
+    built = [key for key in reached if catalog.heads[key].version]
+    return [
+        len(records),
+        sum(head.chunks for head in records),
+        sum(phrases for phrases, _ in lost),
+        sum(jobs for _, jobs in lost),
+        len(built),
+        sum(key in catalog.recipes for key in built),
+    ]

@@ -1,0 +1,160 @@
+"""The one place where an erasure's status changes. It is a deterministic function of the control log.
+
+    blocked -> purging -> verifying -> complete
+
+An erasure completes at the first entry after which every holder of every shard of its tenant has signed for it. The
+holders are read from the same log, so none can be added between the check and the completion.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Literal
+
+from msgspec import Struct
+
+from efface.control import commands as c
+from efface.control.state import ClusterState
+from efface.erasure.book import STATES, Batch, Book
+from efface.proof.completion import Custodian
+from efface.proof.receipt import Receipt
+
+
+class Departure(Struct):
+    """A custodian that stopped being one, and that the erasures then open must still list."""
+
+    through: int
+    custodian: Custodian
+
+
+class Revoking(Struct):
+    secret: str
+    position: int
+    at_ms: int
+    shards: list[int]
+    keepers: tuple[str, ...]
+
+
+class Tally(Struct):
+    """What the ledger must remember of the erasures that are not complete."""
+
+    open: dict[bytes, list[Batch]] = {}  # by tenant, oldest first
+    removed: dict[bytes, list[int]] = {}
+    receipts: dict[str, dict[int, Receipt]] = {}  # the latest, by custodian and shard
+    revoking: dict[str, Revoking] = {}
+    departures: list[Departure] = []
+    stages: dict[Literal["purging", "verifying"], int] = {}
+
+
+class Ledger:
+    def __init__(self, state: ClusterState, tally: Tally, book: Book) -> None:
+        self.state, self.tally, self.book = state, tally, book
+
+    def signed_through(self, custodian: str, shard: int) -> int:
+        receipt = self.tally.receipts.get(custodian, {}).get(shard)
+        return receipt.position if receipt else 0
+
+    def custodians_of(self, tenant: bytes) -> Iterator[tuple[str, int]]:
+        """Each custodian that must sign for the tenant's erasures, with the shard that it must sign for."""
+        for shard in self.state.tenants[tenant].shards:
+            for holder in self.state.shards[shard].holders:
+                yield holder, shard
+
+    def apply(self, entry: c.Entry, command: c.Command) -> None:
+        """The cluster state has already applied the command."""
+        tally = self.tally
+        self.book.audit(entry, command)
+        match command:
+            case c.Erase():
+                if batch := self.book.add(entry, command):
+                    tally.open.setdefault(command.tenant, []).append(batch)
+                    self._complete(entry, [command.tenant])
+                return
+            case c.Progress():
+                self._progress(entry, command)
+                return
+            case c.Receipted():
+                self._receipted(command)
+            case c.Release() if command.receipt.custodian not in self.state.shards[command.shard].holders:
+                receipt = command.receipt
+                listed = Custodian(receipt.custodian, receipt.kind, "verified", [command.shard], [receipt], None, [])
+                tally.departures.append(Departure(receipt.position, listed))
+            case c.Restarted() if command.old_disk:
+                tally.receipts.pop(command.node, None)  # they were for another disk
+            case c.Suspect():
+                tally.receipts.get(command.node, {}).pop(command.shard, None)
+            case c.Revoke():
+                self._revoked(entry, command.node)
+            case c.Swept():
+                self._swept()
+            case _:
+                return
+        self._complete(entry, list(tally.open))
+        oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
+        tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
+
+    def _progress(self, entry: c.Entry, command: c.Progress) -> None:
+        if command.position > self.tally.stages.get(command.stage, 0):
+            self.tally.stages[command.stage] = command.position
+            begun = [b for batches in self.tally.open.values() for b in batches if b.position <= command.position]
+            self.book.advance(begun, STATES.index(command.stage), entry.at_ms)
+
+    def _receipted(self, command: c.Receipted) -> None:
+        receipt = command.receipt
+        node = self.state.nodes.get(receipt.custodian)
+        if node and (node.incarnation != receipt.incarnation or node.revoked_at or node.boot != command.boot):
+            return
+        shards = [shard for shard in receipt.shards if self.signed_through(receipt.custodian, shard) < receipt.position]
+        if shards:
+            self.tally.receipts.setdefault(receipt.custodian, {}).update(dict.fromkeys(shards, receipt))
+            for erasure, counts in command.removed.items():
+                earlier = self.tally.removed.get(erasure, [0] * len(counts))
+                self.tally.removed[erasure] = [a + b for a, b in zip(earlier, counts, strict=True)]
+
+    def _revoked(self, entry: c.Entry, name: str) -> None:
+        node = self.state.nodes.get(name)
+        if node and node.revoked_at == entry.position:
+            # With no dealing it never had a key, and so never a byte.
+            for old in self.state.obsolete:
+                if old.secret == node.secret and old.since == entry.position:
+                    shards = [number for number, shard in enumerate(self.state.shards) if name in shard.holders]
+                    self.tally.revoking[name] = Revoking(
+                        old.secret, old.since, entry.at_ms, shards, old.dealing.keepers
+                    )
+
+    def _swept(self) -> None:
+        state, tally = self.state, self.tally
+        for name, revoking in list(tally.revoking.items()):
+            if state.is_destroyed(revoking.secret):
+                keepers = [keeper for keeper in revoking.keepers if state.swept.get(keeper, 0) >= revoking.position]
+                listed = Custodian(name, "node", "revoked", revoking.shards, [], revoking.at_ms, keepers)
+                tally.departures.append(Departure(state.position, listed))
+                tally.receipts.pop(name, None)
+                del tally.revoking[name]
+
+    def _complete(self, entry: c.Entry, tenants: Iterable[bytes]) -> None:
+        tally = self.tally
+        groups: dict[tuple[tuple[int, ...], int], list[Batch]] = {}
+        for tenant in tenants:
+            through = min((self.signed_through(*each) for each in self.custodians_of(tenant)), default=entry.position)
+            batches = tally.open[tenant]
+            while batches and batches[0].position <= through:
+                departed = sum(departure.through >= batches[0].position for departure in tally.departures)
+                groups.setdefault((self.state.tenants[tenant].shards, departed), []).append(batches.pop(0))
+            if not batches:
+                del tally.open[tenant]
+        for (shards, _), batches in groups.items():
+            custodians = self._listed(batches[0])
+            self.book.complete(batches, entry.at_ms, list(shards), custodians, tally.removed)
+        if not tally.open:
+            tally.removed.clear()
+
+    def _listed(self, batch: Batch) -> list[Custodian]:
+        shards = self.state.tenants[batch.tenant].shards
+        listed: dict[str, Custodian] = {}
+        for name, shard in self.custodians_of(batch.tenant):
+            receipt = self.tally.receipts[name][shard]
+            custodian = listed.setdefault(name, Custodian(name, receipt.kind, "verified", [], [], None, []))
+            custodian.shards.append(shard)
+            if receipt not in custodian.receipts:
+                custodian.receipts.append(receipt)
+        departed = [d.custodian for d in self.tally.departures if d.through >= batch.position]
+        return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards))]

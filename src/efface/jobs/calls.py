@@ -1,0 +1,55 @@
+"""Calls about jobs, and the token that binds a result to its lease."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from efface.control.sealing import Sealer
+from efface.items import Chunk
+from efface.net.rpc import Call
+from efface.shard.calls import ToPrimary
+
+JobStatus = Literal["stored", "erased", "expired", "unavailable"]
+
+
+class Ticket(Struct, array_like=True, frozen=True):
+    """What a job's token says. The lease that it names lives in the memory of that term's primary."""
+
+    shard: int
+    term: int
+    lease: int
+    tenant: bytes
+    embeds: bool
+    outputs: int
+
+    def seal(self, sealer: Sealer) -> str:
+        return sealer.seal("job", msgspec.msgpack.encode(self)).hex()
+
+    @classmethod
+    def open(cls, sealer: Sealer, token: str) -> "Ticket":
+        return msgspec.msgpack.decode(sealer.open("job", bytes.fromhex(token)), type=cls)
+
+
+class Leased(Struct, array_like=True):
+    ticket: Ticket
+    recipe: str
+    inputs: list[Chunk]
+
+
+class LeaseJobs(Call[list[Leased]]):
+    """From any shard that the store process leads."""
+
+    position: int
+    tenant: bytes | None
+    recipes: list[str]
+    count: int
+    lease_s: float
+
+
+class CompleteJobs(ToPrimary[list[JobStatus]]):
+    results: list[tuple[Ticket, list[Chunk]]]
+
+
+class Condense(ToPrimary[int]):
+    pass

@@ -1,0 +1,110 @@
+"""Jobs in a store process: a set for each shard that it leads, outside workers' calls, and the built-in workers."""
+
+import asyncio
+from typing import NoReturn
+
+from efface.control import commands as c
+from efface.items import EMBED, Chunk
+from efface.jobs import calls, nightly, recipes
+from efface.jobs.leases import Jobs, Work
+from efface.shard.primary import Primary
+from efface.shard.store import Store
+from efface.tasks import attempt, every, now_s, together
+
+LEASE_BYTES = 16 << 20
+BUILTIN_LEASE_S = 60.0
+BUILTIN_BATCH = 64
+IDLE_S = 0.25
+
+
+class JobDesk:
+    def __init__(self, store: Store) -> None:
+        self._store, self._env = store, store.env
+        self._jobs: dict[Primary, Jobs] = {}
+        self._turn = 0
+        store.duties.append(self._serve)
+        store.mirror.on_command.append(self._on_command)
+        store.env.net.handle(calls.LeaseJobs, self._lease)
+        store.as_primary(calls.CompleteJobs, self._complete)
+        store.as_primary(calls.Condense, lambda primary, call: nightly.condense(primary, call.tenant))
+
+    def gauges(self) -> dict[str, float]:
+        oldest = [next(iter(jobs.queue.since_s.values())) for jobs in self._jobs.values() if jobs.queue.since_s]
+        return {"efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0}
+
+    def _on_command(self, entry: c.Entry, command: c.Command) -> None:
+        for jobs in self._jobs.values():
+            jobs.on_command(entry, command)
+
+    async def _serve(self, primary: Primary) -> None:
+        jobs = self._jobs[primary] = Jobs(primary)
+
+        async def forget() -> None:
+            jobs.forget_expired()
+
+        settings = self._env.settings
+        try:
+            await together(
+                every(10.0, forget),
+                *([self._work(jobs)] if settings.builtin_workers else []),
+                *([nightly.run_nightly(primary)] if settings.nightly_at else []),
+            )
+        finally:
+            del self._jobs[primary]
+
+    async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
+        await self._store.mirror.reach(call.position)
+        leased: list[calls.Leased] = []
+        size = 0
+        self._turn += 1
+        everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable]
+        for at in range(len(everyone)):
+            jobs = everyone[(self._turn + at) % len(everyone)]
+            while len(leased) < call.count and size < LEASE_BYTES:
+                if (work := await attempt(jobs.lease(call.recipes, call.tenant, call.lease_s))) is None:
+                    break
+                inputs = [*map(recipes.as_input, work.records), *work.artifacts]
+                leased.append(calls.Leased(work.ticket, work.recipe, inputs))
+                size += sum(len(given.text) + len(given.vector or b"") for given in inputs)
+                await asyncio.sleep(0)
+        return leased
+
+    async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[calls.JobStatus]:
+        await primary.writable()
+        statuses: list[calls.JobStatus] = []
+        for ticket, outputs in call.results:
+            jobs = self._jobs.get(primary)
+            statuses.append((jobs and await attempt(jobs.complete(ticket, outputs))) or "unavailable")
+            await asyncio.sleep(0)
+        await primary.committed()
+        return statuses
+
+    async def _work(self, jobs: Jobs) -> NoReturn:
+        while True:
+            if not jobs.queue.since_s or not await attempt(self._work_batch(jobs)):
+                await jobs.queue.stirred.wait(IDLE_S)
+
+    async def _work_batch(self, jobs: Jobs) -> int:
+        await jobs.primary.writable()
+        done = 0
+        while done < BUILTIN_BATCH and (work := await jobs.lease([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S)):
+            try:
+                await jobs.complete(work.ticket, await self._outputs(work), just_leased=True)
+            finally:
+                jobs.release(work.ticket.lease)
+            done += 1
+            await asyncio.sleep(0)
+        await jobs.primary.committed()
+        return done
+
+    async def _outputs(self, work: Work) -> list[Chunk]:
+        if work.recipe != EMBED:
+            return [recipes.summarise(work.records, work.artifacts)]
+        tenant = self._store.state.tenants[work.ticket.tenant]
+        if not tenant.dim:
+            await self._store.mirror.propose(
+                c.PutTenant(work.ticket.tenant, tenant.sealed_name, 1, recipes.DEFAULT_DIM)
+            )
+        return [
+            Chunk(chunk.text, recipes.embed(chunk.text, tenant.dim or recipes.DEFAULT_DIM)) for [chunk] in work.records
+        ]

@@ -1,0 +1,228 @@
+"""Leasing jobs and taking their results, at a shard's primary.
+
+Inputs are read from what is alive at that moment. A lease remembers exactly which versions those were, and its result
+is stored only if they all still stand; it then passes the door like any other write.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from efface.control import commands as c
+from efface.errors import Unavailable
+from efface.items import EMBED, Chunk, Item, Kind, artifact_detail
+from efface.jobs.calls import JobStatus, Ticket
+from efface.jobs.queue import JobId, JobQueue
+from efface.shard.artifacts import Abroad, derive, parents_of
+from efface.shard.calls import ArtifactDraft
+from efface.shard.door import bury_artifact
+from efface.shard.primary import Primary
+from efface.shard.records import body_of
+from efface.shard.slice import Slice
+from efface.tasks import now_s
+
+PREPARE_S = 30.0
+RETRY_S = 0.5
+PARENT_PENDING_S = 10.0  # a fallback: the parent's own change hastens its children
+LOOKS_A_CALL = 256
+
+
+@dataclass
+class Lease:
+    job: JobId
+    stamp: int  # of the item that waits
+    expires_s: float = 0.0
+    draft: ArtifactDraft | None = None  # None for an embedding
+    versions: dict[bytes, int] = field(default_factory=dict)  # of parent records
+    stamps: dict[bytes, int] = field(default_factory=dict)  # of parent artifacts
+    outcome: JobStatus | None = None  # once fenced or finished
+
+
+@dataclass
+class Work:
+    ticket: Ticket
+    recipe: str
+    records: list[list[Chunk]]  # the chunks of each parent record, or each chunk to embed
+    artifacts: list[Chunk]
+
+
+class Jobs:
+    def __init__(self, primary: Primary) -> None:
+        self.primary, self.queue = primary, JobQueue()
+        self._leases: dict[int, Lease] = {}
+        self._holder: dict[JobId, Lease] = {}
+        self._count = 0
+        primary.on_job = self._changed
+        for held in primary.replica.slices.values():
+            held.on_job = self._changed
+            for key in held.catalog.waiting:
+                self._changed(held, key)
+
+    def on_command(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Erase):
+            self.queue.last_erasure_s = now_s()
+
+    def _changed(self, held: Slice, key: bytes) -> None:
+        """Follows an item that may have gained or lost a job. Any lease on it is fenced."""
+        if not self.primary.current:
+            return
+        catalog, job = held.catalog, (held.tenant, key)
+        head, lease = catalog.heads[key], self._holder.get(job)
+        doomed = key in catalog.doomed
+        if lease and not doomed and head.stamp == lease.stamp and key in catalog.waiting:
+            return  # only rewritten where it lies
+        if lease:
+            lease.outcome = lease.outcome or ("erased" if doomed else "expired")
+            del self._holder[job]
+        if recipe := catalog.waiting.get(key):
+            if doomed and not head.job and job not in self.queue.since_s:
+                self.primary.env.metrics["efface_summaries_invalidated_total"] += 1
+            if doomed or not head.buried or job not in self.queue.since_s:
+                self.queue.add(job, recipe, hold=catalog.is_dead(head))
+        else:
+            self.queue.remove(job)
+            for child in catalog.children.get(key, ()):
+                if (held.tenant, child) not in self._holder:
+                    self.queue.hasten((held.tenant, child))
+
+    def forget_expired(self) -> None:
+        now = now_s()
+        for number in [number for number, lease in self._leases.items() if lease.expires_s < now]:
+            self.release(number)
+
+    def release(self, number: int) -> None:
+        lease = self._leases.pop(number, None)
+        if lease and self._holder.get(lease.job) is lease:
+            del self._holder[lease.job]
+
+    # Leasing
+
+    async def lease(self, recipes: list[str], tenant: bytes | None, lease_s: float) -> Work | None:
+        """The next job that can be done now."""
+        for _ in range(LOOKS_A_CALL):
+            if (job := self.queue.take(recipes, tenant)) is None:
+                return None
+            held = self.primary.replica.slices.get(job[0])
+            if held is None or job[1] not in held.catalog.waiting:
+                self.queue.remove(job)
+                continue
+            if earlier := self._holder.get(job):
+                earlier.outcome = earlier.outcome or "expired"
+            lease = self._holder[job] = Lease(job, held.catalog.heads[job[1]].stamp)
+            self.queue.put_off(job, PREPARE_S)
+            work, delay_s = None, RETRY_S
+            try:
+                with self.primary.replica.guard(job[0]):
+                    if any(parent in held.catalog.waiting for parent in held.catalog.parents.get(job[1], ())):
+                        delay_s = PARENT_PENDING_S
+                    else:
+                        work = await self._prepare(held, lease)
+            finally:
+                if self._holder.get(job) is lease:
+                    self.queue.put_off(job, lease_s if work else delay_s)
+                    if not work:
+                        del self._holder[job]
+            if work:
+                lease.expires_s = now_s() + lease_s
+                self._leases[work.ticket.lease] = lease
+                return work
+            await asyncio.sleep(0)
+        return None
+
+    def _ticket(self, lease: Lease, outputs: int) -> Ticket:
+        self._count += 1
+        primary = self.primary
+        return Ticket(primary.replica.number, primary.term, self._count, lease.job[0], lease.draft is None, outputs)
+
+    async def _prepare(self, held: Slice, lease: Lease) -> Work | None:
+        key, catalog = lease.job[1], held.catalog
+        item = held.shelf.get(key)
+        body = body_of(item)
+        if item.head.kind is Kind.RECORD:
+            chunks = [[chunk] for chunk in body.chunks if chunk.vector is None]
+            return Work(self._ticket(lease, len(chunks)), EMBED, chunks, [])
+
+        abroad = await Abroad().ask(self.primary, held.tenant, parents_of(held, item, body)[0], with_content=True)
+        self.primary.check()
+        if lease.outcome or abroad.unreachable or held.closed:
+            return None
+        # From here on nothing waits, so every input is alive when it is handed out.
+        records, artifacts = parents_of(held, item, body)
+        if abroad.items:
+            records = [record for record in records if abroad.verdict(held, record) == "stored"]
+        if any(parent in catalog.waiting for parent, _ in artifacts):
+            return None
+        if not records and not artifacts:
+            stamped = Item(replace(item.head, stamp=self.primary.last_stamp(held) + 1), None)
+            self.primary.put(held, [bury_artifact(held, stamped)])
+            return None
+        inputs = [abroad.items.get(record) or held.shelf.get(record) for record in records]
+        if any(record.head.job for record in inputs):
+            return None
+        parents = held.shelf.get_many([parent for parent, _ in artifacts])
+        recipe = artifact_detail(body.detail).recipe
+        current = [(parent.head.key, parent.head.version) for parent in parents]
+        lease.draft = ArtifactDraft(key, body.id, body.label, recipe, records, current, None)
+        lease.versions = {record.head.key: record.head.version for record in inputs}
+        lease.stamps = {parent.head.key: parent.head.stamp for parent in parents}
+        contents = [body_of(parent).chunks[0] for parent in parents]
+        return Work(self._ticket(lease, 1), recipe, [body_of(record).chunks for record in inputs], contents)
+
+    # Results
+
+    async def complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool = False) -> JobStatus:
+        """`stored` holds once the primary has committed. With `just_leased`, other shards are not asked again."""
+        primary = self.primary
+        if primary.state.tenants[ticket.tenant].gone:
+            return "erased"
+        lease = self._leases.get(ticket.lease) if ticket.term == primary.term else None
+        if lease is None:
+            return "expired"
+        abroad = Abroad()
+        if lease.draft and not lease.outcome and not just_leased:
+            await abroad.ask(primary, ticket.tenant, lease.draft.records)
+        if lease.outcome:
+            return lease.outcome
+        if abroad.unreachable:
+            raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
+        held = primary.slice(ticket.tenant)
+        lease.outcome = outcome = self._judge(held, lease, abroad)
+        if outcome != "stored":
+            self._holder.pop(lease.job, None)
+            self.queue.hasten(lease.job)
+            return outcome
+        try:
+            with primary.replica.guard(ticket.tenant):
+                primary.put(held, [self._result(held, lease, outputs)])
+        except Unavailable:
+            lease.outcome = "expired"
+            raise
+        lease.draft, lease.versions, lease.stamps = None, {}, {}
+        return outcome
+
+    def _judge(self, held: Slice, lease: Lease, abroad: Abroad) -> JobStatus:
+        catalog = held.catalog
+        heads = catalog.heads
+        if any(abroad.verdict(held, key) != "stored" for key in lease.versions):
+            return "erased"
+        if any(catalog.is_dead(heads[key]) for key in lease.stamps):
+            return "erased"
+        stands = (
+            now_s() <= lease.expires_s
+            and heads[lease.job[1]].stamp == lease.stamp
+            and all(heads[key].version == version for key, version in lease.versions.items())
+            and all(heads[key].stamp == stamp for key, stamp in lease.stamps.items())
+        )
+        return "stored" if stands else "expired"
+
+    def _result(self, held: Slice, lease: Lease, outputs: list[Chunk]) -> Item:
+        if lease.draft:
+            head = held.catalog.heads[lease.draft.key]
+            if held.catalog.is_dead(head) and head.version:
+                self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
+            return derive(self.primary, held, replace(lease.draft, content=outputs[0]))
+        item = held.shelf.get(lease.job[1])
+        body, vectors = body_of(item), (output.vector for output in outputs)
+        chunks = [chunk if chunk.vector else Chunk(chunk.text, next(vectors)) for chunk in body.chunks]
+        return Item(replace(item.head, stamp=self.primary.last_stamp(held) + 1, job=""), replace(body, chunks=chunks))

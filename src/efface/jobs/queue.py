@@ -1,0 +1,94 @@
+"""The order in which one primary hands out its jobs. It is rebuilt from the stored items at each new term."""
+
+import heapq
+from collections import OrderedDict
+from collections.abc import Iterable
+
+from efface.tasks import Signal, now_s
+
+JobId = tuple[bytes, bytes]  # the tenant, and the key of the item that waits
+
+QUIET_S = 1.0
+LONGEST_HOLD_S = 120.0
+
+
+class JobQueue:
+    """A job is ready, held or put off, and in only one of these at a time.
+
+    Rebuilds are held while erasures keep coming, so that a burst rebuilds each summary about once.
+    """
+
+    def __init__(self) -> None:
+        self.stirred = Signal()
+        self.last_erasure_s = -QUIET_S
+        self.since_s: dict[JobId, float] = {}  # every job, oldest first
+        self._recipes: dict[JobId, str] = {}
+        self._ready: dict[str, dict[bytes, OrderedDict[bytes, None]]] = {}  # by recipe, then by tenant in turn
+        self._held: dict[JobId, float] = {}
+        self._put_off: dict[JobId, float] = {}
+        self._timers: list[tuple[float, JobId]] = []
+
+    def add(self, job: JobId, recipe: str, hold: bool) -> None:
+        if hold and job in self._held and self._recipes[job] == recipe:
+            return
+        self._withdraw(job)
+        self._recipes[job] = recipe
+        self.since_s.setdefault(job, now_s())
+        if hold:
+            self._held[job] = now_s()
+        else:
+            self._make_ready(job)
+
+    def remove(self, job: JobId) -> None:
+        if job in self._recipes:
+            self._withdraw(job)
+            del self._recipes[job], self.since_s[job]
+
+    def put_off(self, job: JobId, delay_s: float) -> None:
+        if job in self._recipes:
+            self._withdraw(job)
+            self._put_off[job] = until_s = now_s() + delay_s
+            heapq.heappush(self._timers, (until_s, job))
+
+    def hasten(self, job: JobId) -> None:
+        if self._put_off.pop(job, None) is not None:
+            self._make_ready(job)
+
+    def take(self, recipes: Iterable[str], tenant: bytes | None) -> JobId | None:
+        """A ready job, which the caller must then put off or remove."""
+        self._release()
+        for recipe in recipes:
+            by_tenant = self._ready.get(recipe, {})
+            if (owner := tenant or next(iter(by_tenant), None)) in by_tenant:
+                keys = by_tenant[owner] = by_tenant.pop(owner)
+                job = (owner, next(iter(keys)))
+                self._withdraw(job)
+                return job
+        return None
+
+    def _make_ready(self, job: JobId) -> None:
+        self._ready.setdefault(self._recipes[job], {}).setdefault(job[0], OrderedDict())[job[1]] = None
+        self.stirred.notify()
+
+    def _withdraw(self, job: JobId) -> None:
+        self._held.pop(job, None)
+        self._put_off.pop(job, None)
+        by_tenant = self._ready.get(self._recipes.get(job, ""), {})
+        if job[0] in by_tenant:
+            by_tenant[job[0]].pop(job[1], None)
+            if not by_tenant[job[0]]:
+                del by_tenant[job[0]]
+
+    def _release(self) -> None:
+        now = now_s()
+        while self._timers and self._timers[0][0] <= now:
+            until_s, job = heapq.heappop(self._timers)
+            if self._put_off.get(job) == until_s:
+                self.hasten(job)
+        if not self._put_off:
+            self._timers.clear()
+        quiet = now >= self.last_erasure_s + QUIET_S
+        if self._held and (quiet or now >= next(iter(self._held.values())) + LONGEST_HOLD_S):
+            held, self._held = self._held, {}
+            for job in held:
+                self._make_ready(job)

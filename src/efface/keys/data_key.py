@@ -1,0 +1,53 @@
+"""The key to this node's replicas. A node that finds itself revoked wipes them, and starts again as new."""
+
+from msgspec import Struct
+
+from efface.control import commands as c
+from efface.control.environment import Reboot
+from efface.control.mirror import Mirror
+from efface.keys.vault import Vault
+from efface.net.rpc import Call
+from efface.tasks import attempt, insist
+
+FOLDER = "shards"
+
+
+class DataKey(Struct, array_like=True):
+    key: bytes | None  # None with encryption off
+    folder: str
+
+
+class GetDataKey(Call[DataKey]):
+    """Asked by a node's own processes."""
+
+
+class DataKeyHolder:
+    def __init__(self, mirror: Mirror, vault: Vault) -> None:
+        self._mirror, self._env, self._vault = mirror, mirror.env, vault
+
+    async def run(self) -> None:
+        env, mirror, disk = self._env, self._mirror, self._env.disk
+        node = mirror.state.nodes[env.node]
+        while node.revoked_at:
+            await disk.run(lambda: disk.remove_tree(FOLDER))
+            if not node.leaving and mirror.state.is_destroyed(node.secret):
+                await attempt(mirror.propose(c.Rejoin(env.node, node.incarnation)))
+            else:
+                await mirror.changed.wait(60)
+        incarnation = node.incarnation
+        for name in disk.listdir(FOLDER):
+            if name != str(incarnation):  # from an old disk; its key is destroyed
+                await disk.run(lambda name=name: disk.remove_tree(f"{FOLDER}/{name}"))  # type: ignore[misc]
+
+        def revoked() -> bool:
+            return bool(node.revoked_at) or node.incarnation != incarnation
+
+        async def fetch() -> bytes | None:
+            if revoked():
+                raise Reboot("this node has been revoked")
+            return await self._vault.key(node.secret) if env.settings.encrypt else None
+
+        key = DataKey(await insist(fetch), f"{FOLDER}/{incarnation}")
+        env.net.handle(GetDataKey, lambda _: key)
+        await mirror.wait_until(revoked)
+        raise Reboot("this node has been revoked")

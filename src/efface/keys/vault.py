@@ -1,0 +1,106 @@
+"""Deals secrets to the keepers and gathers them again.
+
+A dealing is written to every keeper, then committed in the log, and only then are the shares before it deleted. A
+crash at any point leaves one whole dealing.
+"""
+
+import asyncio
+import os
+from collections.abc import Iterable, Sequence
+
+from Crypto.Protocol.SecretSharing import Shamir
+
+from efface.control import commands as c
+from efface.control.mirror import Mirror
+from efface.control.model import Dealing, majority
+from efface.errors import Unavailable
+from efface.keys.keeper import FORMAT, GetShare, KeepShare, MissingShares, Share
+from efface.net.rpc import Address
+from efface.tasks import attempt, attempt_all
+
+KEY_BYTES = 32
+KEEPER_S = 2.0
+_BLOCK = 16
+
+
+def split(secret: bytes, threshold: int, count: int) -> list[bytes]:
+    """The values of shares 1 to `count`."""
+    blocks = [Shamir.split(threshold, count, secret[at : at + _BLOCK]) for at in range(0, len(secret), _BLOCK)]
+    return [b"".join(value for _, value in row) for row in zip(*blocks, strict=True)]
+
+
+def combine(shares: Sequence[Share]) -> bytes:
+    return b"".join(
+        Shamir.combine([(share.index, share.value[at : at + _BLOCK]) for share in shares])
+        for at in range(0, len(shares[0].value), _BLOCK)
+    )
+
+
+class Vault:
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
+        self.incomplete: list[str] = []  # keepers that lacked a share at the last look
+
+    async def key(self, name: str) -> bytes:
+        """The key of this name, made if there is none. It is returned only once its dealing is committed."""
+        if name not in self._own:
+            if name not in self._state.dealings:
+                await self._deal(name, os.urandom(KEY_BYTES), replaces=0)
+            self._own[name] = await self._gather(self._state.dealings[name])
+        return self._own[name]
+
+    async def adopt(self, name: str, key: bytes) -> None:
+        """Deals a key that comes from outside, as in a restore."""
+        current = self._state.dealings.get(name)
+        await self._deal(name, key, current.position if current else 0)
+
+    async def _gather(self, dealing: Dealing) -> bytes:
+        asked = [
+            asyncio.ensure_future(attempt(self._env.net.call(Address(keeper, "steward"), GetShare(wanted), KEEPER_S)))
+            for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
+        ]
+        shares: list[Share] = []
+        for answer in asyncio.as_completed(asked):
+            if (share := await answer) and share.hash in dealing.share_hashes:
+                shares.append(share)
+                if len(shares) == dealing.threshold:
+                    return combine(shares)
+        raise Unavailable("too few keepers gave their share of a key")
+
+    async def _deal(self, name: str, key: bytes, replaces: int) -> None:
+        state = self._state
+        keepers, threshold = state.keepers, majority(len(state.control))
+        values = split(key, threshold, len(keepers))
+        shares = [Share(FORMAT, name, replaces, index, value) for index, value in enumerate(values, 1)]
+        # Asking first keeps a keeper's absence from piling up unused shares at the others.
+        if None in await attempt_all(
+            self._env.net.call(Address(k, "steward"), MissingShares([]), KEEPER_S) for k in keepers
+        ):
+            raise Unavailable("a key can be dealt only while every keeper is up")
+        for keeper, share in zip(keepers, shares, strict=True):
+            await self._env.net.call(Address(keeper, "steward"), KeepShare(state.position, share), KEEPER_S)
+        await self._mirror.propose(c.Deal(name, replaces, keepers, threshold, tuple(share.hash for share in shares)))
+
+    async def mend(self, everyones: bool) -> None:
+        """Deals again each key that a keeper has lost, or whose keepers have changed."""
+        state = self._state
+        names: Iterable[str] = state.dealings if everyones else self._own
+        dealings = {name: state.dealings[name] for name in names if state.dealings[name].keepers}
+
+        async def missing(keeper: str) -> list[bytes]:
+            hashes = [d.share_hashes[d.keepers.index(keeper)] for d in dealings.values() if keeper in d.keepers]
+            return await self._env.net.call(Address(keeper, "steward"), MissingShares(hashes), KEEPER_S)
+
+        keepers = state.keepers
+        answers = await attempt_all(map(missing, keepers))
+        lost = {share_hash for answer in answers for share_hash in answer or ()}
+        self.incomplete = [
+            keeper
+            for keeper, answer in zip(keepers, answers, strict=True)
+            if answer or any(keeper not in dealing.keepers for dealing in dealings.values())
+        ]
+        for name, dealing in dealings.items():
+            due = dealing.keepers != keepers or lost.intersection(dealing.share_hashes)
+            if due and None not in answers and (key := self._own.get(name) or await attempt(self._gather(dealing))):
+                await self._deal(name, key, dealing.position)

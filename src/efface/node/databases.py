@@ -1,0 +1,53 @@
+"""A node's SQLite files. Every page has a checksum, and a corrupt file is thrown away and made again from the log."""
+
+import os
+from pathlib import Path
+
+import apsw
+import apsw.sqlite_extra
+
+FORMAT = 1
+FOLDER = "control"
+_CORRUPT = "corrupt"
+_CHECKSUM_BYTES = 8
+
+
+class Databases:
+    def __init__(self, data: Path) -> None:
+        self._folder = data / FOLDER
+        self._folder.mkdir(exist_ok=True)
+        apsw.config(apsw.SQLITE_CONFIG_LOG, self._on_error)
+        apsw.sqlite_extra.load(apsw.Connection(":memory:"), "cksumvfs")
+
+    def _on_error(self, code: int, _: str) -> None:
+        """Whichever process meets corruption ends at once, so that nothing is decided from it."""
+        if code == apsw.SQLITE_IOERR_DATA or code & 0xFF in (apsw.SQLITE_CORRUPT, apsw.SQLITE_NOTADB):
+            self.condemn()
+            os._exit(1)
+
+    def condemn(self) -> None:
+        (self._folder / _CORRUPT).touch()
+
+    def is_condemned(self) -> bool:
+        return (self._folder / _CORRUPT).exists()
+
+    def discard(self) -> None:
+        """Only while no process has a database open."""
+        for path in self._folder.glob("*.db*"):
+            path.unlink()
+        (self._folder / _CORRUPT).unlink()
+
+    def open(self, name: str) -> apsw.Connection:
+        db = apsw.Connection(str(self._folder / f"{name}.db"))
+        db.set_busy_timeout(10_000)
+        found = db.pragma("user_version")
+        if not found:
+            db.reserve_bytes("main", _CHECKSUM_BYTES)
+            db.execute("VACUUM")
+            db.pragma("journal_mode", "wal")
+            db.pragma("user_version", FORMAT)
+        elif found != FORMAT:
+            raise ValueError(f"{name}.db has format {found}, and this version reads only {FORMAT}")
+        db.pragma("synchronous", "normal")
+        db.pragma("cache_size", -32_000)
+        return db

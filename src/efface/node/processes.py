@@ -1,0 +1,88 @@
+"""Runs one child process of a node, on the real clock, disk, network and etcd."""
+
+import contextlib
+import gc
+import logging
+import mmap
+import time
+from collections.abc import AsyncIterator, Callable
+
+from efface import console
+from efface.api import http
+from efface.config.pki import public_context
+from efface.control.board import Board
+from efface.control.environment import Environment, Reboot
+from efface.control.state import ClusterState
+from efface.etcd.client import EtcdStore
+from efface.index.reader import IndexReader
+from efface.index.writer import IndexHeap
+from efface.net.tcp import open_network
+from efface.node import roles
+from efface.node.context import BOARD_BYTES, Context
+from efface.node.databases import Databases
+from efface.serving.service import NodeService
+from efface.storage.disk import RealDisk
+
+log = logging.getLogger(__name__)
+
+
+async def run(context: Context) -> None:
+    config, me = context.config, context.me
+    databases = Databases(config.data)
+    if me.role == "log" and databases.is_condemned():
+        log.error("a control database is corrupt; fetching the log again")
+        databases.discard()
+    env = Environment(
+        config,
+        me,
+        context.boot,
+        await open_network(config, me),
+        RealDisk(config.data),
+        Board(mmap.mmap(context.board_fd, BOARD_BYTES), config.settings.workers),
+        lambda: time.time_ns() // 1_000_000,
+        databases.open,
+    )
+    # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.
+    gc.freeze()
+    gc.set_threshold(20_000, 20, 1000)
+    try:
+        await _run_role(context, env)
+    except Reboot as reason:
+        log.warning("restarting: %s", reason.args[0])
+        if reason.forget_log:
+            databases.condemn()
+
+
+async def _run_role(context: Context, env: Environment) -> None:
+    slot = context.me.slot
+    match context.me.role:
+        case "log":
+            store = EtcdStore(context.config)
+
+            def follow_control(state: ClusterState) -> None:
+                if state.control:
+                    store.use([state.nodes[name].member for name in state.control])
+
+            await roles.run_log(env, store, context.disk_is_current, follow_control)
+        case "steward":
+            await roles.run_steward(env)
+        case "store":
+            await roles.run_store(env, IndexHeap(context.arena_fd, slot, env.disk.run))
+        case "serve":
+            await roles.run_serve(env, lambda chunks: IndexReader(context.arena_fd, slot, chunks), _listen)
+
+
+@contextlib.asynccontextmanager
+async def _listen(service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
+    config = service.env.config
+    tls = public_context(config.folder) if config.settings.tls else None
+    server = await http.serve(service, config.me.host, config.me.port, tls, console.pages())
+
+    def replies() -> dict[str, float]:
+        series = 'efface_http_replies_total{{operation="{}",status="{}"}}'
+        return {series.format(*labels): count for labels, count in server.reply_counts().items()}
+
+    try:
+        yield replies
+    finally:
+        await server.drain()

@@ -1,0 +1,135 @@
+"""Each kind of process, put together from the rules. Production and the simulation both run these."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
+
+import msgspec
+
+from efface.control.calls import Stats
+from efface.control.environment import Environment
+from efface.control.log import Log
+from efface.control.mirror import Mirror
+from efface.control.state import ClusterState
+from efface.control.store import ControlStore
+from efface.erasure import book
+from efface.erasure.custodian import NodeCustodian
+from efface.erasure.custody import Custody
+from efface.erasure.inquiries import Inquiries
+from efface.erasure.ledger import Ledger, Tally
+from efface.etcd.calls import DiskRecovered
+from efface.gate.witness import serve_witness
+from efface.index.reader import Chunks, IndexReader
+from efface.index.writer import IndexHeap
+from efface.jobs.desk import JobDesk
+from efface.keys.data_key import DataKey, DataKeyHolder, GetDataKey
+from efface.keys.keeper import Keeper
+from efface.keys.vault import Vault
+from efface.net.rpc import Address
+from efface.node.calls import Usage
+from efface.oversight.health import Health
+from efface.oversight.overseer import Overseer
+from efface.proof.receipt import Signer
+from efface.serving.service import NodeService
+from efface.shard import upkeep
+from efface.shard.store import Store
+from efface.storage.cipher import Cipher
+from efface.storage.reader import ChunkReader, StoredChunk
+from efface.tasks import attempt, every, insist, together
+
+CHECKPOINT_S = 10.0
+
+
+def _report(env: Environment, *gauges: Callable[[], dict[str, float]]) -> None:
+    env.net.handle(Stats, lambda _: dict(env.metrics) | {name: v for some in gauges for name, v in some().items()})
+
+
+async def run_log(
+    env: Environment, store: ControlStore, disk_is_current: bool, on_state: Callable[[ClusterState], None]
+) -> None:
+    log = Log(env, store, disk_is_current)
+    _report(env, lambda: {"efface_log_position": log.state.position})
+
+    async def show_state() -> None:
+        on_state(log.state)
+
+    await together(every(1.0, show_state), log.run())
+
+
+async def run_steward(env: Environment) -> None:
+    config = env.config
+    await Mirror.open(env)  # the log process deals with a corrupt database before any other opens one
+    erasures = book.Book(env.open_database(book.DATABASE), config.cluster_id)
+    saved = erasures.last_checkpoint()
+    mirror = Mirror(env, ClusterState.decode(saved[0]) if saved else ClusterState())
+    ledger = Ledger(mirror.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
+    mirror.on_command.append(ledger.apply)
+    signer = Signer(config.cluster_id, config.cluster_signing_key, config.node_signing_key)
+    health, vault, keeper = Health(mirror), Vault(mirror), Keeper(mirror)
+    overseer, inquiries = Overseer(mirror, health, ledger, vault), Inquiries(mirror, ledger, signer, health.is_away)
+    supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
+
+    async def stats(_: Stats) -> dict[str, float]:
+        found = dict(env.metrics) | inquiries.gauges() | {"efface_cluster_healthy": float(overseer.describe().healthy)}
+        if used := await attempt(env.net.call(supervisor, Usage(), 1.5)):
+            found["efface_node_cpu_seconds_total"] = used.cpu_s
+            found |= {"efface_memory_bytes": used.memory_bytes, "efface_disk_bytes": used.disk_bytes}
+        return found
+
+    async def checkpoint() -> None:
+        nonlocal checkpointed
+        if checkpointed < mirror.state.position:
+            checkpointed = mirror.state.position
+            erasures.checkpoint(mirror.state.encode(), msgspec.msgpack.encode(ledger.tally))
+
+    async def once_booted() -> None:
+        await mirror.wait_until(lambda: mirror.booted)
+        await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
+        await together(keeper.run(), DataKeyHolder(mirror, vault).run(), NodeCustodian(mirror, ledger, signer).run())
+
+    env.net.handle(Stats, stats)
+    await together(mirror.run(), health.run(), overseer.run(), every(CHECKPOINT_S, checkpoint), once_booted())
+
+
+async def _data_key(env: Environment) -> DataKey:
+    return await insist(lambda: env.net.call(Address(env.node, "steward"), GetDataKey(), 5.0), 0.05)
+
+
+async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[bytes | None], Cipher] = Cipher) -> None:
+    key = await _data_key(env)
+    mirror = await Mirror.open(env)
+    store = Store(mirror, heap, make_cipher(key.key), key.folder)
+    custody, jobs = Custody(store), JobDesk(store)
+    _report(env, lambda: upkeep.gauges(store), jobs.gauges)
+    await together(mirror.run(), store.run(), custody.run(), upkeep.build_indexes(store), upkeep.sweep(store))
+
+
+class _ChunksOnceKeyed:
+    """A serving process answers as a witness, and from other nodes' replicas, before its own node has its key."""
+
+    reader: ChunkReader | None = None
+
+    def read(self, folder: str, locator: int) -> StoredChunk | None:
+        return self.reader.read(folder, locator) if self.reader else None
+
+
+async def run_serve(
+    env: Environment,
+    open_index: Callable[[Chunks], IndexReader],
+    listen: Callable[[NodeService], AbstractAsyncContextManager[Callable[[], dict[str, float]]]],
+) -> None:
+    """`listen` offers the service to clients while it is entered, and gives its own metrics."""
+    serve_witness(env)
+    mirror, chunks = await Mirror.open(env), _ChunksOnceKeyed()
+    service = NodeService(mirror, open_index(chunks))
+
+    async def fetch_key() -> None:
+        chunks.reader = ChunkReader(env.disk, Cipher((await _data_key(env)).key))
+
+    following = asyncio.ensure_future(together(mirror.run(), service.run(), fetch_key()))
+    try:
+        async with listen(service) as gauges:
+            _report(env, service.gauges, gauges)
+            await asyncio.shield(following)  # requests that are still being answered at a shutdown need the log
+    finally:
+        following.cancel()

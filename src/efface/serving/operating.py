@@ -1,0 +1,38 @@
+"""The cluster's members and its health."""
+
+from efface.api import schemas as s
+from efface.config.settings import Member
+from efface.control import commands as c
+from efface.control.placement import REPLICAS
+from efface.errors import Refused
+from efface.oversight.overseer import GetCluster
+from efface.serving.front import Front, not_found
+
+
+class Operating(Front):
+    async def cluster(self) -> s.Cluster:
+        return await self.ask_steward(GetCluster())
+
+    async def add_node(self, grant: s.Grant, request: s.NewNode) -> s.Empty:
+        member = Member(request.name, request.host, request.port, request.zone)
+        if not self.env.settings.tls and not member.is_loopback and self.env.config.me.is_loopback:
+            raise Refused(409, "loopback_cluster", "this cluster runs on loopback without TLS, so its nodes must too")
+        for name, node in self.state.nodes.items():
+            if (
+                name != member.name
+                and node.state != "removed"
+                and (node.member.host, node.member.port) == (member.host, member.port)
+            ):
+                raise Refused(409, "address_taken", f"{name} has that address")
+        await self.decide(c.AddNode(member, grant.id))
+        if self.state.nodes[member.name].member != member or self.state.nodes[member.name].leaving:
+            raise Refused(409, "name_taken", f"the name {member.name} has been used for another node")
+        return s.Empty()
+
+    async def remove_node(self, grant: s.Grant, name: str) -> s.Empty:
+        if (node := self.state.nodes.get(name)) is None:
+            raise not_found("node")
+        if node.started and not node.leaving and self.state.size <= REPLICAS:
+            raise Refused(409, "too_few_nodes", "the nodes left could not hold every replica; add one first")
+        await self.decide(c.Retire(name, grant.id))
+        return s.Empty()

@@ -1,0 +1,180 @@
+"""A store process's replicas: it applies the log to them, gives each its role, and routes calls to it."""
+
+import asyncio
+import inspect
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NoReturn, TypeVar
+
+from efface.control import archive
+from efface.control import commands as c
+from efface.control.mirror import Mirror
+from efface.control.model import Shard
+from efface.digests import unpack
+from efface.errors import Unavailable
+from efface.gate.gate import Gate, Verdict
+from efface.gate.witness import Announcer
+from efface.index.writer import IndexHeap
+from efface.shard import artifacts, calls, reads, records
+from efface.shard.door import Door
+from efface.shard.link import SILENT_S
+from efface.shard.primary import TICK_S, WRITABLE_S, Primary
+from efface.shard.replica import Replica
+from efface.shard.slice import Fittings, Slice
+from efface.shard.steering import heirs, steer
+from efface.storage.cipher import Cipher
+from efface.tasks import Signal, attempt, together
+
+T = TypeVar("T")
+ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
+Read = TypeVar("Read", bound=calls.Read[Any])
+
+HEIR_DELAY_S = 0.75
+
+
+class Store:
+    def __init__(self, mirror: Mirror, heap: IndexHeap, cipher: Cipher, folder: str) -> None:
+        self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
+        env = self.env
+        door = Door(self.state, archive.Tombstones(env.open_database(archive.DATABASE)))
+        self.fittings = Fittings(env, door, cipher, heap, folder, self._slice_changed)
+        numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
+        self.replicas = {number: Replica(mirror, self.fittings, number) for number in numbers}
+        self.primaries: dict[int, Primary] = {}
+        self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
+        self.index_due: dict[Slice, None] = {}
+        self.index_stirred = Signal()
+        self._roles_changed = Signal()
+        self._published: dict[int, Shard] = {}
+        self._announcer, self._gate = Announcer(env, self.state), Gate(mirror)
+        mirror.on_command.append(self._apply)
+        mirror.on_entry.append(self._publish)
+        self._publish()
+
+    async def run(self) -> None:
+        net = self.env.net
+        net.handle(calls.Replicate, lambda call: self.replicas[call.shard].replicate(call))
+        net.handle(calls.Fingerprints, lambda call: self.replicas[call.shard].fingerprints(call))
+        net.handle(calls.Buckets, lambda call: self.replicas[call.shard].buckets(call))
+        net.handle(calls.Marks, lambda call: self.replicas[call.shard].marks(call))
+        net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
+        net.handle(calls.Probe, self._probe)
+        self.as_primary(calls.WriteRecords, records.write_records)
+        self.as_primary(calls.Describe, records.describe)
+        self.as_primary(calls.WriteArtifacts, artifacts.write_artifacts)
+        self.as_primary(calls.AddSources, artifacts.add_sources)
+        self._as_reader(calls.GetRecord, reads.get_record, lambda _: None)
+        self._as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
+        self._as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
+        self._as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
+        self._as_reader(calls.Preview, reads.preview, lambda call: [calls.Reached() for _ in call.targets])
+        self._as_reader(calls.ListReached, reads.list_reached, lambda _: [])
+        await together(*map(self._live, self.replicas.values()))
+
+    def slices(self) -> list[tuple[Replica, Slice]]:
+        return [
+            (replica, held) for replica in self.replicas.values() if replica.open for held in replica.slices.values()
+        ]
+
+    # The log
+
+    def _apply(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Erase):
+            tenant = self.state.tenants[command.tenant]
+            for replica in filter(None, map(self.replicas.get, tenant.shards)):
+                if tenant.gone:
+                    replica.depart(command.tenant)
+                elif held := replica.slices.get(command.tenant):
+                    held.erase(unpack(command.digests))
+
+    def _publish(self) -> None:
+        for number, replica in self.replicas.items():
+            if self._published.get(number) is not replica.shard:
+                self._published[number] = replica.shard
+                replica.publish()
+        self.env.board.set_applied(self.env.me.slot, self.state.position)
+
+    def _slice_changed(self, held: Slice) -> None:
+        if held not in self.index_due and held.index.due:
+            self.index_due[held] = None
+            self.index_stirred.notify()
+
+    # Roles
+
+    async def _live(self, replica: Replica) -> NoReturn:
+        me = self.env.node
+        if me not in replica.shard.holders:  # an old disk may bring back a replica that was released
+            await self.env.disk.run(lambda: self.env.disk.remove_tree(replica.folder))
+        await replica.load()
+        while True:
+            if replica.needs_reload:
+                await replica.load()
+            elif replica.open and replica.shard.primary == me:
+                await self._lead(replica)
+            elif replica.open and me in heirs(replica.shard):
+                await self._stand_by(replica)
+            else:
+                await replica.changed.wait(60)
+
+    async def _lead(self, replica: Replica) -> None:
+        primary = Primary(replica, self._announcer)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(work) for work in (primary.run(), *(duty(primary) for duty in self.duties))]
+            self.primaries[replica.number] = primary
+            self._roles_changed.notify()
+            while primary.current:
+                await replica.changed.wait(60)
+            del self.primaries[replica.number]
+            self._roles_changed.notify()
+            for task in tasks:
+                task.cancel()
+
+    async def _stand_by(self, replica: Replica) -> None:
+        """Takes over when the primary has been silent. Ticks are counted, so that our own pause does not blame it."""
+        shard, me = replica.shard, self.env.node
+        patience_s = SILENT_S + HEIR_DELAY_S * heirs(shard).index(me)
+        heard, silent_s = replica.heard, 0.0
+        while replica.open and replica.shard is shard:
+            await replica.changed.wait(TICK_S)
+            heard, silent_s = replica.heard, (silent_s + TICK_S if replica.heard == heard else 0.0)
+            if silent_s >= patience_s and replica.open and replica.shard is shard:
+                claim = steer(replica.number, shard, me, self.state.min_disks, [shard.primary], [], [])
+                self.env.metrics["efface_failovers_total"] += 1
+                await attempt(self.mirror.propose(*filter(None, [claim])))
+
+    # Calls
+
+    async def _probe(self, call: calls.Probe) -> None:
+        await self.mirror.reach(call.position)
+        self.replicas[call.shard].require_open()
+
+    async def primary(self, shard: int, term: int, position: int) -> Primary:
+        await self.mirror.reach(position)
+        replica = self.replicas[shard]
+
+        def settled() -> bool:
+            return replica.shard.term != term or (shard in self.primaries and self.primaries[shard].term == term)
+
+        await self._roles_changed.until(settled, WRITABLE_S, f"the primary of shard {shard} is loading")
+        if replica.shard.term != term:
+            raise Unavailable(f"shard {shard} has a newer primary")
+        return self.primaries[shard]
+
+    def as_primary(self, kind: type[ToPrimary], handler: Callable[[Primary, ToPrimary], Awaitable[Any]]) -> None:
+        async def handle(call: ToPrimary) -> Any:
+            return await handler(await self.primary(call.shard, call.term, call.position), call)
+
+        self.env.net.handle(kind, handle)
+
+    def _as_reader(self, kind: type[Read], read: Callable[[Slice, Read], Any], empty: Callable[[Read], Any]) -> None:
+        async def handle(call: Read) -> Any:
+            await self.mirror.reach(call.position)
+            if self._gate.check(self.state.tenants[call.tenant], call.shard) is not Verdict.OPEN:
+                raise Unavailable(f"the replica of shard {call.shard} on {self.env.node} is not in sync")
+            replica = self.replicas[call.shard]
+            if (held := replica.slices.get(call.tenant)) is None:
+                return empty(call)
+            with replica.guard(call.tenant):
+                answer = read(held, call)
+                return await answer if inspect.isawaitable(answer) else answer
+
+        self.env.net.handle(kind, handle)

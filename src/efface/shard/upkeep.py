@@ -1,0 +1,66 @@
+"""A store's background work: building indexes, and removing what is dead or replaced by a deadline."""
+
+import asyncio
+from typing import NoReturn
+
+from efface.shard.purge import purge
+from efface.shard.slice import STEP_ITEMS, Slice
+from efface.shard.store import Store
+from efface.tasks import attempt, every
+
+SWEEP_S = 60.0
+
+
+async def build_indexes(store: Store) -> NoReturn:
+    """One step for each slice in turn, so that a large build keeps no small one waiting."""
+    while True:
+        if not store.index_due:
+            await store.index_stirred.wait(60)
+        for held in list(store.index_due):
+            if not held.closed and not held.upkeep.locked():
+                async with held.upkeep:
+                    await held.index.maintain()
+            if held.closed or not held.index.due:
+                del store.index_due[held]
+        await asyncio.sleep(0.01 if all(held.upkeep.locked() for held in store.index_due) else 0)
+
+
+async def sweep(store: Store) -> NoReturn:
+    """Erasures ask for their own purge. This one takes old versions, and whatever an old disk has brought back."""
+
+    async def sweep_slice(held: Slice) -> None:
+        with store.replicas[held.shard].guard(held.tenant):
+            while not held.closed and (keys := held.shelf.sparse_keys(8 * STEP_ITEMS)):
+                for at in range(0, len(keys), STEP_ITEMS):
+                    held.admit(held.export([key for key in keys[at : at + STEP_ITEMS] if key in held.catalog.heads]))
+                    await asyncio.sleep(0)
+            await purge(held)
+
+    async def step() -> None:
+        for replica, held in store.slices():
+            erased_since = store.state.tenants[held.tenant].erased_at > positions[0]  # then its erasure will ask
+            if replica.open and not erased_since and (held.catalog.doomed or held.shelf.dirty):
+                await attempt(sweep_slice(held))
+        for replica in store.replicas.values():
+            for tenant in list(replica.departed):
+                if store.state.tenants[tenant].erased_at <= positions[0]:
+                    await replica.destroy_departed(tenant)
+        positions[0] = store.state.position
+
+    positions = [store.state.position]
+    await asyncio.sleep(1.0)
+    await every(SWEEP_S, step)
+
+
+def gauges(store: Store) -> dict[str, float]:
+    catalogs = [held.catalog for _, held in store.slices()]
+    led = [held.catalog for replica, held in store.slices() if replica.number in store.primaries]
+    return {
+        "efface_records": sum(catalog.records for catalog in catalogs),
+        "efface_chunks": sum(catalog.chunks for catalog in catalogs),
+        "efface_artifacts": sum(catalog.artifacts for catalog in catalogs),
+        'efface_lineage_bytes{where="memory"}': sum(catalog.lineage_bytes() for catalog in catalogs),
+        'efface_lineage_bytes{where="disk"}': sum(catalog.lineage_disk_bytes for catalog in catalogs),
+        "efface_jobs_waiting": sum(len(catalog.waiting) for catalog in led),
+        "efface_primaries": len(store.primaries),
+    }
