@@ -37,6 +37,9 @@ FUSED = f"""SELECT id, min(body) AS body, min(subject) AS subject, -sum(1 / (60 
 CANDIDATES = {"vector": NEAREST, "keyword": MATCHING, "hybrid": FUSED}
 GATED = """SELECT id, body FROM ({}) c WHERE NOT EXISTS (SELECT FROM tombstone t WHERE t.subject = c.subject)
     ORDER BY cost LIMIT 10"""
+WARM_UP_RUNS = 2
+LARGEST_SCAN_ROWS = 5000
+LARGEST_TRIAL_ROWS = 150_000  # Larger tenants take the design that won at this size, as trials on them take minutes.
 PLANNER_OFF = ("seqscan", "hashjoin", "mergejoin", "material")
 
 
@@ -46,12 +49,13 @@ class Design:
     size: int = 0  # Lists for each square root of the rows, or links for each node.
 
     def index(self, tenant: int, rows: int, column: str) -> str:
-        shape = f"lists={int(self.size * rows**0.5)}" if self.method == "ivfflat" else f"m={self.size}"
+        lists, links = f"lists={int(self.size * rows**0.5)}", f"m={self.size}, ef_construction=128"
+        shape = lists if self.method == "ivfflat" else links
         create = f"CREATE INDEX near_{tenant} ON chunk_{tenant} USING {self.method} (v {column}_ip_ops) WITH ({shape})"
         return f"DROP INDEX IF EXISTS near_{tenant};" + ("" if self.method == "scan" else create)
 
 
-DESIGNS = [Design("scan"), *(Design("ivfflat", lists) for lists in (1, 2, 4)), Design("hnsw", 8), Design("hnsw", 16)]
+DESIGNS = [Design("scan"), *(Design("ivfflat", lists) for lists in (2, 4)), *(Design("hnsw", m) for m in (8, 12, 16))]
 
 
 class Peer:
@@ -130,55 +134,62 @@ class Peer:
     def choose(self, band: Band) -> Design:
         """The design with the least server CPU a search, at the recall floor, on the band's typical tenant."""
         trial, costs_us = band.typical(), {}
-        for design in DESIGNS:
+        rows = self.corpus.rows(trial.tenants[0])
+        for design in DESIGNS if rows <= LARGEST_SCAN_ROWS else DESIGNS[1:]:
             self.build(trial, design)
             effort = trial.least_effort(self.searcher, RECALL_FLOOR)
             if trial.recall(self.searcher, effort) >= RECALL_FLOOR:
                 session = Session(self, trial, effort, "vector")
                 costs_us[design] = min(session.cost_us(trial) for _ in range(3))
-                rows = self.corpus.rows(trial.tenants[0])
                 click.echo(f"{rows} rows, {design}: effort {effort}, {costs_us[design]:.0f} us", err=True)
         return min(costs_us, key=costs_us.__getitem__)
 
     def searcher(self, band: Band, effort: int) -> Search:
         return Session(self, band, effort, "vector").search
 
-    def measure(self, bands: list[Band], mode: str, seconds: float, seed: int) -> dict[str, float]:
-        """Two closed-loop clients for each core, so that the server is never idle."""
+    def measure(self, bands: list[Band], mode: str, seconds: float, runs: int) -> list[dict[str, float]]:
+        """Two closed-loop clients for each core, so that the server is never idle.
+
+        The connections last through the warm-up and all runs. A new backend must make its plans, and takes page faults
+        on the shared buffers, which a long-lived pool would not pay for.
+        """
         fork, count = multiprocessing.get_context("fork"), 2 * self.cores
         barrier, results = fork.Barrier(count + 1, timeout=600), fork.Queue()
 
         def client(index: int) -> None:
             sessions = {band.tenants: Session(self, band, band.effort, mode) for band in bands}
             session_of = [session for tenants, session in sessions.items() for _ in tenants]
-            queries, took = self.corpus.queries(seed * count + index), []
-            for tenant, session in enumerate(session_of):  # Plans are made before the clock starts.
+            queries = self.corpus.queries(index)
+            for tenant, session in enumerate(session_of):
                 session.search(tenant, *next(queries)[1:])
-            barrier.wait()
-            end = time.monotonic() + seconds
-            for tenant, vector, words in queries:
-                if (began := time.monotonic()) > end:
-                    break
-                session_of[tenant].search(tenant, vector, words)
-                took.append(time.monotonic() - began)
-            results.put(took)
-            barrier.wait()
+            for _ in range(WARM_UP_RUNS + runs):
+                barrier.wait()
+                took, end = [], time.monotonic() + seconds
+                for tenant, vector, words in queries:
+                    if (began := time.monotonic()) > end:
+                        break
+                    session_of[tenant].search(tenant, vector, words)
+                    took.append(time.monotonic() - began)
+                results.put(took)
             barrier.wait()
 
-        clients = [fork.Process(target=client, args=(index,)) for index in range(count)]
+        def one_run() -> dict[str, float]:
+            barrier.wait()
+            cpu_s = -self.server.cpu_s()
+            took = np.concatenate([results.get(timeout=600) for _ in clients])
+            cpu_s += self.server.cpu_s()
+            p50_ms, p99_ms = (np.percentile(took, [50, 99]) * 1000).round(2).tolist()
+            per_s = round(len(took) / seconds)
+            return {"per_cpu_s": round(len(took) / cpu_s), "per_s": per_s, "p50_ms": p50_ms, "p99_ms": p99_ms}
+
+        clients = [fork.Process(target=client, args=(index,), daemon=True) for index in range(count)]
         for process in clients:
             process.start()
+        measured = [one_run() for _ in range(WARM_UP_RUNS + runs)]
         barrier.wait()
-        cpu_s = -self.server.cpu_s()
-        barrier.wait()
-        cpu_s += self.server.cpu_s()
-        barrier.wait()
-        took = np.concatenate([results.get() for _ in clients])
         for process in clients:
             process.join()
-        p50_ms, p99_ms = (np.percentile(took, [50, 99]) * 1000).round(2).tolist()
-        per_s = round(len(took) / seconds)
-        return {"per_cpu_s": round(len(took) / cpu_s), "per_s": per_s, "p50_ms": p50_ms, "p99_ms": p99_ms}
+        return measured[WARM_UP_RUNS:]
 
 
 class Session:
@@ -237,7 +248,8 @@ def main(dim, chunks, seconds, runs, cores, column, modes, port, prefix):
     with running(prefix.resolve(), port, server_cores) as server:
         peer, bands = Peer(server, corpus, column, cores), corpus.bands()
         load_s = peer.load()
-        designs = [peer.choose(band) for band in bands]
+        designs = [peer.choose(band) for band in bands if corpus.rows(band.tenants[0]) <= LARGEST_TRIAL_ROWS]
+        designs = designs[:1] * (len(bands) - len(designs)) + designs
         load_s += sum(map(peer.build, bands, designs))
         result = {"peer": "postgresql", "dim": dim, "chunks": corpus.workload.chunks, "column": column}
         result |= {"chunks_loaded_per_s": round(corpus.workload.chunks / load_s), "recall": tune(bands, peer.searcher)}
@@ -249,8 +261,7 @@ def main(dim, chunks, seconds, runs, cores, column, modes, port, prefix):
             peer.load_words()
         peer.each([0], lambda db, _: db.execute("CHECKPOINT"))
         for mode in modes:
-            peer.measure(bands, mode, seconds, seed=0)  # Warms the buffers.
-            measured = [peer.measure(bands, mode, seconds, seed) for seed in range(1, runs + 1)]
+            measured = peer.measure(bands, mode, seconds, runs)
             result[mode] = {"per_cpu_s": statistics.median(run["per_cpu_s"] for run in measured), "runs": measured}
             click.echo(f"{mode}: {measured}", err=True)
     click.echo(json.dumps(result))

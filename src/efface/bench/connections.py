@@ -5,6 +5,7 @@ breaks is sent again, as any client would; it keeps its due time, so the delay c
 """
 
 import asyncio
+import contextlib
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -17,7 +18,7 @@ from efface.client.access import Node
 
 TIME_OUT_S = 2.0
 TIMED_OUT = 0  # In place of an HTTP status.
-RECONNECT_S = 0.5
+RECONNECT_S = 0.2
 
 
 class Call(Struct, gc=False):
@@ -139,15 +140,11 @@ class Pool:
     async def _keep_one(self, lanes: Lanes) -> None:
         loop, node = asyncio.get_running_loop(), lanes.node
         while True:
-            try:
+            with contextlib.suppress(OSError):
                 async with asyncio.timeout(TIME_OUT_S):
                     transport, connection = await loop.create_connection(
                         lambda: Connection(self, lanes), node.host, node.port, ssl=node.tls
                     )
-            except OSError:
-                await asyncio.sleep(RECONNECT_S)
-                continue
-            try:
-                await connection.closed.wait()
-            finally:
-                transport.abort()
+                with contextlib.closing(transport):
+                    await connection.closed.wait()
+            await asyncio.sleep(RECONNECT_S)

@@ -1,0 +1,60 @@
+"""Every request is settled exactly once, whatever its node does."""
+
+import asyncio
+import time
+
+import pytest
+
+from efface.bench import connections
+from efface.bench.connections import TIMED_OUT, Call, Pool
+from efface.client.access import find_nodes
+
+CALLS = 40
+
+
+async def answers(reader, writer):
+    while request := await reader.readline():
+        writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(request), request[:1]))
+        await asyncio.sleep(0.001)
+        writer.write(request[1:])
+
+
+async def hangs_up(reader, writer):
+    await reader.readline()
+    writer.close()
+
+
+async def stays_silent(reader, writer):
+    await reader.read()
+
+
+async def outcomes(behaviours, route):
+    servers = [await asyncio.start_server(behaviour, "127.0.0.1") for behaviour in behaviours]
+    urls = [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
+    settled = []
+    pool = Pool(
+        find_nodes(None, urls, "token", None), [route], lambda call, *reply: settled.append((call.request, *reply))
+    )
+    keepers = pool.keep_connected(per_node=2)
+    await asyncio.sleep(0.1)
+    for number in range(CALLS):
+        pool.send(Call(b"%02d\n" % number, 0, time.monotonic()))
+    while len(settled) < CALLS:
+        await asyncio.sleep(0.01)
+        pool.sweep()
+    for keeper in keepers:
+        keeper.cancel()
+    for server in servers:
+        server.close()
+    return sorted(settled)
+
+
+async def test_a_request_whose_connection_breaks_is_answered_elsewhere(monkeypatch):
+    monkeypatch.setattr(connections, "TIME_OUT_S", 60)
+    assert await outcomes([hangs_up, answers], [0, 1]) == [(b"%02d\n" % n, 200, b"%02d\n" % n) for n in range(CALLS)]
+
+
+@pytest.mark.parametrize("behaviour", [stays_silent, hangs_up])
+async def test_requests_that_no_node_answers_time_out(monkeypatch, behaviour):
+    monkeypatch.setattr(connections, "TIME_OUT_S", 0.3)
+    assert await outcomes([behaviour], [0]) == [(b"%02d\n" % n, TIMED_OUT, b"") for n in range(CALLS)]
