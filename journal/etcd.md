@@ -24,7 +24,7 @@ What remains is the election. Copies of a request race each other, so a failed s
 position: if it is ours, the append reports success, even when the tip has moved on since.
 
 The first version asked each member only once in the membership calls. The first repair that we timed lost 2 s of its
-2.8 s to one proposal dropped in an election. With the same resending, a repair takes 1.0 s.
+2.8 s to one proposal that got no answer. With the same resending, a repair takes 1.0 s.
 
 A calm append takes 4.3 to 5.1 ms, and a follower on another node has the entry as soon as the writer has its reply
 (4.4 to 4.9 ms after the start). An entry of 1 MiB takes about 140 ms.
@@ -35,6 +35,9 @@ Entries never change, so a serializable read from any member is right, and works
 can be wrong, so an empty answer is checked against the other members. Once a majority has said so, the rest get
 30 ms; waiting for a frozen one would add the whole time-out to every read. A watch delivers entries, and is believed
 for one second of silence.
+
+Pages shrink when a read times out, in case they were too large. At first any failed or abandoned request halved them,
+so one dead member brought catch-up down to an entry a request. A test that restarts all members showed it.
 
 One limit is etcd's: a member that restarts without a majority serves no client at all, not even these reads.
 

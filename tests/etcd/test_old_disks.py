@@ -265,8 +265,8 @@ async def test_a_rotten_value_is_never_served_and_its_member_is_made_anew(three,
     monkeypatch.setattr(upkeep, "INSPECT_EVERY_S", 0)
     await three.start()
     store = three.open_store(node)
-    await eventually(lambda: store.read(0))
-    assert await store.read(0) == three.entries
+    await eventually(lambda: store.read(1))
+    assert await store.read(1) == three.entries[1:]
     await check_made_anew(three, node, identity)
 
 

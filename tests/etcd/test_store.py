@@ -107,6 +107,19 @@ async def test_the_log_goes_on_when_the_own_member_led_and_is_gone(three, number
     await three.check_holds_everything(leader)
 
 
+async def test_a_dead_first_choice_does_not_shrink_the_pages(three):
+    for _ in range(40):
+        await three.append()
+    dead, *alive = three.nodes
+    for node in alive:
+        await three.check_holds_everything(node)
+    await dead.kill()
+    store = three.open_store(dead)
+    for _ in range(8):
+        assert await store.read(three.tip.position) == []  # each of these asks the dead member too
+    assert len(await store.read(0)) >= 16
+
+
 async def test_a_read_finds_an_entry_that_only_one_leaderless_member_has(three):
     behind, gone, holder = three.nodes
     await behind.kill()

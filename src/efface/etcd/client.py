@@ -145,7 +145,13 @@ class EtcdStore(ControlStore):
         await self._gateway.close()
 
     async def _read(self, after: int) -> _Page:
-        _, page = await first_answer(self._urls(), lambda url: self._page(url, after), READ_HEDGE_S, TIMEOUT_S)
+        started = self._loop.time()
+        try:
+            _, page = await first_answer(self._urls(), lambda url: self._page(url, after), READ_HEDGE_S, TIMEOUT_S)
+        except Unavailable:
+            if self._loop.time() - started > TIMEOUT_S / 2:  # the page may have been too large to arrive in time
+                self._page_entries = max(1, self._page_entries // 4)
+            raise
         if not page.entries:
             page = await self._second_opinion(page.url, after) or page
         self._prefer(page.url)
@@ -184,11 +190,7 @@ class EtcdStore(ControlStore):
             "limit": self._page_entries,
             "serializable": True,
         }
-        try:
-            answer = await self._gateway.post(url, "kv/range", request, Ranged, TIMEOUT_S)
-        except (Unavailable, asyncio.CancelledError):
-            self._page_entries = max(1, request["limit"] // 2)  # the page may have been too large to arrive in time
-            raise
+        answer = await self._gateway.post(url, "kv/range", request, Ranged, TIMEOUT_S)
         entries = [(tip.position, entry) for tip, entry in (unpack(pair.value) for pair in answer.kvs)]
         if entries:
             fitting = PAGE_BYTES // max(len(pair.value) for pair in answer.kvs)
