@@ -6,7 +6,7 @@ import msgspec
 
 from efface.digests import DIGEST_BYTES
 from efface.index.hits import encode_hit_lines, make_hit
-from efface.index.kernel import ffi, lib
+from efface.index.kernel import lib
 from efface.index.terms import label_tag, meta_tags, words
 from efface.items import Body, Head, Kind, record_detail
 
@@ -32,20 +32,14 @@ class Batch:
         tags = _tags(entries)
         text = b"\xff".join([*[words(chunk.text) for chunk in chunks], b""])
         hits = _hit_lines(entries) if resident else b""
-        self._arrays = {
-            "keys": ffi.from_buffer(keys),
-            "is_artifact": ffi.from_buffer(bytes([head.kind != Kind.RECORD for head, _, _ in entries])),
-            "has_vector": ffi.from_buffer(bytes([bool(chunk.vector) for chunk in chunks])),
-            "vectors": ffi.from_buffer(b"".join(vectors)),
-            "tags": ffi.from_buffer(b"".join(tags)),
-            "hits": ffi.from_buffer(hits),
-            "words": ffi.from_buffer(text),
-            "chunk_counts": ffi.new("uint32_t[]", [len(body.chunks) for _, body, _ in entries]),
-            "tag_counts": ffi.new("uint32_t[]", [len(some) // DIGEST_BYTES for some in tags]),
-            "locators": ffi.new("uint64_t[]", locators),
-        }
-        sizes = {"items": len(entries), "rows": self.rows, "hits_bytes": len(hits), "words_bytes": len(text)}
-        self.pointer = ffi.new("Batch *", {**self._arrays, **sizes, "dim": self.dim, "resident": resident})
+        self.arguments = (  # as `ix_add` takes them
+            *(len(entries), self.rows, self.dim, keys),
+            bytes([head.kind != Kind.RECORD for head, _, _ in entries]),
+            [len(body.chunks) for _, body, _ in entries],
+            *(b"".join(tags), [len(some) // DIGEST_BYTES for some in tags], locators),
+            *(bytes([bool(chunk.vector) for chunk in chunks]), b"".join(vectors)),
+            *(text, len(text), hits, len(hits)),
+        )
 
 
 def _hit_lines(entries: Sequence[Entry]) -> bytes:

@@ -19,11 +19,12 @@ STEP_BYTES = 2 << 20  # about what can be copied or wiped in half a millisecond
 STEP_ITEMS = 1000
 
 _LEAST_TRAINED_ROWS = 1024
-_LEAST_TRAINED_BYTES = 96 << 10  # Codes smaller than this are scanned faster than they are routed.
-_LISTS_A_ROOT = 2.0
+_LEAST_TRAINED_BYTES = 56 << 10  # Codes smaller than this are scanned faster than they are routed.
 _SAMPLE_ROWS_A_LIST = 32
 _TRAINING_ROUNDS = 5
-_RECALIBRATE_AFTER = 0.25  # of the rows added or removed
+_RETRAIN_AFTER = 2  # times as many rows added or removed as were trained on
+_RECALIBRATE_AFTER = 1 / 3  # of the present rows
+_MOST_STRAY_SHARE = 0.125
 _CATCH_UP_ROUNDS = 8
 
 _RUNS_A_MERGE = 4
@@ -52,7 +53,7 @@ class Part:
         """Returns the first row of each item."""
         firsts = ffi.new("uint32_t[]", len(batch.keys))
         vectors = self.shared.vectors
-        self._replace_runs([], lib.ix_add(self._writer, self.shared, batch.pointer, firsts))
+        self._replace_runs([], lib.ix_add(self._writer, self.shared, firsts, *batch.arguments))
         self._count_changes(self.shared.vectors - vectors)
         first_rows: list[int] = ffi.unpack(firsts, len(batch.keys))
         return first_rows
@@ -104,12 +105,22 @@ class Part:
         rows = self.shared.vectors
         if rows < _LEAST_TRAINED_ROWS or rows * (4 + max(dim, 32) // 2) < _LEAST_TRAINED_BYTES:
             return 1
-        return 16 * math.ceil(_LISTS_A_ROOT * math.sqrt(rows) / 16)
+        # Wide centroids cost more to train and to consult, so there are fewer of them.
+        return 16 * math.ceil((3 if dim <= 128 else 2) * math.sqrt(rows) / 16)
 
     def needs_training(self, dim: int) -> bool:
         if self.shared.list_count <= 1:
             return self._lists_wanted(dim) > 1
-        return bool(self._changes_since_training >= self._trained_rows or self.shared.vectors < self._trained_rows / 3)
+        rows = self.shared.vectors
+        drifted = (
+            self.shared.strays > max(_LEAST_TRAINED_ROWS / 2, _MOST_STRAY_SHARE * rows)
+            and self._changes_since_training > _MOST_STRAY_SHARE * rows
+        )
+        return bool(
+            drifted
+            or self._changes_since_training >= _RETRAIN_AFTER * self._trained_rows
+            or rows < self._trained_rows / 3
+        )
 
     async def train(self, dim: int, run: Run) -> None:
         writer, shared, lists = self._writer, self.shared, self._lists_wanted(dim)

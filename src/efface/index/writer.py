@@ -19,6 +19,7 @@ from efface.items import Item
 
 T = TypeVar("T")
 
+_PART_ROWS = lib.PART_ROWS
 _BATCH_ROWS = 4096
 _BATCH_TEXT_CHARS = 2 << 20
 _PATIENCE_POLLS, _POLL_S = 200, 0.001  # for a reader, which then has to start its search again
@@ -80,7 +81,7 @@ class SliceIndex:
 
     def _add(self, batch: Batch) -> None:
         self._dim = batch.dim
-        part = next((part for part in self._parts if part.shared.taken + batch.rows <= lib.PART_ROWS), None)
+        part = next((part for part in self._parts if part.shared.taken + batch.rows <= _PART_ROWS), None)
         if part is None:
             self._parts.append(part := Part(self._writer))
         firsts = part.add_hidden(batch)
@@ -170,7 +171,7 @@ class SliceIndex:
     async def _run_holding_blocks(self, work: Callable[[], T]) -> T:
         self._blocks_in_use += 1
         try:
-            result = await self._run(work)
+            result = await self._run(partial(_while_mapped, self._arena, work))
         except Exception:  # Not on cancellation, when the thread may still be running.
             self._blocks_in_use -= 1
             raise
@@ -249,7 +250,7 @@ class SliceIndex:
             await asyncio.sleep(0)
 
     def _wipe(self) -> Iterator[None]:
-        lib.ix_revoke(self._writer, lib.ix_mark(self._writer))
+        lib.ix_revoke_for_good(self._writer)
         parts, self._parts = self._parts, []
         for part in parts:
             part.retire_index()
@@ -262,6 +263,11 @@ class SliceIndex:
         if not self._blocks_in_use:
             for _ in self._wipe():
                 await asyncio.sleep(0)
+
+
+def _while_mapped(arena: Pointer, work: Callable[[], T]) -> T:
+    """Holds the mapping for a thread, which may outlive everything else that does."""
+    return work()
 
 
 def _batches(entries: list[Entry]) -> Iterator[list[Entry]]:

@@ -14,6 +14,7 @@ enum { SEARCH_RANKED = -1, SEARCH_NO_SLICE = -2 };
 typedef struct {
     float by_kth, by_best, constant;
     uint32_t mean_rows; /* how many rows this makes a typical search scan */
+    float least_fit;    /* a new row is a stray if no centroid has this cosine with it */
 } Rule;
 
 /* Rows that share one set of centroids. A slice gets another part for every PART_ROWS rows. */
@@ -23,6 +24,7 @@ typedef struct {
     uint32_t live;
     uint32_t on_disk; /* taken rows that have no payload */
     uint32_t vectors; /* entries in the lists */
+    uint32_t strays;  /* entries in the last list */
     uint32_t list_count;
     uint32_t high_water, first_free;
 } Part;
@@ -31,17 +33,6 @@ typedef struct {
     uint64_t count;
     Offset runs[];
 } Runs;
-
-/* Items to add. Each array runs over the items, or over all their chunks. */
-typedef struct {
-    uint32_t items, rows, dim, resident;
-    const char *keys, *is_artifact, *has_vector, *vectors, *tags;
-    const uint32_t *chunk_counts, *tag_counts;
-    const uint64_t *locators;
-    const char *hits;  /* each ends with a newline */
-    const char *words; /* each ends with 0xFF, which UTF-8 never holds */
-    uint64_t hits_bytes, words_bytes;
-} Batch;
 
 /* A search's best rows by one measure, best first. */
 typedef struct {
@@ -85,9 +76,13 @@ uint64_t ix_retired_bytes(const Writer *writer);
 uint64_t ix_mark(Writer *writer);
 int ix_readers_before(Writer *writer, uint64_t mark);
 void ix_revoke(Writer *writer, uint64_t mark);
+void ix_revoke_for_good(Writer *writer);
 
 /* rows.c */
-Offset ix_add(Writer *writer, Part *part, const Batch *batch, uint32_t *firsts);
+Offset ix_add(Writer *writer, Part *part, uint32_t *firsts, uint32_t items, uint32_t rows, uint32_t dim,
+              const char *keys, const char *is_artifact, const uint32_t *chunk_counts, const char *tags,
+              const uint32_t *tag_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
+              const char *words, uint64_t words_bytes, const char *hits, uint64_t hits_bytes);
 void ix_switch(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, int live);
 void ix_count_swap(Writer *writer);
 void ix_release(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count);
@@ -97,6 +92,7 @@ uint32_t ix_evict(Writer *writer, Part *part, uint32_t from, uint32_t count);
 uint32_t ix_sweep_lists(Writer *writer, Part *part, uint32_t from, uint64_t limit_bytes);
 uint32_t ix_transfer(Writer *writer, Part *part, Offset table, uint32_t *done);
 void ix_publish_lists(Writer *writer, Part *part, Offset table);
+Rule ix_rule(Writer *writer, Offset table);
 void ix_set_rule(Writer *writer, Offset table, Rule rule);
 
 /* training.c */

@@ -66,7 +66,7 @@ uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t co
         List list = table->lists[index];
         const Line *blocks = at(writer->arena, list_blocks(list));
         uint32_t length = list_length(list);
-        if (table->count > 1) orphans += !centroid_is_mean(table, index, blocks, width);
+        if (index < table->count - 1) orphans += !centroid_is_mean(table, index, blocks, width);
         if (!list) continue;
         for (uint32_t i = 0; i < length; i++)
             orphans += !explained(rows_in(writer, part), blocks[i / LANES * lines].lane[i % LANES] >> FACTOR_BITS, excused, seen);

@@ -113,7 +113,23 @@ struct Writer {
     uint32_t bucket;
     Retired *retired;
     uint64_t retired_from, retired_to, retired_room, retired_bytes;
+    uint64_t unseen_until; /* no reader can see a block retired up to this epoch, whatever the pins say */
 };
+
+/* Items to add. Each array runs over the items, or over all their chunks. */
+typedef struct {
+    uint32_t items, rows, dim;
+    const char *keys, *is_artifact;
+    const uint32_t *chunk_counts;
+    const char *tags;
+    const uint32_t *tag_counts;
+    const uint64_t *locators;
+    const char *has_vector, *vectors;
+    const char *words; /* each chunk's end with 0xFF, which UTF-8 never holds */
+    uint64_t words_bytes;
+    const char *hits; /* a line for each chunk, or nothing if the rows are to be read from disk */
+    uint64_t hits_bytes;
+} Batch;
 
 uint64_t hash_bytes(const char *bytes, size_t length, uint64_t seed);
 uint32_t bucket_of(const Header *header, uint32_t shard, const char *tenant);
@@ -143,9 +159,10 @@ static inline List make_list(Offset blocks, uint32_t count) { return blocks / LI
 static inline Offset list_blocks(List list) { return (list >> 24) * LINE; }
 static inline uint32_t list_length(List list) { return list & 0xFFFFFF; }
 
-/* With one list there is no centroid to consult, and every search scans it whole. */
+/* The last list has no centroid, and every search scans it. It holds the strays: rows unlike anything that the
+   centroids were trained on, which no search could be routed to. A small part has no other list. */
 typedef struct {
-    uint32_t count, padding[3];
+    uint32_t count;
     Rule rule;
     List lists[]; /* then, for each, how many of its first rows its centroid is the mean of; then the centroids */
 } Table;
@@ -181,9 +198,10 @@ float estimate_window(float score, uint32_t width);
 
 enum { ASSIGNED_AT_ONCE = 4 };
 void scan_rows(const Line *blocks, uint32_t block_count, uint32_t width, const Probe *probe, float floor, float *scores,
-               uint16_t *passed);
+               uint16_t *passed, const Line *ahead);
 void scan_centroids(const Line *centroids, uint32_t count, uint32_t width, const Probe *probe, float *cosines);
-void nearest_centroids(const Line *centroids, uint32_t count, uint32_t width, const Probe *probes, uint32_t *nearest);
+void nearest_centroids(const Line *centroids, uint32_t count, uint32_t width, const Probe *probes, float least_fit,
+                       uint32_t *nearest);
 
 Offset new_table(Writer *writer, uint32_t count);
 void assign_rows(const Table *table, uint32_t width, const Span *spans, uint32_t span_count, uint32_t *homes);

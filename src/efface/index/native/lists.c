@@ -8,13 +8,13 @@ static uint32_t width_of(const Writer *writer) { return padded(writer->slice->di
 static uint64_t list_bytes(uint32_t count, uint32_t width) { return (uint64_t)blocks_for(count) * row_lines(width) * LINE; }
 
 static void average(Writer *writer, Table *table, uint32_t index) {
-    if (table->count == 1) return;
+    if (index == table->count - 1) return;
     float sum[MAX_DIM];
     List list = table->lists[index];
     sum_rows(at(writer->arena, list_blocks(list)), list_length(list), width_of(writer), sum);
     /* In place: a reader that sees half of the old centroid and half of the new is only routed by their blend. */
     encode_centroid(sum, width_of(writer), table_centroids(table, table->count), index);
-    table_averaged(table, table->count)[index] = list_length(list);
+    STORE(table_averaged(table, table->count)[index], list_length(list));
 }
 
 Offset new_table(Writer *writer, uint32_t count) {
@@ -32,11 +32,11 @@ void assign_rows(const Table *table, uint32_t width, const Span *spans, uint32_t
         for (uint32_t index = span->from; index < span->to; index++) {
             probe_from_row(span->blocks, index, width, probes + waiting++);
             if (waiting < ASSIGNED_AT_ONCE) continue;
-            nearest_centroids(table_centroids(table, table->count), table->count, width, probes, homes);
+            nearest_centroids(table_centroids(table, table->count), table->count, width, probes, table->rule.least_fit, homes);
             homes += waiting, waiting = 0;
         }
     if (!waiting) return;
-    nearest_centroids(table_centroids(table, table->count), table->count, width, probes, nearest);
+    nearest_centroids(table_centroids(table, table->count), table->count, width, probes, table->rule.least_fit, nearest);
     memcpy(homes, nearest, waiting * sizeof *homes);
 }
 
@@ -74,12 +74,18 @@ static uint32_t distribute(Writer *writer, Table *table, bool published, const S
     return total;
 }
 
+static void count_strays(Writer *writer, Part *part) {
+    const Table *table = at(writer->arena, part->lists);
+    part->strays = part->lists ? list_length(table->lists[table->count - 1]) : 0;
+}
+
 void add_vectors(Writer *writer, Part *part, const Line *blocks, uint32_t count) {
     if (!part->lists) {
         part->list_count = 1;
         STORE(part->lists, new_table(writer, 1));
     }
     part->vectors += distribute(writer, at(writer->arena, part->lists), true, &(Span){blocks, 0, count}, 1);
+    count_strays(writer, part);
 }
 
 /* Copies to an unpublished table the rows that the part's lists have gained since `done`. May run beside adds. */
@@ -99,12 +105,14 @@ uint32_t ix_transfer(Writer *writer, Part *part, Offset offset, uint32_t *done) 
     return moved;
 }
 
+Rule ix_rule(Writer *writer, Offset table) { return ((Table *)at(writer->arena, table))->rule; }
 void ix_set_rule(Writer *writer, Offset table, Rule rule) { ((Table *)at(writer->arena, table))->rule = rule; }
 
 void ix_publish_lists(Writer *writer, Part *part, Offset table) {
     Table *old = at(writer->arena, part->lists);
     part->list_count = table ? ((Table *)at(writer->arena, table))->count : 0;
     STORE(part->lists, table);
+    count_strays(writer, part);
     for (uint32_t index = 0; index < old->count; index++) ix_retire(writer, list_blocks(old->lists[index]));
     ix_retire(writer, offset_of(writer->arena, old));
 }
@@ -147,5 +155,6 @@ static uint64_t sweep(Writer *writer, Part *part, uint32_t index) {
 uint32_t ix_sweep_lists(Writer *writer, Part *part, uint32_t from, uint64_t limit_bytes) {
     for (uint64_t touched = 0; from < part->list_count && touched < limit_bytes; from++)
         touched += sweep(writer, part, from);
+    count_strays(writer, part);
     return from;
 }

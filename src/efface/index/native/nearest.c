@@ -3,13 +3,13 @@
 #include "reader.h"
 
 enum {
-    BLOCKS_AT_ONCE = 8,
     USUAL_CANDIDATES = 100,      /* the rule is calibrated for this many; asking for more buys more effort */
     RESCORED_A_CANDIDATE = 100,  /* bounds the work when a great many rows are nearly equal */
     SCANS_A_RESCORING = 24,      /* what scoring one fine vector costs, in codes scanned */
     ROWS_A_HIT = 16,
     LEAST_SPARSE_ROWS = 4096,    /* thinned out, a query's neighbours lie farther from its centroids */
-    PREFETCH_BYTES = 2048,
+    LINES_AHEAD = 72,
+    LIST_BITS = 13,
 };
 #define LOWEST (-4.0f)
 
@@ -24,7 +24,7 @@ typedef struct {
     bool sparse;    /* many rows are hidden or filtered out, so effort is counted in allowed rows */
     float *leaders; /* the best `depth` estimates, best first */
     uint32_t depth;
-    float floor;
+    float window, floor; /* an estimate below the floor is hopeless */
     Candidate *candidates;
     uint32_t count, room, rows_seen;
 } Scan;
@@ -52,15 +52,14 @@ static void keep(Scan *scan, float estimate, uint32_t row) {
     if (estimate <= leaders[place]) return;
     for (; place && leaders[place - 1] < estimate; place--) leaders[place] = leaders[place - 1];
     leaders[place] = estimate;
-    float last = leaders[scan->depth - 1];
-    scan->floor = MAX(scan->floor, last - estimate_window(last, scan->reader->width));
+    scan->floor = leaders[scan->depth - 1] - scan->window;
 }
 
-static void scan_blocks(Scan *scan, const Line *blocks, uint32_t count) {
-    float estimates[BLOCKS_AT_ONCE * LANES] __attribute__((aligned(LINE)));
-    uint16_t passed[BLOCKS_AT_ONCE];
+static void scan_blocks(Scan *scan, const Line *blocks, uint32_t count, const Line *ahead) {
+    float estimates[LINES_AHEAD * LANES] __attribute__((aligned(LINE)));
+    uint16_t passed[LINES_AHEAD];
     uint32_t width = scan->reader->width;
-    scan_rows(blocks, blocks_for(count), width, &scan->reader->probe, scan->floor, estimates, passed);
+    scan_rows(blocks, blocks_for(count), width, &scan->reader->probe, scan->floor, estimates, passed, ahead);
     scan->reader->results.rows_scanned += count;
     for (uint32_t block = 0; block < blocks_for(count); block++)
         for (uint32_t mask = passed[block]; mask; mask &= mask - 1) {
@@ -71,23 +70,26 @@ static void scan_blocks(Scan *scan, const Line *blocks, uint32_t count) {
         }
 }
 
-static void scan_list(Scan *scan, List list) {
-    const Line *blocks = at(scan->reader->arena, list_blocks(list));
-    uint32_t step = scan->sparse ? LANES : BLOCKS_AT_ONCE * LANES;
-    for (uint32_t done = 0; done < list_length(list); done += step) {
-        const Line *block = blocks + (size_t)done / LANES * row_lines(scan->reader->width);
-        uint32_t count = MIN(step, list_length(list) - done), allowed = scan->sparse ? 0 : count;
+/* Scans a list in pieces, fetching each piece during the one before. `next` is the list that will probably follow. */
+static void scan_list(Scan *scan, List list, List next) {
+    const Line *piece = at(scan->reader->arena, list_blocks(list));
+    size_t lines = row_lines(scan->reader->width), piece_blocks = scan->sparse ? 1 : MAX(1, LINES_AHEAD / lines);
+    for (uint32_t left = list_length(list), count; left; left -= count, piece += piece_blocks * lines) {
+        count = MIN(left, piece_blocks * LANES);
+        uint32_t allowed = scan->sparse ? 0 : count;
         if (scan->sparse)
-            for (uint32_t lane = 0; lane < count; lane++) allowed += is_allowed(scan->view, block->lane[lane] >> FACTOR_BITS);
+            for (uint32_t lane = 0; lane < count; lane++) allowed += is_allowed(scan->view, piece->lane[lane] >> FACTOR_BITS);
         scan->rows_seen += allowed;
-        if (allowed) scan_blocks(scan, block, count);
+        const Line *ahead = count < left ? piece + piece_blocks * lines : next ? at(scan->reader->arena, list_blocks(next)) : piece;
+        if (allowed) scan_blocks(scan, piece, count, ahead);
     }
 }
 
-/* Yields lists in falling order of cosine. Only the first few are usually wanted, so nothing is sorted. */
+/* Yields lists in falling order of cosine. Only the first few are usually wanted, so nothing is sorted. A list's key
+   is its cosine in fixed point above its number, which makes finding the best a maximum of integers. */
 typedef struct {
     const Table *table;
-    float *cosines, *peaks; /* the highest cosine of each LANES lists */
+    int32_t *keys, *peaks; /* the highest key of each LANES lists */
     uint32_t groups;
 } Route;
 
@@ -96,46 +98,49 @@ typedef struct {
     List list;
 } Stop;
 
-static uint32_t highest(const float *values, uint32_t count) {
-    uint32_t best = 0;
-    float most = values[0];
-    for (uint32_t i = 1; i < count; i++) {
-        best = values[i] > most ? i : best;
-        most = values[i] > most ? values[i] : most;
-    }
-    return best;
+#define COSINE_ONE (1 << (29 - LIST_BITS))
+
+static int32_t highest(const int32_t *keys, size_t count) {
+    int32_t most = INT32_MIN;
+    for (size_t i = 0; i < count; i++) most = MAX(most, keys[i]);
+    return most;
 }
 
-static void find_peak(Route *route, uint32_t group) {
-    const float *cosines = route->cosines + group * LANES;
-    route->peaks[group] = cosines[highest(cosines, LANES)];
+static Route plan_route(Reader *reader, const Table *table, uint32_t count) {
+    Route route = {table, .groups = count / LANES};
+    float *cosines = reserve(reader, COSINES, (2 * count + ROUND_UP(route.groups, LANES)) * sizeof(float));
+    route.keys = (int32_t *)cosines + count, route.peaks = route.keys + count;
+    scan_centroids(table_centroids(table, count), count, reader->width, &reader->probe, cosines);
+    for (int32_t i = 0; i < (int32_t)count; i++) route.keys[i] = (uint32_t)(int32_t)(cosines[i] * COSINE_ONE) << LIST_BITS | i;
+    route.keys[count - 1] = INT32_MIN;
+    for (size_t group = 0; group < ROUND_UP(route.groups, LANES); group++)
+        route.peaks[group] = group < route.groups ? highest(route.keys + group * LANES, LANES) : INT32_MIN;
+    return route;
 }
 
 static Stop next_stop(Reader *reader, Route *route) {
-    uint32_t group = highest(route->peaks, route->groups);
-    uint32_t index = group * LANES + highest(route->cosines + group * LANES, LANES);
-    Stop stop = {route->cosines[index], LOAD(route->table->lists[index])};
+    int32_t key = highest(route->peaks, ROUND_UP(route->groups, LANES));
+    size_t index = key & ((1 << LIST_BITS) - 1);
+    Stop stop = {(float)(key >> LIST_BITS) / COSINE_ONE, LOAD(route->table->lists[index])};
     check_pin(reader);
-    route->cosines[index] = LOWEST;
-    find_peak(route, group);
-    prefetch(at(reader->arena, list_blocks(stop.list)), MIN(PREFETCH_BYTES, list_length(stop.list) * reader->width / 2));
+    route->keys[index] = INT32_MIN;
+    route->peaks[index / LANES] = highest(route->keys + index / LANES * LANES, LANES);
     return stop;
 }
 
 static void follow_route(Scan *scan, const Table *table, uint32_t count, Rule rule, uint32_t least_rows) {
     Reader *reader = scan->reader;
-    Route route = {table, reserve(reader, COSINES, (count + count / LANES) * sizeof(float)), .groups = count / LANES};
-    route.peaks = route.cosines + count;
-    scan_centroids(table_centroids(table, count), count, reader->width, &reader->probe, route.cosines);
-    for (uint32_t group = 0; group < route.groups; group++) find_peak(&route, group);
+    prefetch(table->lists, MIN(count * sizeof(List), 16 * LINE));
+    Route route = plan_route(reader, table, count);
     Stop stop = next_stop(reader, &route);
     float fixed = rule.by_best * stop.cosine + rule.constant;
-    for (uint32_t left = count; left; left--) {
-        float enough = fixed + rule.by_kth * scan->leaders[CALIBRATION_DEPTH - 1];
+    float as_good_as_best = stop.cosine - 0.03f; /* a crowd of near-duplicates is split among lists at random */
+    for (uint32_t left = count - 1; left; left--) {
+        float enough = MIN(as_good_as_best, fixed + rule.by_kth * scan->leaders[CALIBRATION_DEPTH - 1]);
         if (stop.cosine < enough && scan->rows_seen >= least_rows) break;
         List list = stop.list;
-        if (left > 1) stop = next_stop(reader, &route);
-        scan_list(scan, list);
+        stop = left > 1 ? next_stop(reader, &route) : (Stop){0};
+        scan_list(scan, list, stop.list);
     }
 }
 
@@ -176,10 +181,12 @@ void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candida
     const Table *table = at(reader->arena, view->part.lists);
     uint32_t count = table->count, stored = view->part.taken;
     Rule rule = table->rule;
-    List only = LOAD(table->lists[0]);
+    check_pin(reader);
+    List strays = LOAD(table->lists[count - 1]);
     check_pin(reader);
 
     Scan scan = {reader, view, view->allowed_count < stored - stored / 4, .depth = MAX(best->room, CALIBRATION_DEPTH), .floor = LOWEST};
+    scan.window = estimate_window(0, reader->width);
     scan.leaders = reserve(reader, LEADERS, scan.depth * sizeof(float));
     for (uint32_t i = 0; i < scan.depth; i++) scan.leaders[i] = LOWEST;
 
@@ -190,8 +197,10 @@ void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candida
     if (scan.sparse && !view->part.on_disk && (uint64_t)view->allowed_count * SCANS_A_RESCORING < rows_to_scan) {
         keep_all_allowed(&scan);
     } else {
-        if (count == 1) scan_list(&scan, only);
-        else follow_route(&scan, table, count, rule, least_rows);
+        if (count > 1) follow_route(&scan, table, count, rule, least_rows);
+        scan_list(&scan, strays, 0);
+        float last = scan.leaders[scan.depth - 1];
+        scan.floor = last - estimate_window(last, reader->width);
         drop_hopeless(&scan);
         uint32_t most = RESCORED_A_CANDIDATE * MAX(candidates, k);
         if (scan.count > most) qsort(scan.candidates, scan.count, sizeof(Candidate), by_falling_estimate), scan.count = most;

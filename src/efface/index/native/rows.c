@@ -36,8 +36,7 @@ static Offset make_payload(Writer *writer, const float *turned, const char *hit,
     return payload;
 }
 
-/* Gives each item's first row in `firsts`, and returns an unpublished run of the batch's words. */
-Offset ix_add(Writer *writer, Part *part, const Batch *batch, uint32_t *firsts) {
+static Offset add(Writer *writer, Part *part, const Batch *batch, uint32_t *firsts) {
     if (batch->dim) STORE(writer->slice->dim, batch->dim);
     uint32_t width = padded(batch->dim), vectors = 0, chunk = 0;
     size_t codes_bytes = (size_t)blocks_for(batch->rows) * row_lines(width) * LINE;
@@ -60,7 +59,7 @@ Offset ix_add(Writer *writer, Part *part, const Batch *batch, uint32_t *firsts) 
                 rotate(batch->vectors + (size_t)vectors * batch->dim * sizeof(float), batch->dim, turned);
                 encode_row(turned, width, numbers[chunk], codes, vectors++);
             }
-            if (batch->resident) {
+            if (batch->hits_bytes) {
                 row.hit_bytes = (char *)memchr(hit, '\n', batch->hits + batch->hits_bytes - hit) - hit;
                 row.payload = make_payload(writer, has_vector ? turned : NULL, hit, row.hit_bytes);
                 hit += row.hit_bytes + 1;
@@ -68,12 +67,22 @@ Offset ix_add(Writer *writer, Part *part, const Batch *batch, uint32_t *firsts) 
             rows[numbers[chunk]] = row;
         }
     }
-    if (!batch->resident) part->on_disk += batch->rows;
+    if (!batch->hits_bytes) part->on_disk += batch->rows;
     if (vectors) add_vectors(writer, part, codes, vectors);
     Offset run = index_words(writer, batch, numbers);
     scratch_free(codes, codes_bytes);
     free(numbers);
     return run;
+}
+
+/* Takes the fields of a Batch. Gives each item's first row, and returns an unpublished run of the batch's words. */
+Offset ix_add(Writer *writer, Part *part, uint32_t *firsts, uint32_t items, uint32_t rows, uint32_t dim,
+              const char *keys, const char *is_artifact, const uint32_t *chunk_counts, const char *tags,
+              const uint32_t *tag_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
+              const char *words, uint64_t words_bytes, const char *hits, uint64_t hits_bytes) {
+    Batch batch = {items, rows, dim, keys, is_artifact, chunk_counts, tags, tag_counts, locators, has_vector, vectors,
+                   words, words_bytes, hits, hits_bytes};
+    return add(writer, part, &batch, firsts);
 }
 
 void ix_switch(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, int live) {

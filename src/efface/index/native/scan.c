@@ -51,16 +51,19 @@ static inline uint32_t at_least(Floats scores, float floor) {
 static inline Ints lanes(const Line *line, size_t first) { return *(const Ints *)(line->lane + first); }
 static inline Floats floats(Ints values) { return __builtin_convertvector(values, Floats); }
 
+/* Fetches as many lines from `ahead` as it reads, which keeps the memory busy across the ends of lists. */
 void scan_rows(const Line *block, uint32_t block_count, uint32_t width, const Probe *probe, float floor, float *scores,
-               uint16_t *passed) {
+               uint16_t *passed, const Line *ahead) {
     size_t lines = width / 8;
     float scale = probe->scale * CODE_STEP / sqrtf(width) / FACTOR_ONE, offset = 7.5f * probe->sum;
-    for (size_t index = 0; index < block_count; index++, block += 1 + lines) {
+    for (size_t index = 0; index < block_count; index++, block += 1 + lines, ahead += 1 + lines) {
         uint32_t mask = 0;
+        __builtin_prefetch(ahead, 0, 2);
         for (size_t first = 0; first < LANES; first += WIDE) {
             Ints sums[4] = {0};
             for (size_t line = 0; line < lines; line += 2)
                 for (size_t i = 0; i < 2; i++) {
+                    if (!first) __builtin_prefetch(ahead + 1 + line + i, 0, 2);
                     Ints code = lanes(block + 1 + line + i, first);
                     const int8_t *values = probe->values + 8 * (line + i);
                     sums[2 * i] = multiply_add(sums[2 * i], code & 0x0F0F0F0F, values);
@@ -88,8 +91,9 @@ void scan_centroids(const Line *block, uint32_t count, uint32_t width, const Pro
         }
 }
 
-/* For ASSIGNED_AT_ONCE probes, which share each load. `count` is a multiple of LANES. */
-void nearest_centroids(const Line *block, uint32_t count, uint32_t width, const Probe *probes, uint32_t *nearest) {
+/* For ASSIGNED_AT_ONCE probes, which share each load. `count` is a multiple of LANES. A stray gets the last list. */
+void nearest_centroids(const Line *block, uint32_t count, uint32_t width, const Probe *probes, float least_fit,
+                       uint32_t *nearest) {
     size_t lines = width / 4;
     Floats best[ASSIGNED_AT_ONCE];
     Ints where[ASSIGNED_AT_ONCE] = {0};
@@ -117,7 +121,7 @@ void nearest_centroids(const Line *block, uint32_t count, uint32_t width, const 
         float most = best[p][0];
         for (size_t lane = 1; lane < WIDE; lane++) most = MAX(most, best[p][lane]);
         uint32_t lane = __builtin_ctz(at_least(best[p], most));
-        nearest[p] = where[p][lane] + lane;
+        nearest[p] = most * probes[p].scale < least_fit ? count - 1 : where[p][lane] + lane;
     }
 }
 

@@ -92,8 +92,10 @@ static uint64_t oldest_reader(const Writer *writer) {
 
 int ix_readers_before(Writer *writer, uint64_t mark) { return oldest_reader(writer) < mark; }
 
-/* Makes readers from before the mark start again, whenever they next run. */
+/* Makes readers from before the mark start again, whenever they next run. A pin with an older epoch can still appear
+   afterwards, but its reader has not read anything yet. */
 void ix_revoke(Writer *writer, uint64_t mark) {
+    writer->unseen_until = mark;
     Header *header = writer->arena->header;
     for (uint32_t slot = 0; slot < header->readers; slot++) {
         uint64_t pin = __atomic_load_n(&header->pins[slot].value, __ATOMIC_SEQ_CST);
@@ -102,11 +104,18 @@ void ix_revoke(Writer *writer, uint64_t mark) {
     }
 }
 
+/* Cuts off every reader of an unpublished slice, so that whatever is retired from now on can be wiped at once. */
+void ix_revoke_for_good(Writer *writer) {
+    ix_revoke(writer, ix_mark(writer));
+    writer->unseen_until = UINT64_MAX;
+}
+
 /* Wipes retired blocks that no reader can see. Returns whether it stopped only for the limit. */
 int ix_reclaim(Writer *writer, uint64_t limit_bytes) {
     if (writer->retired_from == writer->retired_to) return false;
     ix_mark(writer);
     uint64_t oldest = oldest_reader(writer), freed = 0;
+    oldest = MAX(oldest, writer->unseen_until);
     while (writer->retired_from < writer->retired_to && writer->retired[writer->retired_from].epoch <= oldest) {
         if (freed >= limit_bytes) return true;
         Offset block = writer->retired[writer->retired_from++].block;

@@ -1,0 +1,113 @@
+"""Readers in other processes against a writer that adds, replaces, trains and purges, with real threads."""
+
+import asyncio
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from efface.index.kernel import lib
+from tests.index.harness import clustered, digest, numbered, record
+from tests.index.searcher import ANCHORS, ERASED, SEARCHES, STOP, text_of
+
+ROOT = Path(__file__).parents[2]
+ROUNDS, ADDED_A_ROUND, ERASED_A_ROUND = 60, 400, 300
+
+
+async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_purge(make_node, rng, monkeypatch):
+    monkeypatch.setattr("efface.index.writer._PATIENCE_POLLS", 1)  # so that running readers are revoked too
+    node = make_node(run=asyncio.to_thread, readers=2)
+    board_fd = os.memfd_create("board")
+    os.ftruncate(board_fd, 4096)
+    board = np.frombuffer(mmap.mmap(board_fd, 0), np.int64)
+    node.add([record(f"anchor{n}", (text_of(f"anchor{n}"), vector)) for n, vector in enumerate(ANCHORS)])
+    numbers = count()
+
+    def start(slot):
+        command = [sys.executable, "-m", "tests.index.searcher", *map(str, (node.fd, board_fd, slot))]
+        return subprocess.Popen(command, pass_fds=(node.fd, board_fd), cwd=ROOT)
+
+    async def searching(slot):
+        before = board[SEARCHES + slot]
+        while board[SEARCHES + slot] < before + 3:
+            assert readers[slot].poll() is None
+            await asyncio.sleep(0.001)
+
+    async def write():
+        for _ in range(ADDED_A_ROUND // 20):
+            ids = [str(next(numbers)) for _ in range(20)]
+            node.add(
+                [record(id, (text_of(id), vector)) for id, vector in zip(ids, clustered(rng, 20, 64), strict=True)]
+            )
+            await asyncio.sleep(0)
+
+    async def erase():
+        erased = int(board[ERASED])
+        node.hide(*range(erased, erased + ERASED_A_ROUND))
+        board[ERASED] += ERASED_A_ROUND
+        await node.index.purge()
+        while await node.index.maintain():
+            pass
+        live = {*map(digest, map(str, range(int(board[ERASED]), 30_000))), *(digest(f"anchor{n}") for n in range(20))}
+        assert (await node.index.inspect(live)).clean
+
+    readers = [start(0), start(1)]
+    try:
+        await write()
+        for turn in range(ROUNDS):
+            await searching(0)
+            readers[0].send_signal(signal.SIGKILL if turn % 30 == 15 else signal.SIGSTOP)
+            await asyncio.gather(write(), erase())
+            if turn % 30 == 15:
+                readers[0].wait()
+                readers[0] = start(0)
+            readers[0].send_signal(signal.SIGCONT)
+        await searching(1)
+        board[STOP] = True
+        assert [reader.wait() for reader in readers] == [0, 0]
+        assert text_of(str(board[ERASED] - 1)).encode() not in node.memory()
+    finally:
+        for reader in readers:
+            reader.kill()
+            reader.wait()
+        os.close(board_fd)
+
+
+async def test_a_slice_closed_while_it_trains_is_wiped_afterwards(make_node, rng):
+    node = make_node(run=asyncio.to_thread)
+    node.add(numbered(clustered(rng, 20_000, 64)))
+    while not node.index._blocks_in_use:
+        upkeep = asyncio.create_task(node.index.maintain())
+        while not upkeep.done() and not node.index._blocks_in_use:
+            await asyncio.sleep(0)
+    upkeep.cancel()
+    node.index.close()
+    await node.index.wait_closed()
+    assert node.heap.used_bytes == 64
+
+
+async def test_a_slice_of_several_parts(node, rng, monkeypatch):
+    monkeypatch.setattr("efface.index.writer._PART_ROWS", 3000)
+    vectors = clustered(rng, 8000, 64)
+    await node.load(numbered(vectors[::-1]))
+    await node.load(numbered(vectors))
+    await node.index.purge()
+    assert len(node.index._parts) >= 3
+    assert node.recall(vectors, clustered(rng, 50, 64)) >= 0.95
+    assert sorted(node.ids(text="row1 row4000 row7999")) == ["1", "4000", "7999"]
+    assert len(node.ids(text="common", subject=digest("u7"), k=1000)) == 80
+    assert (await node.index.inspect(lambda key: True)).clean
+
+
+@pytest.mark.parametrize("level", range(lib.ix_cpu_level()))
+def test_kernels_for_older_processors_pass_too(level):
+    chosen = "any_dimension or (calibrated and clusters) or scores_are_bm25 or nothing_of_a_purged"
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
+    run = subprocess.run(command, cwd=ROOT, env={**os.environ, "EFFACE_KERNEL_LEVEL": str(level)}, capture_output=True)
+    assert run.returncode == 0, run.stdout.decode()
