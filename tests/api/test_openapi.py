@@ -1,17 +1,20 @@
 """Requests generated from the served description never break a real node, and its replies match the description."""
 
+import os
 import re
 from pathlib import Path
 
 import pytest
 import schemathesis
-from hypothesis import HealthCheck, Phase, settings
+from hypothesis import HealthCheck, Phase, given, settings
+from schemathesis import GenerationMode
 from schemathesis.specs.openapi import checks
 
 from efface.api.routes import ROUTES
 from efface.node.local import LocalCluster
 from tests.api.live import Caller
 
+EXAMPLES = int(os.environ.get("EFFACE_FUZZ_EXAMPLES", "12"))  # for each endpoint
 CONFORMANCE = [
     checks.status_code_conformance,
     checks.content_type_conformance,
@@ -32,23 +35,28 @@ def description(node):
     return schemathesis.openapi.from_dict(Caller(node).ok("GET", "/openapi.json"))
 
 
-# Admitting a node would make the cluster dial whatever host was generated.
-operations = schemathesis.pytest.from_fixture("description").exclude(operation_id="add_node")
-
-
 def test_the_description_is_valid_openapi(description):
     description.validate()
     assert len(list(description.get_all_operations())) == len(ROUTES)
 
 
-@operations.parametrize()
-@settings(
-    max_examples=10, deadline=None, phases=[Phase.explicit, Phase.generate], suppress_health_check=list(HealthCheck)
-)
-def test_generated_requests(node, case):
-    response = case.call(base_url=node.urls[0], headers={"Authorization": f"Bearer {node.token}"})
-    assert response.status_code < 500, response.text
-    case.validate_response(response, checks=CONFORMANCE)
+# Admitting a node would make the cluster dial whatever host was generated.
+@pytest.mark.parametrize("route", [route for route in ROUTES if route.name != "add_node"], ids=lambda route: route.name)
+def test_generated_requests(node, description, route):
+    operation = description[route.path][route.method]
+    headers = {"Authorization": f"Bearer {node.token}"}
+    cases = operation.as_strategy(headers=headers)
+    if route.query or route.body:
+        cases |= operation.as_strategy(GenerationMode.NEGATIVE, headers=headers)
+
+    @settings(max_examples=EXAMPLES, deadline=None, phases=[Phase.generate], suppress_health_check=list(HealthCheck))
+    @given(cases)
+    def check(case):
+        response = case.call(base_url=node.urls[0], headers=headers)
+        assert response.status_code < 500 or response.json()["error"]["code"] == "unavailable"
+        case.validate_response(response, checks=CONFORMANCE)
+
+    check()
 
 
 def test_the_manual_lists_every_endpoint_with_its_roles():

@@ -10,7 +10,7 @@ export function clusterPage({ watch }) {
     const { nodes, shards, healthy, problems } = await get("/v1/cluster");
     const rows = nodes.map((node) => [
       node.name,
-      badge(node.state, node.state === "up" ? "good" : "warn"),
+      badge(node.state, node.state === "active" ? "good" : "warn"),
       el("span", { class: "code" }, node.url),
       node.zone || "–",
       node.control ? "yes" : "no",
