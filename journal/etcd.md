@@ -38,6 +38,8 @@ for one second of silence.
 
 Pages shrink when a read times out, in case they were too large. At first any failed or abandoned request halved them,
 so one dead member brought catch-up down to an entry a request. A test that restarts all members showed it.
+That halving had also hidden a limit that we did not know of: the gateway refuses any answer over 4 MiB. Such a page is
+now asked for again, a quarter as long.
 
 One limit is etcd's: a member that restarts without a majority serves no client at all, not even these reads.
 

@@ -62,6 +62,7 @@ async def test_a_follower_gets_every_entry_in_order(one):
         await one.append(os.urandom(size))
     await asyncio.wait_for(following, PATIENCE_S)
     assert found == one.entries
+    assert (await one.open_store(one.nodes[0]).read(50))[0] == one.entries[50], "a first page over the gateway's limit"
     assert (await follower.wait(3, 1))[0] == one.entries[3]
     await one.check_holds_everything(one.nodes[0])
 

@@ -6,7 +6,7 @@ Entries never change, so any member's copy is right, and reads need no leader.
 
 import asyncio
 import ssl
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct, field
 
@@ -15,7 +15,7 @@ from efface.config.settings import ConfigError, Member, NodeConfig, Settings
 from efface.control.store import ControlStore, Tip
 from efface.errors import Unavailable
 from efface.etcd.gateway import Answer, Gateway, abandon, first_answer
-from efface.etcd.keys import Keys, Range, Ranged, pack, unpack
+from efface.etcd.keys import Keys, Range, pack, read_page, unpack
 from efface.etcd.notes import read_notes
 from efface.etcd.roster import client_url
 from efface.etcd.watch import Watch
@@ -28,7 +28,7 @@ WRITE_HEDGE_BYTES_PER_S = 4e6  # a large entry is given longer before it is sent
 WRITE_ROUNDS = 8
 POLL_S = 1.0  # how long a silent watch is believed
 PREFER_OWN_AFTER_S = 30.0
-PAGE_BYTES = 4 << 20
+PAGE_BYTES = 3 << 20
 PAGE_ENTRIES_MAX = 128
 
 
@@ -184,17 +184,12 @@ class EtcdStore(ControlStore):
             abandon(list(waiting))
 
     async def _page(self, url: str, after: int) -> _Page:
-        request: dict[str, Any] = {
-            "key": self._keys.entry(after + 1),
-            "range_end": self._keys.past_entries,
-            "limit": self._page_entries,
-            "serializable": True,
-        }
-        answer = await self._gateway.post(url, "kv/range", request, Ranged, TIMEOUT_S)
+        limit = self._page_entries
+        answer = await read_page(self._gateway, self._keys, url, after, limit, TIMEOUT_S)
         entries = [(tip.position, entry) for tip, entry in (unpack(pair.value) for pair in answer.kvs)]
         if entries:
             fitting = PAGE_BYTES // max(len(pair.value) for pair in answer.kvs)
-            self._page_entries = min(fitting, 4 * request["limit"], PAGE_ENTRIES_MAX)
+            self._page_entries = min(fitting, 4 * limit, PAGE_ENTRIES_MAX)
         return _Page(url, answer.header.revision, entries)
 
     def _urls(self) -> list[str]:

@@ -28,6 +28,10 @@ class Answer(Struct, kw_only=True):
     header: Header
 
 
+class TooLarge(Unavailable):
+    """The gateway passes on no answer of more than 4 MiB."""
+
+
 class Gateway:
     def __init__(self, tls: ssl.SSLContext) -> None:
         connector = aiohttp.TCPConnector(ssl=tls, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER, keepalive_timeout=120)
@@ -47,7 +51,8 @@ class Gateway:
             ):
                 body = await response.read()
             if response.status != 200:
-                raise Unavailable(f"etcd at {url} answered {response.status}: {body[:160]!r}")
+                failure = TooLarge if b"message larger than max" in body else Unavailable
+                raise failure(f"etcd at {url} answered {response.status}: {body[:160]!r}")
             return msgspec.json.decode(body, type=kind, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise _no_answer(url, error) from error

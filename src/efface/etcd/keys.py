@@ -11,7 +11,7 @@ from msgspec import Struct, field
 
 from efface.control.store import Tip
 from efface.errors import Unavailable
-from efface.etcd.gateway import Answer
+from efface.etcd.gateway import Answer, Gateway, TooLarge
 
 FORMAT = 1
 _CHECKSUM = struct.Struct(">I")
@@ -29,6 +29,7 @@ class Range(Struct):
 
 class Ranged(Answer):
     kvs: list[KeyValue] = field(default_factory=list)
+    more: bool = False
 
 
 class Stored(NamedTuple):
@@ -48,6 +49,18 @@ class Keys:
 
     def entry(self, position: int) -> bytes:
         return self._prefix + b"log/%020d" % position
+
+
+async def read_page(gateway: Gateway, keys: Keys, url: str, after: int, limit: int, timeout_s: float) -> Ranged:
+    """Up to `limit` entries past a position, from one member's own copy."""
+    span = {"key": keys.entry(after + 1), "range_end": keys.past_entries, "serializable": True}
+    while True:
+        try:
+            return await gateway.post(url, "kv/range", span | {"limit": limit}, Ranged, timeout_s)
+        except TooLarge:
+            if limit == 1:
+                raise
+            limit = max(1, limit // 4)
 
 
 def pack(tip: Tip, entry: bytes = b"") -> bytes:

@@ -11,7 +11,7 @@ from msgspec import Struct, field
 
 from efface.errors import Unavailable
 from efface.etcd.gateway import Answer, Gateway
-from efface.etcd.keys import Damaged, Keys, Ranged, unpack
+from efface.etcd.keys import Damaged, Keys, Ranged, read_page, unpack
 from efface.etcd.roster import ASK_TIMEOUT_S, Enrolled, Registrar, Roster, Status, next_removal
 
 log = logging.getLogger(__name__)
@@ -96,11 +96,9 @@ class Upkeep:
         tip = await self._gateway.post(url, "kv/range", {"key": keys.tip, "serializable": True}, Ranged, ASK_TIMEOUT_S)
         if not tip.kvs and tip.header.revision > 1:  # the first write made it
             raise Damaged("an etcd member has lost the tip")
-        span = {"key": keys.entry(self._audited_through + 1), "range_end": keys.past_entries}
-        request = span | {"limit": ENTRIES_PER_AUDIT, "serializable": True}
-        page = await self._gateway.post(url, "kv/range", request, Ranged, 5 * ASK_TIMEOUT_S)
+        page = await read_page(self._gateway, keys, url, self._audited_through, ENTRIES_PER_AUDIT, 5 * ASK_TIMEOUT_S)
         positions = [unpack(pair.value).tip.position for pair in (*tip.kvs, *page.kvs)]
-        return positions[-1] if len(page.kvs) == ENTRIES_PER_AUDIT else 0
+        return positions[-1] if page.more else 0
 
     async def _shrink(self, own: Status, roster: Roster, is_full: bool) -> None:
         voters = [member for member in roster.members if not member.is_learner]
