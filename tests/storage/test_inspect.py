@@ -73,6 +73,14 @@ async def test_artifacts_with_a_buried_unknown_or_unreadable_source() -> None:
     assert findings.erased == [digest("buried"), digest("unknown"), digest("garbled")]
 
 
+async def test_an_artifact_that_waits_for_its_rebuild_is_no_leftover() -> None:
+    shelf, _ = reopen(disk := MemoryDisk())
+    built = summary("waiting", [1, 2])
+    waiting = Item(replace(built.head, job="summary", buried=True), replace(built.body, chunks=[]))
+    shelf.put([record(1), buried(record(2)), waiting])
+    assert (await inspect(disk, FOLDER, PLAIN, digest(2), deep=False)).clean
+
+
 async def test_a_buried_mark_does_not_excuse_content() -> None:
     shelf, _ = reopen(disk := MemoryDisk())
     shelf.put([Item(buried(record(1)).head, record(1).body)])

@@ -242,7 +242,8 @@ class _Look:
 
     def check_lineage(self, table: _Table, artifacts: Rows) -> None:
         for item in self.check_frames(table, artifacts):
-            if not self._may_be_used(item.head.sources):
+            # One that waits for a rebuild has a body, to name its parents, but no content.
+            if item.body and item.body.chunks and not self._may_be_used(item.head.sources):
                 self.findings.erased.append(item.head.key)
 
     def _may_be_used(self, sources: bytes) -> bool:
