@@ -23,6 +23,7 @@ from efface.bench.workload import Stream, Vectors, tenant_name
 from efface.client.access import Node, find_nodes
 
 QUERIES_PER_BATCH = 100
+REASON_BYTES = 200
 TICK_S = 0.001
 SWEEP_S = 0.1
 IN_FLIGHT_S = 0.025  # There are connections enough for every search to take this long.
@@ -96,7 +97,7 @@ class _Searcher:
         second = self._open[int(call.due - self._zero)]
         second.latencies_s.append(time.monotonic() - call.due)
         if status != 200:
-            second.failed["time-out" if status == TIMED_OUT else f"HTTP {status}"] += 1
+            second.failed["time-out" if status == TIMED_OUT else f"HTTP {status} {body[:REASON_BYTES]!r}"] += 1
             return
         self._watch.see(body, call.tenant, call.sent - self._zero)
         if body.rfind(b'"partial":false') < 0:
