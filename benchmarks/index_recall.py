@@ -77,8 +77,8 @@ async def measure(vectors: np.ndarray, queries: np.ndarray, truth: list[set[int]
     purged = time.process_time()
     found = recall([[int(hit["record"]) for hit in json.loads(reply)] for reply in replies], truth)
     return (
-        f"recall {found:.3f}, {(searched - built) * 1e6 / len(queries):.0f} us a search, build {built - started:.2f} s, "
-        f"remove a tenth {purged - searched:.3f} s, {reader.work[0] // len(queries)} scanned"
+        f"recall {found:.3f}, {(searched - built) * 1e6 / len(queries):.0f} us a search, "
+        f"build {built - started:.2f} s, remove a tenth {purged - searched:.3f} s, {reader.work[0] // len(queries)} scanned"
     )
 
 

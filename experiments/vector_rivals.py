@@ -2,7 +2,7 @@
 
     python -m experiments.vector_rivals [SENTENCES.npy]      (needs faiss-cpu and usearch)
 
-One thread. A search returns ids only, so the rivals are spared the reply that efface's figure includes. Removal has to be
+One thread. A search returns ids only, so rivals are spared the reply that our figure includes. Removal has to be
 provable: an IVF index is retrained, since its centroids were made from the removed rows, and a graph is rebuilt, since
 it keeps their vectors and was shaped by them. Either way it costs a build.
 """

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from efface.index.reader import Gathered, merge
-from tests.index.harness import TENANT, artifact, digest, plain_bm25, query, record
+from tests.index.harness import TENANT, artifact, clustered, digest, plain_bm25, query, record
 
 
 def zipf_texts(rng, count):
@@ -112,3 +112,23 @@ def test_filters(node, asked):
     assert found(subject=digest("u3"), meta={"rank": True}, kinds=["chunk", "note"]) == ["r2"]
     assert found(subject=digest("u1"), meta={"status": "closed"}) == []
     assert found(subject=digest("u1"), kinds=["summary"]) == found(kinds=[]) == found(meta={"rank": "1"}) == []
+
+
+async def test_the_kernel_and_the_merge_fuse_alike(node, rng):
+    vectors = clustered(rng, 800, 32)
+    texts = [" ".join(["common"] * (1 + n % 7) + ["filler"] * (n // 7)) for n in range(800)]
+    await node.load([record(str(n), chunk) for n, chunk in enumerate(zip(texts, vectors, strict=True))])
+    for vector in clustered(rng, 10, 32):
+        alone, merged = (node.search(vector, text="common", shards=shards) for shards in ([0], [0, 1]))
+        assert [hit["score"] for hit in alone] == pytest.approx([hit["score"] for hit in merged], abs=2e-4)
+        assert alone[0]["record"] == merged[0]["record"]
+
+
+async def test_a_filter_keeps_every_chunk_of_a_record_and_costs_once(node):
+    meta = {f"field{n}": n * 1e300 for n in range(2000)}
+    for n in range(9):
+        node.add([record(f"r{n}", *[("ticket", None)] * (100 + n), meta=meta if n in (3, 4) else None)])
+    node.hide("r4")
+    await node.index.purge()
+    assert node.ids(text="ticket", meta={"field7": 7e300}, k=1000) == ["r3"] * 103
+    assert node.heap.used_bytes < 400_000

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from efface.index.kernel import Pointer, ffi, lib
 
-TARGET_RECALL = 0.977  # 0.95 is promised. The rest is for sampling error, and for growth between calibrations.
+TARGET_RECALL = 0.98  # 0.95 is promised. The rest is for sampling error, and for growth between calibrations.
 _LEAST_QUERIES, _MOST_QUERIES = 192, 512  # More for more lists, since a large part counts for more.
 _SHAPES = np.array(list(product((0.0, 0.5, 1.0), (0.0, 0.5))), np.float32)
 

@@ -35,7 +35,7 @@ def inspect_part(
     def marks(seen: bytearray) -> tuple[Pointer, Pointer]:
         nonlocal excused_items
         for flags in (excused, seen):
-            flags.extend(bytes(lib.ix_row_capacity(writer, part) - len(flags)))
+            flags.extend(bytes(part.capacity - len(flags)))
         lib.ix_excuse(writer, part, hidden[excused_items:], len(hidden) - excused_items, ffi.from_buffer(excused))
         excused_items = len(hidden)
         return ffi.from_buffer(excused), ffi.from_buffer(seen)

@@ -6,12 +6,12 @@ from operator import itemgetter
 import numpy as np
 
 from efface.index.hits import encode_reply
+from efface.index.kernel import lib
 from efface.index.query import Gathered, Matches, Query
 
 Ranking = list[tuple[float, bytes]]
 
 _K1, _B = 1.2, 0.75  # as in native/matches.c
-_FUSION_OFFSET = 60
 _score = itemgetter(0)
 
 
@@ -36,8 +36,8 @@ def final_reply(nearest: Ranking, matches: Ranking, query: Query) -> bytes:
         return encode_reply((nearest or matches)[: query.k])
     # Reciprocal rank fusion. Ties go to the words, which are the more specific request.
     deep = depth(query)
-    fused = {hit: 1 / rank for rank, (_, hit) in enumerate(matches[:deep], _FUSION_OFFSET + 1)}
-    for rank, (_, hit) in enumerate(nearest[:deep], _FUSION_OFFSET + 1):
+    fused = {hit: 1 / rank for rank, (_, hit) in enumerate(matches[:deep], lib.FUSION_OFFSET + 1)}
+    for rank, (_, hit) in enumerate(nearest[:deep], lib.FUSION_OFFSET + 1):
         fused[hit] = fused.get(hit, 0) + 1 / rank
     return encode_reply((fused[hit], hit) for hit in sorted(fused, key=fused.__getitem__, reverse=True)[: query.k])
 

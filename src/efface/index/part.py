@@ -18,6 +18,8 @@ T = TypeVar("T")
 STEP_BYTES = 2 << 20  # about what can be copied or wiped in half a millisecond
 STEP_ITEMS = 1000
 
+_LARGE_ROW_TABLE = 1 << 15
+
 _LEAST_TRAINED_ROWS = 1024
 _LEAST_TRAINED_BYTES = 56 << 10  # Codes smaller than this are scanned faster than they are routed.
 _SAMPLE_ROWS_A_LIST = 32
@@ -73,6 +75,16 @@ class Part:
             some = firsts[start : start + STEP_ITEMS]
             lib.ix_release(self._writer, self.shared, some, len(some))
             yield
+
+    @property
+    def needs_room(self) -> bool:
+        """A large row table takes so long to get from the system that `add` should not have to wait for it."""
+        capacity = self.shared.capacity
+        return bool(_LARGE_ROW_TABLE <= capacity < lib.PART_ROWS and self.shared.taken > capacity * 7 / 8)
+
+    async def make_room(self, run: Run) -> None:
+        rows = await run(partial(lib.ix_new_rows, self._writer, self.shared.capacity * 3 // 2))
+        lib.ix_move_rows(self._writer, self.shared, rows)
 
     @property
     def has_payloads(self) -> bool:

@@ -186,6 +186,8 @@ class SliceIndex:
             hidden = part.shared.taken - part.shared.live
             if hidden > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.shared.taken):
                 return self._purge
+            if part.needs_room:
+                return partial(part.make_room, run)
             if part.needs_merge:
                 return partial(part.merge, run)
             if part.needs_training(self._dim):

@@ -5,7 +5,7 @@ typedef struct Arena Arena;
 typedef struct Writer Writer;
 typedef struct Reader Reader;
 
-enum { MAX_DIM = 4096, PART_ROWS = 1048576, CALIBRATION_DEPTH = 10 };
+enum { MAX_DIM = 4096, PART_ROWS = 1048576, CALIBRATION_DEPTH = 10, FUSION_OFFSET = 60 };
 enum { SEARCH_FOR_MERGE = 1, SEARCH_RECORDS = 2, SEARCH_ALL_KINDS = 4 };
 enum { SEARCH_RANKED = -1, SEARCH_NO_SLICE = -2 };
 
@@ -20,13 +20,13 @@ typedef struct {
 /* Rows that share one set of centroids. A slice gets another part for every PART_ROWS rows. */
 typedef struct {
     Offset next, rows, lists, runs;
-    uint32_t taken;   /* rows that are live or await the purge */
+    uint32_t taken; /* rows that are live or await the purge */
     uint32_t live;
     uint32_t on_disk; /* taken rows that have no payload */
     uint32_t vectors; /* entries in the lists */
     uint32_t strays;  /* entries in the last list */
     uint32_t list_count;
-    uint32_t high_water, first_free;
+    uint32_t capacity, high_water, first_free;
 } Part;
 
 typedef struct {
@@ -83,6 +83,8 @@ Offset ix_add(Writer *writer, Part *part, uint32_t *firsts, uint32_t items, uint
               const char *keys, const char *is_artifact, const uint32_t *chunk_counts, const char *tags,
               const uint32_t *tag_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
               const char *words, uint64_t words_bytes, const char *hits, uint64_t hits_bytes);
+Offset ix_new_rows(Writer *writer, uint32_t count);
+void ix_move_rows(Writer *writer, Part *part, Offset rows);
 void ix_switch(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, int live);
 void ix_count_swap(Writer *writer);
 void ix_release(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count);
@@ -114,7 +116,6 @@ uint32_t ix_inspect_rows(Writer *writer, Part *part, uint32_t from, uint32_t cou
 uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen);
 uint32_t ix_inspect_run(Writer *writer, Part *part, Offset run, const char *excused, char *seen);
 const Runs *ix_runs(Writer *writer, Part *part);
-uint32_t ix_row_capacity(Writer *writer, Part *part);
 
 /* search.c */
 Reader *ix_reader(Arena *arena, uint32_t slot);

@@ -4,7 +4,7 @@
    whatever the vector, so one fixed quantiser suits them all. */
 #include "layout.h"
 
-#define CODE_ERROR 0.108f   /* the relative error that a code leaves, with that of an 8-bit probe */
+#define CODE_ERROR 0.108f /* the relative error that a code leaves, with that of an 8-bit probe */
 #define WINDOW_SIGMAS 3.0f
 
 enum { ROUNDS = 4 };

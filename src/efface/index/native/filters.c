@@ -8,10 +8,12 @@ static void mark_tagged(Reader *reader, const View *view, const char *tag, uint6
         OpenRun run = open_run(reader, LOAD(view->runs[index]));
         Postings postings = find_postings(&run, hash);
         for (const uint32_t *posting = postings.from; posting < postings.to; posting++) {
-            uint32_t document = LOAD(*posting) >> POSTING_SHIFT;
-            uint32_t row = document < run.head.documents ? LOAD(run.documents[document].row) : NO_ROW;
-            if (row >= view->capacity) continue;
-            bits[row / 64] = set ? bits[row / 64] | 1ull << row % 64 : bits[row / 64] & ~(1ull << row % 64);
+            uint32_t first = LOAD(*posting) >> POSTING_SHIFT;
+            for (uint32_t i = first; i < run.head.documents && (i == first || run.documents[i].continues); i++) {
+                uint32_t row = LOAD(run.documents[i].row);
+                if (row >= view->capacity) break;
+                bits[row / 64] = set ? bits[row / 64] | 1ull << row % 64 : bits[row / 64] & ~(1ull << row % 64);
+            }
         }
     }
 }
@@ -28,8 +30,10 @@ void apply_filter(Reader *reader, View *view, const Filter *filter) {
     }
     if (!filter->required) {
         mark_tagged(reader, view, ARTIFACT_TAG, allowed, false);
-        for (size_t i = 0; i < filter->labels; i++) mark_tagged(reader, view, filter->tags + i * DIGEST_BYTES, allowed, true);
+        for (size_t i = 0; i < filter->labels; i++)
+            mark_tagged(reader, view, filter->tags + i * DIGEST_BYTES, allowed, true);
     }
     view->allowed = allowed, view->allowed_count = 0;
-    for (size_t word = 0; word < words; word++) view->allowed_count += __builtin_popcountll(allowed[word] &= view->live[word]);
+    for (size_t word = 0; word < words; word++)
+        view->allowed_count += __builtin_popcountll(allowed[word] &= view->live[word]);
 }

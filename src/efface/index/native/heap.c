@@ -23,13 +23,13 @@ typedef struct {
 } Links;
 
 enum { EXACT_CLASSES = 64, CLASSES = 512 };
-#define SMALL_HEAP (4 * HUGE_PAGE)   /* below this a heap is not worth huge pages */
-#define LARGE_HOLE (32 * HUGE_PAGE)  /* from this size on, a hole goes back to the system */
+#define SMALL_HEAP (4 * HUGE_PAGE)  /* below this a heap is not worth huge pages */
+#define LARGE_HOLE (32 * HUGE_PAGE) /* from this size on, a hole goes back to the system */
 
 struct Heap {
     Arena *arena;
     pthread_mutex_t lock;
-    Offset start, top, end; /* blocks lie in [start, top); `top` has an edge of size 0 */
+    Offset top, end; /* blocks lie below `top`, which has an edge of size 0 */
     Offset huge_until;
     uint64_t *used_bytes;
     uint64_t filled[CLASSES / 64];
@@ -101,16 +101,16 @@ static Offset find_free(const Heap *heap, uint64_t bytes) {
 
 /* A search touches a few lines in each of many pages, so with small pages it mostly waits for the page tables.
    A kernel that cannot do this just leaves the pages small. */
-static void ask_for_huge_pages(Heap *heap) {
-    for (; heap->huge_until < heap->top + LINE; heap->huge_until += HUGE_PAGE) {
-        *(volatile char *)at(heap->arena, heap->huge_until) = 0; /* a range with no page at all is refused */
-        madvise(at(heap->arena, heap->huge_until), HUGE_PAGE, MADV_COLLAPSE);
+static void ask_for_huge_pages(Heap *heap, Offset from, Offset to) {
+    for (; from < to; from += HUGE_PAGE) {
+        (void)*(volatile char *)at(heap->arena, from); /* a range with no page at all is refused */
+        madvise(at(heap->arena, from), HUGE_PAGE, MADV_COLLAPSE);
     }
 }
 
 Heap *heap_new(Arena *arena, Offset start, Offset end) {
     Heap *heap = scratch_alloc(sizeof *heap);
-    *heap = (Heap){.arena = arena, .start = start + LINE, .top = start + LINE, .end = end - HUGE_PAGE};
+    *heap = (Heap){.arena = arena, .top = start + LINE, .end = end - HUGE_PAGE};
     heap->huge_until = start / HUGE_PAGE * HUGE_PAGE + SMALL_HEAP;
     heap->used_bytes = &arena->header->used_bytes[arena->slot].value;
     pthread_mutex_init(&heap->lock, NULL);
@@ -125,7 +125,7 @@ void heap_delete(Heap *heap) {
 Offset heap_alloc(Heap *heap, uint64_t wanted) {
     uint64_t bytes = ROUND_UP(wanted + sizeof(Edge), LINE);
     pthread_mutex_lock(&heap->lock);
-    Offset block = find_free(heap, bytes);
+    Offset block = find_free(heap, bytes), huge_from = heap->huge_until;
     if (block) {
         delist(heap, block);
         uint64_t rest = edge(heap, block)->bytes - bytes;
@@ -137,11 +137,13 @@ Offset heap_alloc(Heap *heap, uint64_t wanted) {
         if (bytes > heap->end - heap->top) out_of_memory();
         block = heap->top;
         heap->top += bytes;
-        ask_for_huge_pages(heap);
+        heap->huge_until = MAX(huge_from, ROUND_UP(heap->top + LINE, HUGE_PAGE));
     }
     set_size(heap, block, bytes);
     STORE(*heap->used_bytes, *heap->used_bytes + bytes);
+    Offset huge_to = heap->huge_until;
     pthread_mutex_unlock(&heap->lock);
+    ask_for_huge_pages(heap, huge_from, huge_to);
     return block;
 }
 

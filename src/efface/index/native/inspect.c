@@ -15,7 +15,8 @@ static bool all_zero(const void *memory, size_t bytes) {
 void ix_excuse(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, char *excused) {
     const Rows *rows = rows_in(writer, part);
     for (uint32_t item = 0; item < count; item++)
-        for (uint32_t row = firsts[item]; row < rows->capacity; row = rows_of(rows, rows->capacity)[row].next) excused[row] = true;
+        for (uint32_t row = firsts[item]; row < rows->capacity; row = rows_of(rows, rows->capacity)[row].next)
+            excused[row] = true;
 }
 
 /* Collects the keys of live rows. Counts other rows that are not blank. */
@@ -30,7 +31,8 @@ uint32_t ix_inspect_rows(Writer *writer, Part *part, uint32_t from, uint32_t cou
             if (!found || memcmp(keys + (found - 1) * DIGEST_BYTES, row->key, DIGEST_BYTES))
                 memcpy(keys + found++ * DIGEST_BYTES, row->key, DIGEST_BYTES);
         } else if (!excused[number]) {
-            orphans += row->payload || row->locator || row->hit_bytes || row->flags || !all_zero(row->key, DIGEST_BYTES);
+            orphans +=
+                row->payload || row->locator || row->hit_bytes || row->flags || !all_zero(row->key, DIGEST_BYTES);
         }
     }
     *key_count = found;
@@ -69,7 +71,8 @@ uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t co
         if (index < table->count - 1) orphans += !centroid_is_mean(table, index, blocks, width);
         if (!list) continue;
         for (uint32_t i = 0; i < length; i++)
-            orphans += !explained(rows_in(writer, part), blocks[i / LANES * lines].lane[i % LANES] >> FACTOR_BITS, excused, seen);
+            orphans += !explained(rows_in(writer, part), blocks[i / LANES * lines].lane[i % LANES] >> FACTOR_BITS,
+                                  excused, seen);
         uint32_t stray = 0;
         for (size_t line = length / LANES * lines; line < blocks_for(length) * lines; line++)
             for (uint32_t lane = 0; lane < LANES; lane++) stray |= lane >= length % LANES ? blocks[line].lane[lane] : 0;
@@ -90,9 +93,9 @@ uint32_t ix_inspect_run(Writer *writer, Part *part, Offset offset, const char *e
     }
     const uint32_t *postings = run_postings(run);
     for (size_t i = 0; i < run->postings; i++) orphans += postings[i] >> POSTING_SHIFT >= run->documents;
-    for (const Term *term = run_terms(run); term < run_terms(run) + run->terms; end = term++->end) orphans += term->end <= end;
+    for (const Term *term = run_terms(run); term < run_terms(run) + run->terms; end = term++->end)
+        orphans += term->end <= end;
     return orphans + (words != run->words) + (end != run->postings);
 }
 
 const Runs *ix_runs(Writer *writer, Part *part) { return at(writer->arena, part->runs); }
-uint32_t ix_row_capacity(Writer *writer, Part *part) { return rows_in(writer, part)->capacity; }

@@ -167,7 +167,9 @@ typedef struct {
     List lists[]; /* then, for each, how many of its first rows its centroid is the mean of; then the centroids */
 } Table;
 
-static inline uint32_t *table_averaged(const Table *table, uint32_t count) { return (uint32_t *)(table->lists + count); }
+static inline uint32_t *table_averaged(const Table *table, uint32_t count) {
+    return (uint32_t *)(table->lists + count);
+}
 static inline uint64_t table_head_bytes(uint32_t count) { return ROUND_UP(sizeof(Table) + 12ull * count, LINE); }
 static inline Line *table_centroids(const Table *table, uint32_t count) {
     return (Line *)((char *)table + table_head_bytes(count));
@@ -215,7 +217,8 @@ typedef struct __attribute__((packed, aligned(4))) {
 } Term;
 
 typedef struct {
-    uint32_t row, words;
+    uint32_t row;
+    uint32_t words : 31, continues : 1; /* the item of the document before, whose tags it shares */
 } Document;
 
 /* A posting is document << POSTING_SHIFT | a code for the term's count << 8 | a code for the document's length. */

@@ -5,7 +5,9 @@
 #include "layout.h"
 
 static uint32_t width_of(const Writer *writer) { return padded(writer->slice->dim); }
-static uint64_t list_bytes(uint32_t count, uint32_t width) { return (uint64_t)blocks_for(count) * row_lines(width) * LINE; }
+static uint64_t list_bytes(uint32_t count, uint32_t width) {
+    return (uint64_t)blocks_for(count) * row_lines(width) * LINE;
+}
 
 static void average(Writer *writer, Table *table, uint32_t index) {
     if (index == table->count - 1) return;
@@ -32,11 +34,13 @@ void assign_rows(const Table *table, uint32_t width, const Span *spans, uint32_t
         for (uint32_t index = span->from; index < span->to; index++) {
             probe_from_row(span->blocks, index, width, probes + waiting++);
             if (waiting < ASSIGNED_AT_ONCE) continue;
-            nearest_centroids(table_centroids(table, table->count), table->count, width, probes, table->rule.least_fit, homes);
+            nearest_centroids(table_centroids(table, table->count), table->count, width, probes, table->rule.least_fit,
+                              homes);
             homes += waiting, waiting = 0;
         }
     if (!waiting) return;
-    nearest_centroids(table_centroids(table, table->count), table->count, width, probes, table->rule.least_fit, nearest);
+    nearest_centroids(table_centroids(table, table->count), table->count, width, probes, table->rule.least_fit,
+                      nearest);
     memcpy(homes, nearest, waiting * sizeof *homes);
 }
 

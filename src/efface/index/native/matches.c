@@ -48,7 +48,8 @@ void read_terms(Reader *reader, const char *words) {
     }
     Results *results = &reader->results;
     results->terms = distinct;
-    results->rows_by_term = memset(reserve(reader, ROWS_BY_TERM, distinct * sizeof(uint64_t)), 0, distinct * sizeof(uint64_t));
+    results->rows_by_term =
+        memset(reserve(reader, ROWS_BY_TERM, distinct * sizeof(uint64_t)), 0, distinct * sizeof(uint64_t));
 }
 
 void count_terms(Reader *reader, const View *view) {
@@ -160,7 +161,8 @@ void export_counts(Reader *reader, const Best *best) {
         OpenRun run = open_run(reader, found->run);
         for (const Weighted *term = reader->terms; term < reader->terms + terms; term++) {
             const uint32_t *posting = find_document(find_postings(&run, term->hash), found->document);
-            if (posting) counts[0] = LENGTHS[*posting & 255], counts[1 + term->place] = COUNT_FROM_CODE[*posting >> 8 & 15];
+            if (posting)
+                counts[0] = LENGTHS[*posting & 255], counts[1 + term->place] = COUNT_FROM_CODE[*posting >> 8 & 15];
         }
     }
 }

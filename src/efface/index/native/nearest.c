@@ -3,11 +3,11 @@
 #include "reader.h"
 
 enum {
-    USUAL_CANDIDATES = 100,      /* the rule is calibrated for this many; asking for more buys more effort */
-    RESCORED_A_CANDIDATE = 100,  /* bounds the work when a great many rows are nearly equal */
-    SCANS_A_RESCORING = 24,      /* what scoring one fine vector costs, in codes scanned */
+    USUAL_CANDIDATES = 100,     /* the rule is calibrated for this many; asking for more buys more effort */
+    RESCORED_A_CANDIDATE = 100, /* bounds the work when a great many rows are nearly equal */
+    SCANS_A_RESCORING = 24,     /* what scoring one fine vector costs, in codes scanned */
     ROWS_A_HIT = 16,
-    LEAST_SPARSE_ROWS = 4096,    /* thinned out, a query's neighbours lie farther from its centroids */
+    LEAST_SPARSE_ROWS = 4096, /* thinned out, a query's neighbours lie farther from its centroids */
     LINES_AHEAD = 72,
     LIST_BITS = 13,
 };
@@ -78,9 +78,12 @@ static void scan_list(Scan *scan, List list, List next) {
         count = MIN(left, piece_blocks * LANES);
         uint32_t allowed = scan->sparse ? 0 : count;
         if (scan->sparse)
-            for (uint32_t lane = 0; lane < count; lane++) allowed += is_allowed(scan->view, piece->lane[lane] >> FACTOR_BITS);
+            for (uint32_t lane = 0; lane < count; lane++)
+                allowed += is_allowed(scan->view, piece->lane[lane] >> FACTOR_BITS);
         scan->rows_seen += allowed;
-        const Line *ahead = count < left ? piece + piece_blocks * lines : next ? at(scan->reader->arena, list_blocks(next)) : piece;
+        const Line *ahead = count < left ? piece + piece_blocks * lines
+                            : next       ? at(scan->reader->arena, list_blocks(next))
+                                         : piece;
         if (allowed) scan_blocks(scan, piece, count, ahead);
     }
 }
@@ -111,7 +114,8 @@ static Route plan_route(Reader *reader, const Table *table, uint32_t count) {
     float *cosines = reserve(reader, COSINES, (2 * count + ROUND_UP(route.groups, LANES)) * sizeof(float));
     route.keys = (int32_t *)cosines + count, route.peaks = route.keys + count;
     scan_centroids(table_centroids(table, count), count, reader->width, &reader->probe, cosines);
-    for (int32_t i = 0; i < (int32_t)count; i++) route.keys[i] = (uint32_t)(int32_t)(cosines[i] * COSINE_ONE) << LIST_BITS | i;
+    for (int32_t i = 0; i < (int32_t)count; i++)
+        route.keys[i] = (uint32_t)(int32_t)(cosines[i] * COSINE_ONE) << LIST_BITS | i;
     route.keys[count - 1] = INT32_MIN;
     for (size_t group = 0; group < ROUND_UP(route.groups, LANES); group++)
         route.peaks[group] = group < route.groups ? highest(route.keys + group * LANES, LANES) : INT32_MIN;
@@ -185,7 +189,8 @@ void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candida
     List strays = LOAD(table->lists[count - 1]);
     check_pin(reader);
 
-    Scan scan = {reader, view, view->allowed_count < stored - stored / 4, .depth = MAX(best->room, CALIBRATION_DEPTH), .floor = LOWEST};
+    Scan scan = {reader, view, view->allowed_count < stored - stored / 4, .depth = MAX(best->room, CALIBRATION_DEPTH),
+                 .floor = LOWEST};
     scan.window = estimate_window(0, reader->width);
     scan.leaders = reserve(reader, LEADERS, scan.depth * sizeof(float));
     for (uint32_t i = 0; i < scan.depth; i++) scan.leaders[i] = LOWEST;
@@ -203,7 +208,8 @@ void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candida
         scan.floor = last - estimate_window(last, reader->width);
         drop_hopeless(&scan);
         uint32_t most = RESCORED_A_CANDIDATE * MAX(candidates, k);
-        if (scan.count > most) qsort(scan.candidates, scan.count, sizeof(Candidate), by_falling_estimate), scan.count = most;
+        if (scan.count > most)
+            qsort(scan.candidates, scan.count, sizeof(Candidate), by_falling_estimate), scan.count = most;
     }
     rescore(&scan, best, on_disk);
 }

@@ -60,8 +60,30 @@ typedef struct {
 } Weighted;
 
 enum {
-    MASK, SECOND_MASK, COSINES, LEADERS, CANDIDATES, BEST_NEAREST, BEST_ON_DISK, BEST_MATCHES, TEXT, HASHES, WEIGHTS, SPANS,
-    SUMS, TOUCHED, ROWS_BY_TERM, COUNTS, REPLY, FOLDER, NEAREST_OUT, ESTIMATES_OUT, MATCHES_OUT, BUFFERS
+    MASK,
+    SECOND_MASK,
+    COSINES,
+    LEADERS,
+    CANDIDATES,
+    BEST_NEAREST,
+    BEST_ON_DISK,
+    BEST_MATCHES,
+    BEST_FUSED,
+    UNMATCHED,
+    TEXT,
+    HASHES,
+    WEIGHTS,
+    SPANS,
+    SUMS,
+    TOUCHED,
+    ROWS_BY_TERM,
+    COUNTS,
+    REPLY,
+    FOLDER,
+    NEAREST_OUT,
+    ESTIMATES_OUT,
+    MATCHES_OUT,
+    BUFFERS
 };
 
 struct Reader {
@@ -71,7 +93,7 @@ struct Reader {
     uint64_t *pin_place, pin;
     jmp_buf start_again;
     uint32_t width;
-    Weighted *terms; /* rarest first */
+    Weighted *terms;  /* rarest first */
     float norms[256]; /* BM25's term for each length code */
     Results results;
     Buffer buffers[BUFFERS];
@@ -92,7 +114,9 @@ void *reserve(Reader *reader, int buffer, size_t bytes);
 Best new_best(Reader *reader, int buffer, uint32_t room);
 void offer(Best *best, Found found);
 void sort_best(Best *best);
-static inline float bar(const Best *best, float lowest) { return best->count < best->room ? lowest : best->found[0].score; }
+static inline float bar(const Best *best, float lowest) {
+    return best->count < best->room ? lowest : best->found[0].score;
+}
 Offset locate(Reader *reader, const View *view, Found *found);
 
 OpenRun open_run(Reader *reader, Offset run);

@@ -6,21 +6,30 @@ static Row *row_table(const Writer *writer, const Part *part) {
     return rows_of(rows, rows->capacity);
 }
 
-static void make_room(Writer *writer, Part *part, uint32_t count) {
-    const Rows *old = part->rows ? at(writer->arena, part->rows) : &(Rows){0};
-    if (count <= old->capacity) return;
-    uint64_t capacity = MIN(PART_ROWS, ROUND_UP(count + old->capacity / 2, 64));
-    Rows *rows = at(writer->arena, heap_alloc(writer->heap, sizeof *rows + capacity / 8 + capacity * sizeof(Row)));
-    rows->capacity = capacity;
-    memcpy(rows->live, old->live, old->capacity / 8);
-    memcpy(rows_of(rows, capacity), rows_of(old, old->capacity), part->high_water * sizeof(Row));
-    Offset replaced = part->rows;
-    STORE(part->rows, offset_of(writer->arena, rows));
-    ix_retire(writer, replaced);
+/* An unpublished table for at least `count` rows. May run beside adds. */
+Offset ix_new_rows(Writer *writer, uint32_t count) {
+    uint64_t capacity = MIN(PART_ROWS, ROUND_UP(count, 64));
+    Offset rows = heap_alloc(writer->heap, sizeof(Rows) + capacity / 8 + capacity * sizeof(Row));
+    ((Rows *)at(writer->arena, rows))->capacity = capacity;
+    return rows;
+}
+
+void ix_move_rows(Writer *writer, Part *part, Offset offset) {
+    Rows *rows = at(writer->arena, offset);
+    if (rows->capacity <= part->capacity) return ix_retire(writer, offset); /* an add could not wait for it */
+    Offset old = part->rows;
+    if (old) {
+        memcpy(rows->live, ((Rows *)at(writer->arena, old))->live, part->capacity / 8);
+        memcpy(rows_of(rows, rows->capacity), row_table(writer, part), part->high_water * sizeof(Row));
+    }
+    part->capacity = rows->capacity;
+    STORE(part->rows, offset);
+    ix_retire(writer, old);
 }
 
 static void take_rows(Writer *writer, Part *part, uint32_t count, uint32_t *numbers) {
-    make_room(writer, part, part->taken + count);
+    if (part->taken + count > part->capacity)
+        ix_move_rows(writer, part, ix_new_rows(writer, part->taken + count + part->capacity / 2));
     for (uint32_t i = 0; i < count; i++) {
         numbers[i] = part->first_free == NO_ROW ? part->high_water++ : part->first_free;
         if (part->first_free != NO_ROW) part->first_free = row_table(writer, part)[numbers[i]].next;
@@ -80,8 +89,8 @@ Offset ix_add(Writer *writer, Part *part, uint32_t *firsts, uint32_t items, uint
               const char *keys, const char *is_artifact, const uint32_t *chunk_counts, const char *tags,
               const uint32_t *tag_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
               const char *words, uint64_t words_bytes, const char *hits, uint64_t hits_bytes) {
-    Batch batch = {items, rows, dim, keys, is_artifact, chunk_counts, tags, tag_counts, locators, has_vector, vectors,
-                   words, words_bytes, hits, hits_bytes};
+    Batch batch = {items,    rows,       dim,     keys,  is_artifact, chunk_counts, tags,      tag_counts,
+                   locators, has_vector, vectors, words, words_bytes, hits,         hits_bytes};
     return add(writer, part, &batch, firsts);
 }
 

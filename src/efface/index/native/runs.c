@@ -75,8 +75,10 @@ Offset ix_merge_runs(Writer *writer, Part *part, const Offset *offsets, uint32_t
     for (uint32_t i = 0; i < count; i++) {
         const Run *from = at(writer->arena, offsets[i]);
         if (from->terms)
-            sources[source_count++] = (Source){run_terms(from), run_terms(from) + from->terms - 1, run_postings(from), renumbered, 0};
-        for (const Document *document = run_documents(from); document < run_documents(from) + from->documents; document++) {
+            sources[source_count++] =
+                (Source){run_terms(from), run_terms(from) + from->terms - 1, run_postings(from), renumbered, 0};
+        for (const Document *document = run_documents(from); document < run_documents(from) + from->documents;
+             document++) {
             bool live = bit(rows->live, document->row);
             *renumbered++ = live ? run->documents : DROPPED;
             if (live) run_documents(run)[run->documents++] = *document, run->words += document->words;

@@ -117,7 +117,8 @@ static int64_t write_reply(Reader *reader, Best *best) {
 
 static Ranking export_ranking(Reader *reader, int buffer, Best *best) {
     size_t count = best->count;
-    uint64_t *locators = reserve(reader, buffer, count * (sizeof(uint64_t) + sizeof(float) + 1) + total_bytes(reader, best));
+    uint64_t *locators =
+        reserve(reader, buffer, count * (sizeof(uint64_t) + sizeof(float) + 1) + total_bytes(reader, best));
     float *scores = (float *)(locators + count);
     char *hits = (char *)(scores + count), *out = hits;
     sort_best(best);
@@ -134,6 +135,28 @@ static bool all_resident(const Best *best) {
     for (uint32_t i = 0; i < best->count; i++)
         if (!best->found[i].hit) return false;
     return true;
+}
+
+/* Reciprocal rank fusion, as merging.py does it when hits come from several slices or from the disk. */
+static Best fuse(Reader *reader, Best *matches, Best *nearest, uint32_t k) {
+    Best fused = new_best(reader, BEST_FUSED, k);
+    sort_best(matches), sort_best(nearest);
+    Offset *unmatched = reserve(reader, UNMATCHED, nearest->count * sizeof *unmatched);
+    for (uint32_t rank = 0; rank < nearest->count; rank++) unmatched[rank] = nearest->found[rank].hit;
+    for (uint32_t rank = 0; rank < matches->count; rank++) {
+        Found found = matches->found[rank];
+        uint64_t place = 0; /* counted from 1 */
+        for (uint64_t i = 0; i < nearest->count; i++) place |= unmatched[i] == found.hit ? i + 1 : 0;
+        found.score = 1.0f / (FUSION_OFFSET + rank + 1), found.row = rank;
+        if (place && place <= nearest->count) found.score += 1.0f / (FUSION_OFFSET + place), unmatched[place - 1] = 0;
+        offer(&fused, found);
+    }
+    for (uint32_t rank = 0; rank < nearest->count; rank++) {
+        Found found = nearest->found[rank];
+        found.score = 1.0f / (FUSION_OFFSET + rank + 1), found.row = matches->count + rank;
+        if (unmatched[rank]) offer(&fused, found);
+    }
+    return fused;
 }
 
 static int64_t search_slice(Reader *reader, const Slice *slice, const Request *request) {
@@ -166,14 +189,17 @@ static int64_t search_slice(Reader *reader, const Slice *slice, const Request *r
     }
     /* The slice's first vector came in the middle, so the rows that hold one were read with the wrong width. */
     if (LOAD(slice->dim) != dim) _longjmp(reader->start_again, 1);
-    if (!hybrid && !for_merge && !on_disk.count && all_resident(&matches))
-        return write_reply(reader, request->words ? &matches : &nearest);
+    if (!for_merge && !on_disk.count && all_resident(&matches)) {
+        Best best = hybrid ? fuse(reader, &matches, &nearest, request->k) : request->words ? matches : nearest;
+        return write_reply(reader, &best);
+    }
 
     results->nearest = export_ranking(reader, NEAREST_OUT, &nearest);
     results->estimates = export_ranking(reader, ESTIMATES_OUT, &on_disk);
     results->matches = export_ranking(reader, MATCHES_OUT, &matches);
     if (for_merge) export_counts(reader, &matches);
-    results->window = on_disk.count ? estimate_window(on_disk.found[MIN(on_disk.count, nearest.room) - 1].score, reader->width) : 0;
+    results->window =
+        on_disk.count ? estimate_window(on_disk.found[MIN(on_disk.count, nearest.room) - 1].score, reader->width) : 0;
     results->folder = memcpy(reserve(reader, FOLDER, folder_bytes), slice->folder, folder_bytes);
     return SEARCH_RANKED;
 }
@@ -182,7 +208,14 @@ static int64_t search_slice(Reader *reader, const Slice *slice, const Request *r
 int64_t ix_search(Reader *reader, uint32_t shard, const char *tenant, const char *vector, uint32_t vector_bytes,
                   const char *words, uint32_t k, uint32_t candidates, const char *tags, uint32_t required,
                   uint32_t labels, uint32_t flags) {
-    const Request request = {shard, tenant, vector, words, vector_bytes / sizeof(float), MAX(k, 1), candidates, {tags, required, labels, flags}};
+    const Request request = {shard,
+                             tenant,
+                             vector,
+                             words,
+                             vector_bytes / sizeof(float),
+                             MAX(k, 1),
+                             candidates,
+                             {tags, required, labels, flags}};
     _setjmp(reader->start_again);
     const Slice *slice = pin_slice(reader, shard, tenant);
     int64_t outcome = SEARCH_NO_SLICE;

@@ -11,7 +11,8 @@ Writer *ix_open(Arena *arena, uint32_t shard, const char *tenant, const char *fo
     Slice *slice = at(arena, heap_alloc(arena->heap, sizeof *slice + folder_bytes));
     Writer *writer = scratch_alloc(sizeof *writer);
     *writer = (Writer){arena, arena->heap, slice, .bucket = bucket_of(arena->header, shard, tenant)};
-    *slice = (Slice){*bucket_head(writer), .shard = shard, .generation = next_epoch(arena), .folder_bytes = folder_bytes};
+    *slice =
+        (Slice){*bucket_head(writer), .shard = shard, .generation = next_epoch(arena), .folder_bytes = folder_bytes};
     memcpy(slice->tenant, tenant, DIGEST_BYTES);
     memcpy(slice->folder, folder, folder_bytes);
     STORE(*bucket_head(writer), offset_of(arena, slice));

@@ -16,7 +16,8 @@ static uint32_t draw(uint64_t counter, uint32_t below) {
 typedef enum { FOR_TRAINING, HELD_OUT, ANY } Share;
 
 static const Row *row_at(const Rows *rows, const Line *blocks, uint32_t index, uint32_t width) {
-    return rows_of(rows, rows->capacity) + (blocks[(size_t)index / LANES * row_lines(width)].lane[index % LANES] >> FACTOR_BITS);
+    return rows_of(rows, rows->capacity) +
+           (blocks[(size_t)index / LANES * row_lines(width)].lane[index % LANES] >> FACTOR_BITS);
 }
 
 /* Of about `wanted` rows. */
@@ -64,7 +65,8 @@ Offset ix_train(Writer *writer, Part *part, uint32_t list_count, uint32_t rows_a
         if (round) {
             assign_rows(table, width, &(Span){sample.blocks, 0, sample.count}, 1, homes);
             memset(sums, 0, sums_bytes);
-            for (uint32_t i = 0; i < sample.count; i++) add_row(&sample, i, width, sums + homes[i] * width), sizes[homes[i]]++;
+            for (uint32_t i = 0; i < sample.count; i++)
+                add_row(&sample, i, width, sums + homes[i] * width), sizes[homes[i]]++;
         }
         for (uint32_t list = 0; list < list_count - 1; list++) {
             if (!sizes[list]) add_row(&sample, next_seed++ % sample.count, width, sums + list * width);
@@ -89,7 +91,8 @@ typedef struct {
 enum { BLOCKS_AT_ONCE = 32, PULLED_BY_ONE_ITEM = 1024 /* rows; the centroid of more hardly is */ };
 
 /* Returns whether it met a row of the query's own item. */
-static bool rehearse_on(Rehearsal *rehearsal, const Rows *rows, const Line *blocks, uint32_t count, uint32_t width, uint32_t home) {
+static bool rehearse_on(Rehearsal *rehearsal, const Rows *rows, const Line *blocks, uint32_t count, uint32_t width,
+                        uint32_t home) {
     float scores[BLOCKS_AT_ONCE * LANES] __attribute__((aligned(LINE))), *best = rehearsal->scores;
     uint16_t passed[BLOCKS_AT_ONCE];
     bool met_itself = false;
@@ -110,7 +113,8 @@ static bool rehearse_on(Rehearsal *rehearsal, const Rows *rows, const Line *bloc
 }
 
 /* The query's cosine with a list's centroid, had its own item not been averaged in. */
-static float cosine_without(const Rehearsal *rehearsal, const Rows *rows, const Line *blocks, uint32_t averaged, uint32_t width) {
+static float cosine_without(const Rehearsal *rehearsal, const Rows *rows, const Line *blocks, uint32_t averaged,
+                            uint32_t width) {
     float sum[MAX_DIM], product = 0, squares = 0;
     Probe own;
     sum_rows(blocks, averaged, width, sum);
@@ -130,7 +134,8 @@ static void rehearse_list(Rehearsal *rehearsals, uint32_t count, const Rows *row
         for (uint32_t done = 0; done < length; done += BLOCKS_AT_ONCE * LANES)
             met_itself |= rehearse_on(rehearsal, rows, blocks + (size_t)done / LANES * row_lines(width),
                                       MIN(length - done, BLOCKS_AT_ONCE * LANES), width, home);
-        if (met_itself && averaged && averaged < PULLED_BY_ONE_ITEM) rehearsal->cosines[home] = cosine_without(rehearsal, rows, blocks, averaged, width);
+        if (met_itself && averaged && averaged < PULLED_BY_ONE_ITEM)
+            rehearsal->cosines[home] = cosine_without(rehearsal, rows, blocks, averaged, width);
     }
 }
 
@@ -156,8 +161,8 @@ uint32_t ix_rehearse(Writer *writer, Part *part, Offset offset, uint32_t queries
         uint32_t averaged = LOAD(table_averaged(table, table->count)[home]);
         List list = LOAD(table->lists[home]);
         sizes[home] = list_length(list);
-        rehearse_list(rehearsals, sample.count, at(writer->arena, LOAD(part->rows)), at(writer->arena, list_blocks(list)),
-                      sizes[home], averaged, width, home);
+        rehearse_list(rehearsals, sample.count, at(writer->arena, LOAD(part->rows)),
+                      at(writer->arena, list_blocks(list)), sizes[home], averaged, width, home);
     }
     for (size_t q = 0; q < sample.count; q++) kth[q] = rehearsals[q].scores[CALIBRATION_DEPTH - 1];
     scratch_free(aligned, table->count * sizeof *aligned);

@@ -117,13 +117,16 @@ static void sort_terms(Tally *tally, size_t slot_count) {
     }
     for (uint32_t i = 1; i < count; i++) {
         uint32_t term = order[i], place = i;
-        for (; place && tally->terms[order[place - 1]].hash > tally->terms[term].hash; place--) order[place] = order[place - 1];
+        for (; place && tally->terms[order[place - 1]].hash > tally->terms[term].hash; place--)
+            order[place] = order[place - 1];
         order[place] = term;
     }
 }
 
-/* Hashes every row's words, then its tags. `ends` says where each row's hashes end. */
-static size_t hash_rows(const Batch *batch, uint64_t seed, char *text, uint64_t *hashes, uint32_t *ends, uint32_t *words) {
+/* Hashes every row's words, and an item's tags after those of its first row. `ends` says where each row's hashes end.
+ */
+static size_t hash_rows(const Batch *batch, uint64_t seed, char *text, uint64_t *hashes, uint32_t *ends,
+                        uint32_t *words) {
     const char *tags = batch->tags, *text_end = text + batch->words_bytes;
     size_t count = 0, row = 0;
     fold_case((uint8_t *)text, batch->words_bytes);
@@ -133,8 +136,9 @@ static size_t hash_rows(const Batch *batch, uint64_t seed, char *text, uint64_t 
             *end = 0;
             count += words[row] = hash_words(text, end - text, seed, hashes + count);
             text = end + 1;
-            for (size_t tag = 0; tag < batch->tag_counts[item]; tag++) hashes[count++] = tag_hash(tags + tag * DIGEST_BYTES, seed);
-            if (batch->is_artifact[item]) hashes[count++] = tag_hash(ARTIFACT_TAG, seed);
+            for (size_t tag = 0; !index && tag < batch->tag_counts[item]; tag++)
+                hashes[count++] = tag_hash(tags + tag * DIGEST_BYTES, seed);
+            if (!index && batch->is_artifact[item]) hashes[count++] = tag_hash(ARTIFACT_TAG, seed);
             ends[row] = count;
         }
     return count;
@@ -152,7 +156,7 @@ static Run *write_run(Writer *writer, Tally *tally, uint32_t count, const uint32
     uint32_t *postings = run_postings(run);
     for (uint32_t document = 0, i = 0; document < count; document++) {
         uint32_t common = document << POSTING_SHIFT | length_code(words[document]);
-        run_documents(run)[document] = (Document){rows[document], words[document]};
+        run_documents(run)[document] = (Document){rows[document], words[document], .continues = true};
         run->words += words[document];
         for (; i < ends[document]; i++) {
             Occurrence occurrence = tally->occurrences[i];
@@ -164,7 +168,7 @@ static Run *write_run(Writer *writer, Tally *tally, uint32_t count, const uint32
 
 Offset index_words(Writer *writer, const Batch *batch, const uint32_t *rows) {
     size_t most = batch->words_bytes / 2 + 2;
-    for (uint32_t item = 0; item < batch->items; item++) most += (size_t)batch->chunk_counts[item] * (batch->tag_counts[item] + 1);
+    for (uint32_t item = 0; item < batch->items; item++) most += batch->tag_counts[item] + 1;
     size_t hashed_bytes = (most + batch->rows) * sizeof(uint64_t) + batch->words_bytes + 8;
     uint64_t *hashes = scratch_alloc(hashed_bytes);
     uint32_t *ends = (uint32_t *)(hashes + most), *words = ends + batch->rows;
@@ -184,6 +188,8 @@ Offset index_words(Writer *writer, const Batch *batch, const uint32_t *rows) {
     }
     sort_terms(&tally, slot_count - count + tally.term_count);
     Run *run = write_run(writer, &tally, batch->rows, rows, ends, words);
+    for (uint32_t item = 0, first = 0; item < batch->items; first += batch->chunk_counts[item++])
+        run_documents(run)[first].continues = false;
     scratch_free(tally.terms, tally_bytes);
     scratch_free(hashes, hashed_bytes);
     return offset_of(writer->arena, run);
