@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -12,9 +13,9 @@ from schemathesis.specs.openapi import checks
 
 from efface.api.routes import ROUTES
 from efface.node.local import LocalCluster
-from tests.api.live import Caller
+from tests.api.live import PATIENCE_S, Caller
 
-EXAMPLES = int(os.environ.get("EFFACE_FUZZ_EXAMPLES", "12"))  # for each endpoint
+EXAMPLES = int(os.environ.get("EFFACE_FUZZ_EXAMPLES", "20"))  # for each endpoint
 CONFORMANCE = [
     checks.status_code_conformance,
     checks.content_type_conformance,
@@ -35,6 +36,25 @@ def description(node):
     return schemathesis.openapi.from_dict(Caller(node).ok("GET", "/openapi.json"))
 
 
+@pytest.fixture(scope="module")
+def existing(node):
+    """Path parameters that name real things, which generated ones never would."""
+    api, chunks = Caller(node), [{"text": "0 a A", "vector": [1]}]
+    record = {"id": "x", "subjects": ["0"], "chunks": chunks, "suggest": ["0 a"], "meta": {"": None, "0": [1.5]}}
+    artifact = {"id": "x", "kind": "0", "parents": [{"record": "x"}], **chunks[0]}
+    for tenant in ("read", "changed"):
+        api.ok("POST", f"/v1/tenants/{tenant}/records", {"records": [record]})
+        api.ok("POST", f"/v1/tenants/{tenant}/artifacts", {"artifacts": [artifact]})
+    (erasure,) = api.ok("POST", "/v1/tenants/read/erasures", {"targets": [{"subject": "gone"}]})["erasures"]
+    api.wait_complete(erasure["id"])
+
+    def parameters(route):
+        tenant = {"tenant": "read" if route.reads_only else "changed"} if "{tenant}" in route.path else {}
+        return tenant | ({"id": erasure["id"] if "erasures" in route.path else "x"} if "{id}" in route.path else {})
+
+    return parameters
+
+
 def test_the_description_is_valid_openapi(description):
     description.validate()
     assert len(list(description.get_all_operations())) == len(ROUTES)
@@ -42,18 +62,21 @@ def test_the_description_is_valid_openapi(description):
 
 # Admitting a node would make the cluster dial whatever host was generated.
 @pytest.mark.parametrize("route", [route for route in ROUTES if route.name != "add_node"], ids=lambda route: route.name)
-def test_generated_requests(node, description, route):
+def test_generated_requests(node, description, existing, route):
     operation = description[route.path][route.method]
     headers = {"Authorization": f"Bearer {node.token}"}
     cases = operation.as_strategy(headers=headers)
+    cases |= operation.as_strategy(headers=headers, path_parameters=existing(route))
     if route.query or route.body:
         cases |= operation.as_strategy(GenerationMode.NEGATIVE, headers=headers)
 
     @settings(max_examples=EXAMPLES, deadline=None, phases=[Phase.generate], suppress_health_check=list(HealthCheck))
     @given(cases)
     def check(case):
-        response = case.call(base_url=node.urls[0], headers=headers)
-        assert response.status_code < 500 or response.json()["error"]["code"] == "unavailable"
+        deadline = time.monotonic() + PATIENCE_S
+        while (response := case.call(base_url=node.urls[0], headers=headers)).status_code >= 500:
+            assert response.json()["error"]["code"] == "unavailable" and time.monotonic() < deadline, response.text
+            time.sleep(0.2)
         case.validate_response(response, checks=CONFORMANCE)
 
     check()
