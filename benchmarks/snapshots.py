@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from efface.config.layout import Credentials
 from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
@@ -49,8 +50,16 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
     weight = sum(1 / rank for rank in range(1, tenants + 1))
     live = {SliceName(0, rng.randbytes(16)): make_slice(int(records / n / weight), rng) for n in range(1, tenants + 1)}
     operator = X25519PrivateKey.generate().public_key().public_bytes_raw()
-    site = Site(FolderStore(root / "content"), FolderStore(root / "bundle"), "c", operator, False, asyncio.to_thread)
-    archive = await Archive.open(site, secret, ["run"], create=True)
+    site = Site(
+        FolderStore(root / "content"),
+        FolderStore(root / "bundle"),
+        "c",
+        Credentials(secret, secret, secret),
+        operator,
+        False,
+        asyncio.to_thread,
+    )
+    archive = await Archive.open(site, secret, create=True)
 
     @contextlib.contextmanager
     def timed(what):

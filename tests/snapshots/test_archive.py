@@ -167,7 +167,7 @@ async def test_a_replaced_writer_cannot_bring_keys_back():
 
 async def test_a_restored_cluster_shuts_out_the_old_one():
     world = await filled()
-    await Archive.open(world.site, SECRET, ["first", "second"], create=False)
+    await Archive.open(world.site, b"n" * 32, SECRET, create=False)
     with pytest.raises(ArchiveError, match="restored cluster"):
         await world.open()
 
@@ -191,7 +191,7 @@ async def test_the_bundle_opens_only_with_the_right_keys():
     with pytest.raises(ArchiveError, match="does not open"):
         head.secret(X25519PrivateKey.generate())
     with pytest.raises(ArchiveError, match="another key"):
-        await Archive.open(world.site, b"x" * 32, ["first"], create=True)
+        head.catalog(b"x" * 32)
 
 
 async def test_the_copy_of_the_log_is_cheap_to_extend():

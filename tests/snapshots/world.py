@@ -6,6 +6,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
+from efface.config.layout import Credentials
 from efface.digests import Digests
 from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.lineage.encoding import encode
@@ -32,11 +33,14 @@ async def inline(work):
 class World:
     def __init__(self, plain=False, content=None, bundle=None):
         public = OPERATOR.public_key().public_bytes_raw()
-        self.site = Site(content or MemoryStore(), bundle or MemoryStore(), "cluster-1", public, plain, inline)
+        credentials = Credentials(b"c" * 32, b"a" * 32, b"s" * 32)
+        self.site = Site(
+            content or MemoryStore(), bundle or MemoryStore(), "cluster-1", credentials, public, plain, inline
+        )
         self.live, self.fetched, self._clock = {}, 0, 0
 
     async def open(self, create=True):
-        self.archive = await Archive.open(self.site, SECRET, ["first"], create=create)
+        self.archive = await Archive.open(self.site, SECRET, create=create)
         return self
 
     def record(self, name, *subjects, text=None):

@@ -27,7 +27,7 @@ _settings = click.option(
 @_settings
 def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tuple[str, ...]) -> None:
     """Write a new cluster's settings and credentials to DIR. Starts nothing."""
-    for config in layout.init_cluster(folder, addresses, shards, _split(pairs)):
+    for config in layout.init_cluster(folder, addresses, shards, split_settings(pairs)):
         click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
     click.echo(f"Clients connect with {folder / layout.CLIENT_FILE}.")
     click.echo(f"Keep {folder / 'recovery.key'} offline: a lost cluster cannot be restored without it.")
@@ -64,7 +64,7 @@ def up(folder: Path, nodes: int | None, port: int | None, shards: int | None, pa
     """Run a whole cluster on this machine until interrupted, making DIR first if needed."""
     from efface.node.local import run_all
 
-    settings = _split(pairs)
+    settings = split_settings(pairs)
     if not (folder / layout.CLIENT_FILE).exists():
         addresses = layout.loopback_addresses(DEFAULT_PORT if port is None else port, nodes or DEFAULT_NODES)
         layout.init_cluster(folder, addresses, shards, settings)
@@ -93,7 +93,7 @@ def rotate_certs(folder: Path) -> None:
     click.echo("Copy both files to each node's machine, then restart the nodes one at a time.")
 
 
-def _split(pairs: tuple[str, ...]) -> dict[str, str]:
+def split_settings(pairs: tuple[str, ...]) -> dict[str, str]:
     for pair in pairs:
         if "=" not in pair:
             raise ConfigError(f"--set takes KEY=VALUE, not {pair!r}")

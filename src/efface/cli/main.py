@@ -13,6 +13,7 @@ COMMANDS = {
     "init": "efface.cli.cluster:init",
     "node": "efface.cli.cluster:node",
     "up": "efface.cli.cluster:up",
+    "restore": "efface.cli.restore:restore",
     "verify": "efface.cli.verify:verify",
     "cluster": "efface.cli.cluster:cluster",
     "demo": "efface.cli.demo:demo",

@@ -33,12 +33,38 @@ CLIENT_FILE = "client.toml"
 DEFAULT_SHARDS = 8
 
 
+class Credentials(msgspec.Struct, array_like=True, frozen=True):
+    """What digests, sealed names and certificates depend on, and so what a restored cluster must inherit."""
+
+    cluster_secret: bytes
+    audit_key: bytes
+    signing_key: bytes
+
+    def __repr__(self) -> str:
+        return "Credentials()"
+
+
+class Ancestor(msgspec.Struct, frozen=True):
+    """A lost cluster."""
+
+    cluster_id: str
+    credentials: Credentials
+    recovery_public_key: bytes
+    node_names: list[str]
+
+
 def init_cluster(
-    root: Path, addresses: Sequence[str], shards: int | None = None, settings: Mapping[str, Any] | None = None
+    root: Path,
+    addresses: Sequence[str],
+    shards: int | None = None,
+    settings: Mapping[str, Any] | None = None,
+    ancestor: Ancestor | None = None,
 ) -> list[NodeConfig]:
     """Founds a cluster of the nodes at `addresses` (HOST:PORT[@ZONE]). Writes nothing unless all input is good."""
     root = Path(os.path.abspath(root))
-    members = [parse_member(f"n{number}", address) for number, address in enumerate(addresses, 1)]
+    used = ancestor.node_names if ancestor else []
+    names = (name for number in itertools.count(1) if (name := f"n{number}") not in used)
+    members = [parse_member(name, address) for name, address in zip(names, addresses, strict=False)]
     _check_ports(members)
     shards = DEFAULT_SHARDS if shards is None else shards
     if not 1 <= shards <= MAX_SHARDS:
@@ -51,9 +77,11 @@ def init_cluster(
             )
 
     token = "efface_" + secrets.token_urlsafe(32)
-    signing_key, recovery_key = Ed25519PrivateKey.generate(), X25519PrivateKey.generate()
+    recovery_key = X25519PrivateKey.generate()
+    credentials = ancestor.credentials if ancestor else Credentials(*(secrets.token_bytes(32) for _ in range(3)))
+    signing_key = Ed25519PrivateKey.from_private_bytes(credentials.signing_key)
     template = NodeConfig(
-        cluster_id=secrets.token_hex(8),
+        cluster_id=ancestor.cluster_id if ancestor else secrets.token_hex(8),
         me=members[0],
         founders=members,
         control=_control_nodes(members),
@@ -61,16 +89,17 @@ def init_cluster(
         settings=chosen,
         folder=root,
         data=root,
-        cluster_secret=secrets.token_bytes(32),
-        audit_key=secrets.token_bytes(32),
+        cluster_secret=credentials.cluster_secret,
+        audit_key=credentials.audit_key,
         admin_token_hash=hashlib.sha256(token.encode()).digest(),
-        cluster_signing_key=signing_key.private_bytes_raw(),
+        cluster_signing_key=credentials.signing_key,
         node_signing_key=b"",
-        recovery_public_key=recovery_key.public_key().public_bytes_raw(),
+        recovery_public_key=ancestor.recovery_public_key if ancestor else recovery_key.public_key().public_bytes_raw(),
     )
     root.mkdir(parents=True, exist_ok=True)
     pki.create_authority(root, template.cluster_id)
-    pki.write_private_key(root / "recovery.key", recovery_key)
+    if not ancestor:
+        pki.write_private_key(root / "recovery.key", recovery_key)
     write_file(root / "audit.key", template.audit_key.hex().encode() + b"\n", secret=True)
     pem = signing_key.public_key().public_bytes(
         serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo

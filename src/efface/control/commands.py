@@ -179,6 +179,92 @@ class RemoveToken(Base):
     by: str
 
 
+# Snapshots
+
+
+class TakeSnapshot(Base):
+    id: str
+    at_ms: int
+    by: str | None  # None: the schedule
+
+
+class EndSnapshot(Base):
+    id: str
+    failure: str  # empty if it is ready
+
+
+class DeleteSnapshot(Base):
+    id: str
+    by: str | None
+
+
+class OpenArchive(Base):
+    """The snapshots become a custodian of every shard."""
+
+    marker: str
+
+
+class CloseArchive(Base):
+    """The archive is empty, and stops being a custodian unless more snapshots than these have been begun."""
+
+    receipt: Receipt
+    taken: int
+
+
+class ArchiveTrouble(Base):
+    reason: str  # empty when it is over
+
+
+class Bundled(Base):
+    """The recovery bundle holds the log through this position."""
+
+    position: int
+
+
+class StartRebuild(Base):
+    id: str
+    snapshot: str
+    by: str
+
+
+class RebuiltShard(Base):
+    id: str
+    shard: int
+
+
+class EndRebuild(Base):
+    id: str
+    failure: str
+
+
+class Restored(Base):
+    """The cluster was lost, and goes on with these nodes. No replica answers or signs before RestoreLoaded."""
+
+    members: list[Member]
+    control: list[str]
+    admin_token_hash: bytes
+    snapshot: str
+    whole: list[str]  # the snapshots that were found whole; the others are forgotten
+    marker: str
+
+
+class RestoreLoaded(Base):
+    pass
+
+
+SnapshotCommand = (
+    TakeSnapshot
+    | EndSnapshot
+    | DeleteSnapshot
+    | OpenArchive
+    | CloseArchive
+    | ArchiveTrouble
+    | StartRebuild
+    | RebuiltShard
+    | EndRebuild
+    | RestoreLoaded
+)
+
 Command = (
     Found
     | PutTenant
@@ -200,6 +286,9 @@ Command = (
     | Swept
     | AddToken
     | RemoveToken
+    | SnapshotCommand
+    | Bundled
+    | Restored
 )
 
 

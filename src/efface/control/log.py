@@ -74,7 +74,7 @@ class Log:
         self.state.position = entry.position
         for command in entry.commands:
             self.state.apply(command)
-            if isinstance(command, c.Found | c.AddNode):
+            if isinstance(command, c.Found | c.Restored | c.AddNode):
                 learn_members(self._env, self.state)
 
     def _take(self, entries: Iterable[bytes]) -> bool:

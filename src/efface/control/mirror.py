@@ -51,7 +51,7 @@ class Mirror:
                 state.position = entry.position
                 for command in entry.commands:
                     state.apply(command)
-                    if isinstance(command, c.Found | c.AddNode):
+                    if isinstance(command, c.Found | c.Restored | c.AddNode):
                         learn_members(self.env, state)
                     for on_command in self.on_command:
                         on_command(entry, command)

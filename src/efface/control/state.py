@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from efface.control import commands as c
 from efface.control.model import SLOTS, Dealing, Node, Obsolete, Shard, Tenant, Token, majority
 from efface.control.placement import first_placement
+from efface.control.snapshots import CUSTODIAN, Snapshots
 
 FOUNDING_TOKEN = "admin"
+TERMS_LOST_AT_MOST = 10_000  # between the last update of the recovery bundle and the loss of the cluster
 _EVERYTHING = c.TARGET_KINDS.index("everything")
 
 
@@ -32,6 +34,7 @@ class ClusterState(Struct):
     dealings: dict[str, Dealing] = {}
     obsolete: list[Obsolete] = []
     swept: dict[str, int] = {}
+    snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -93,7 +96,7 @@ class ClusterState(Struct):
                     self.shards[command.shard] = replace(shard, holders=_without(shard.holders, node))
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
-            case c.AddNode() if command.member.name not in self.nodes:
+            case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
                 self.nodes[command.member.name] = Node(command.member, started=False)
             case c.Retire() if command.node in self.nodes:
                 self.nodes[command.node].leaving = True
@@ -114,7 +117,11 @@ class ClusterState(Struct):
                 self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
             case c.RemoveToken():
                 self._remove_token(command.id)
-        if isinstance(command, c.Found | c.Restarted | c.Retire):
+            case c.Restored():
+                self._restored(command)
+            case _ if isinstance(command, c.SnapshotCommand):
+                self.snapshots.apply(command)
+        if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
             self.size = sum(node.started and not node.leaving for node in self.nodes.values())
 
     def _found(self, command: c.Found) -> None:
@@ -125,6 +132,24 @@ class ClusterState(Struct):
             Shard(0, 0, nodes[0], in_sync=nodes, joining=(), suspect=(), holders=nodes, wanted=nodes)
             for nodes in first_placement(command.members, command.shards)
         ]
+
+    def _restored(self, command: c.Restored) -> None:
+        """Versions, stamps and lineage numbers all start from the term, so skipping terms keeps lost ones unused."""
+        for node in self.nodes.values():
+            node.leaving, node.revoked_at = True, node.revoked_at or self.position
+        self.nodes |= {member.name: Node(member) for member in command.members}
+        self.control, self.former_control, self.control_changed_at = tuple(command.control), (), self.position
+        self.dealings, self.obsolete, self.swept = {}, [], {}
+        self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
+        self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
+        self.last_term += TERMS_LOST_AT_MOST
+        self.shards = [
+            Shard(
+                old.epoch + 1, self.last_term, nodes[0], nodes, joining=(), suspect=nodes, holders=nodes, wanted=nodes
+            )
+            for old, nodes in zip(self.shards, first_placement(command.members, len(self.shards)), strict=True)
+        ]
+        self.snapshots.restore(command, self.position)
 
     def _tenant(self, key: bytes, sealed_name: bytes) -> Tenant:
         if key not in self.tenants:

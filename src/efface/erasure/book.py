@@ -159,6 +159,11 @@ class Book:
                 action, detail = "add_node", command.member.name
             case c.Retire():
                 action, detail = "remove_node", command.node
+            case c.TakeSnapshot() | c.DeleteSnapshot() if command.by:
+                action = "create_snapshot" if isinstance(command, c.TakeSnapshot) else "delete_snapshot"
+                detail = command.id
+            case c.StartRebuild():
+                action, detail = "rebuild", f"from snapshot {command.snapshot}"
             case _:
                 return
         self.db.execute(

@@ -155,7 +155,7 @@ def _census(held: Slice, target: bytes) -> list[int]:
     catalog = held.catalog
     if target == held.fittings.env.digests.of(held.tenant, "everything"):
         phrases = sum(held.phrases.counts.values())
-        return [catalog.records, catalog.chunks, phrases, len(catalog.waiting), catalog.artifacts, 0]
+        return [catalog.records, catalog.chunks, phrases, len(catalog.waiting), catalog.artifacts, 0, 0]
     heads = catalog.covered_by(target)
     records = [head for head in heads if head.kind is Kind.RECORD]
     lost = [held.lost_with.get(head.key, (0, 0)) for head in records]
@@ -168,4 +168,5 @@ def _census(held: Slice, target: bytes) -> list[int]:
         sum(jobs for _, jobs in lost),
         len(built),
         sum(key in catalog.recipes for key in built),
+        0,
     ]

@@ -8,6 +8,7 @@ import msgspec
 from efface.api import schemas as s
 from efface.control import commands as c
 from efface.control.mirror import Mirror
+from efface.control.snapshots import CUSTODIAN
 from efface.erasure import calls
 from efface.erasure.book import COMPLETE, STATES, counts_by_kind, decode_proof
 from efface.erasure.ledger import Ledger
@@ -72,6 +73,7 @@ class Inquiries:
 
     def gauges(self) -> dict[str, float]:
         batches = [batch for batches in self._ledger.tally.open.values() for batch in batches]
+        batches += [batch for proven in self._ledger.tally.proven for batch in proven.batches]
         ages_ms = [(self._env.wall_ms() - batch.blocked_ms, len(batch.kinds)) for batch in batches]
         return {
             "efface_erasures_total": self._ledger.book.size,
@@ -114,12 +116,15 @@ class Inquiries:
         for name, shard in self._ledger.custodians_of(row.tenant):
             if self._ledger.signed_through(name, shard) < row.position:
                 owed.setdefault(name, []).append(shard)
+        if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
+            reason = self._state.snapshots.trouble or "has yet to copy the receipts into the recovery bundle"
+            return [s.Waiting(CUSTODIAN, CUSTODIAN, reason)]
         return [self._explain(name, shards) for name, shards in owed.items()]
 
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:
         node = self._state.nodes.get(name)
         if node is None:
-            return s.Waiting(name, name, "has yet to destroy its keys to the erased items")
+            return s.Waiting(name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items")
         if node.revoked_at:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):

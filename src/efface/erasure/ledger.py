@@ -4,6 +4,9 @@
 
 An erasure completes at the first entry after which every holder of every shard of its tenant has signed for it. The
 holders are read from the same log, so none can be added between the check and the completion.
+
+While snapshots exist, the completion is decided at that entry and shown only once the recovery bundle holds the entry.
+A restored cluster therefore repeats every completion that anybody has seen, leaf for leaf.
 """
 
 from collections.abc import Iterable, Iterator
@@ -12,6 +15,7 @@ from typing import Literal
 from msgspec import Struct
 
 from efface.control import commands as c
+from efface.control.snapshots import CUSTODIAN
 from efface.control.state import ClusterState
 from efface.erasure.book import STATES, Batch, Book
 from efface.proof.completion import Custodian
@@ -33,6 +37,16 @@ class Revoking(Struct):
     keepers: tuple[str, ...]
 
 
+class Proven(Struct):
+    """Erasures that have every receipt, and wait for the recovery bundle."""
+
+    position: int
+    at_ms: int
+    batches: list[Batch]
+    shards: list[int]
+    custodians: list[Custodian]
+
+
 class Tally(Struct):
     """What the ledger must remember of the erasures that are not complete."""
 
@@ -41,6 +55,7 @@ class Tally(Struct):
     receipts: dict[str, dict[int, Receipt]] = {}  # the latest, by custodian and shard
     revoking: dict[str, Revoking] = {}
     departures: list[Departure] = []
+    proven: list[Proven] = []
     stages: dict[Literal["purging", "verifying"], int] = {}
 
 
@@ -57,6 +72,8 @@ class Ledger:
         for shard in self.state.tenants[tenant].shards:
             for holder in self.state.shards[shard].holders:
                 yield holder, shard
+            if self.state.snapshots.marker:
+                yield CUSTODIAN, shard
 
     def apply(self, entry: c.Entry, command: c.Command) -> None:
         """The cluster state has already applied the command."""
@@ -85,6 +102,17 @@ class Ledger:
                 self._revoked(entry, command.node)
             case c.Swept():
                 self._swept()
+            case c.Bundled():
+                self._show(command.position)
+                return
+            case c.CloseArchive() if not self.state.snapshots.marker:
+                receipt = command.receipt
+                listed = Custodian(CUSTODIAN, receipt.kind, "verified", receipt.shards, [receipt], None, [])
+                tally.departures.append(Departure(receipt.position, listed))
+            case c.Restored():
+                tally.receipts = {CUSTODIAN: tally.receipts.get(CUSTODIAN, {})}
+                tally.revoking.clear()
+                self._show(entry.position)
             case _:
                 return
         self._complete(entry, list(tally.open))
@@ -142,9 +170,15 @@ class Ledger:
             if not batches:
                 del tally.open[tenant]
         for (shards, _), batches in groups.items():
-            custodians = self._listed(batches[0])
-            self.book.complete(batches, entry.at_ms, list(shards), custodians, tally.removed)
-        if not tally.open:
+            tally.proven.append(Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
+        self._show(0 if self.state.snapshots.marker else entry.position)
+
+    def _show(self, through: int) -> None:
+        tally = self.tally
+        while tally.proven and tally.proven[0].position <= through:
+            proven = tally.proven.pop(0)
+            self.book.complete(proven.batches, proven.at_ms, proven.shards, proven.custodians, tally.removed)
+        if not tally.open and not tally.proven:
             tally.removed.clear()
 
     def _listed(self, batch: Batch) -> list[Custodian]:

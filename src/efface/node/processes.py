@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable
 from efface import console
 from efface.api import http
 from efface.config.pki import public_context
+from efface.control import archive
 from efface.control.board import Board
 from efface.control.environment import Environment, Reboot
 from efface.control.state import ClusterState
@@ -21,6 +22,7 @@ from efface.node import roles
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
 from efface.serving.service import NodeService
+from efface.snapshots import seed
 from efface.storage.disk import RealDisk
 
 log = logging.getLogger(__name__)
@@ -57,6 +59,7 @@ async def _run_role(context: Context, env: Environment) -> None:
     slot = context.me.slot
     match context.me.role:
         case "log":
+            seed.plant_log(context.config.folder, archive.Archive(env.open_database(archive.DATABASE)))
             store = EtcdStore(context.config)
 
             def follow_control(state: ClusterState) -> None:

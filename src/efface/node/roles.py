@@ -33,6 +33,10 @@ from efface.proof.receipt import Signer
 from efface.serving.service import NodeService
 from efface.shard import upkeep
 from efface.shard.store import Store
+from efface.snapshots import places
+from efface.snapshots.archivist import Archivist
+from efface.snapshots.objects import ObjectStore
+from efface.snapshots.replicas import SnapshotDesk
 from efface.storage.cipher import Cipher
 from efface.storage.reader import ChunkReader, StoredChunk
 from efface.tasks import attempt, every, insist, together
@@ -56,7 +60,7 @@ async def run_log(
     await together(every(1.0, show_state), log.run())
 
 
-async def run_steward(env: Environment) -> None:
+async def run_steward(env: Environment, open_store: Callable[[str], ObjectStore] = places.open_store) -> None:
     config = env.config
     await Mirror.open(env)  # the log process deals with a corrupt database before any other opens one
     erasures = book.Book(env.open_database(book.DATABASE), config.cluster_id)
@@ -85,7 +89,12 @@ async def run_steward(env: Environment) -> None:
     async def once_booted() -> None:
         await mirror.wait_until(lambda: mirror.booted)
         await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
-        await together(keeper.run(), DataKeyHolder(mirror, vault).run(), NodeCustodian(mirror, ledger, signer).run())
+        await together(
+            keeper.run(),
+            DataKeyHolder(mirror, vault).run(),
+            NodeCustodian(mirror, ledger, signer).run(),
+            Archivist(mirror, ledger, vault, signer, open_store).run(),
+        )
 
     env.net.handle(Stats, stats)
     await together(mirror.run(), health.run(), overseer.run(), every(CHECKPOINT_S, checkpoint), once_booted())
@@ -100,6 +109,7 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     mirror = await Mirror.open(env)
     store = Store(mirror, heap, make_cipher(key.key), key.folder)
     custody, jobs = Custody(store), JobDesk(store)
+    SnapshotDesk(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     await together(mirror.run(), store.run(), custody.run(), upkeep.build_indexes(store), upkeep.sweep(store))
 

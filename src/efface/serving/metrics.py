@@ -45,6 +45,9 @@ HELP = {
     "efface_erasures_open": "Erasures in the cluster that are not complete.",
     "efface_erasures_at_risk": "Erasures that have used a quarter of their 24 hours.",
     "efface_oldest_open_erasure_seconds": "Age of the oldest erasure that is not complete.",
+    "efface_snapshots_failed_total": "Snapshots that failed while this node kept the archive.",
+    "efface_snapshot_age_seconds": "Age of the newest snapshot that is ready; 0 if there is none.",
+    "efface_snapshot_items_loaded_total": "Items that this node sent from a snapshot to replicas.",
     "efface_cluster_healthy": "1 if every shard has all its replicas in sync.",
 }
 _HIGHEST = {"efface_gate_lag_entries", "efface_oldest_job_seconds"}  # the rest are summed

@@ -25,7 +25,7 @@ class Operating(Front):
             ):
                 raise Refused(409, "address_taken", f"{name} has that address")
         await self.decide(c.AddNode(member, grant.id))
-        if self.state.nodes[member.name].member != member or self.state.nodes[member.name].leaving:
+        if (added := self.state.nodes.get(member.name)) is None or added.member != member or added.leaving:
             raise Refused(409, "name_taken", f"the name {member.name} has been used for another node")
         return s.Empty()
 

@@ -9,6 +9,7 @@ from efface.serving.erasing import Erasing
 from efface.serving.operating import Operating
 from efface.serving.reading import Reading
 from efface.serving.search import Searcher
+from efface.serving.snapshotting import Snapshotting
 from efface.serving.working import Working
 from efface.serving.writing import Writing
 from efface.tasks import every, now_s
@@ -16,7 +17,7 @@ from efface.tasks import every, now_s
 READY_ROUND_S = 1.0
 
 
-class NodeService(Access, Writing, Reading, Working, Erasing, Operating):
+class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Snapshotting):
     def __init__(self, mirror: Mirror, index: IndexReader) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
@@ -38,7 +39,7 @@ class NodeService(Access, Writing, Reading, Working, Erasing, Operating):
         """Whether it reaches a majority, and each of its replicas in sync has loaded."""
         me, board = self.env.node, self.env.board
         loaded = all(board.serving(n) & 1 for n, shard in enumerate(self.state.shards) if me in shard.trusted)
-        return loaded and self._round_succeeded_within(3 * READY_ROUND_S)
+        return loaded and not self.state.snapshots.restoring and self._round_succeeded_within(3 * READY_ROUND_S)
 
     async def metrics(self) -> str:
         return metrics.render(await metrics.collect(self.env))

@@ -152,4 +152,4 @@ class ListReached(Read[list[tuple[bytes, bool, str]]]):
     limit: int
 
 
-REMOVED = ("records", "chunks", "suggest_phrases", "jobs", "summaries_removed", "summaries_rebuilt")
+REMOVED = ("records", "chunks", "suggest_phrases", "jobs", "summaries_removed", "summaries_rebuilt", "snapshot_items")

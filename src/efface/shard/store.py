@@ -22,7 +22,7 @@ from efface.shard.replica import Replica
 from efface.shard.slice import Fittings, Slice
 from efface.shard.steering import heirs, steer
 from efface.storage.cipher import Cipher
-from efface.tasks import Signal, attempt, together
+from efface.tasks import Signal, attempt, now_s, together
 
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
@@ -62,12 +62,12 @@ class Store:
         self.as_primary(calls.Describe, records.describe)
         self.as_primary(calls.WriteArtifacts, artifacts.write_artifacts)
         self.as_primary(calls.AddSources, artifacts.add_sources)
-        self._as_reader(calls.GetRecord, reads.get_record, lambda _: None)
-        self._as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
-        self._as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
-        self._as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
-        self._as_reader(calls.Preview, reads.preview, lambda call: [calls.Reached() for _ in call.targets])
-        self._as_reader(calls.ListReached, reads.list_reached, lambda _: [])
+        self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
+        self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
+        self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
+        self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
+        self.as_reader(calls.Preview, reads.preview, lambda call: [calls.Reached() for _ in call.targets])
+        self.as_reader(calls.ListReached, reads.list_reached, lambda _: [])
         await together(*map(self._live, self.replicas.values()))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
@@ -108,6 +108,8 @@ class Store:
         while True:
             if replica.needs_reload:
                 await replica.load()
+            elif self.state.snapshots.restoring:
+                await self.mirror.changed.wait(1.0)
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)
             elif replica.open and me in heirs(replica.shard):
@@ -146,6 +148,8 @@ class Store:
     async def _probe(self, call: calls.Probe) -> None:
         await self.mirror.reach(call.position)
         self.replicas[call.shard].require_open()
+        if now_s() < self.replicas[call.shard].withdrawn_until_s:
+            raise Unavailable(f"shard {call.shard} is being rebuilt on {self.env.node}")
 
     async def primary(self, shard: int, term: int, position: int) -> Primary:
         await self.mirror.reach(position)
@@ -165,7 +169,7 @@ class Store:
 
         self.env.net.handle(kind, handle)
 
-    def _as_reader(self, kind: type[Read], read: Callable[[Slice, Read], Any], empty: Callable[[Read], Any]) -> None:
+    def as_reader(self, kind: type[Read], read: Callable[[Slice, Read], Any], empty: Callable[[Read], Any]) -> None:
         async def handle(call: Read) -> Any:
             await self.mirror.reach(call.position)
             if self._gate.check(self.state.tenants[call.tenant], call.shard) is not Verdict.OPEN:

@@ -5,11 +5,13 @@ which also removes whatever the failed change had written.
 """
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
+from efface.config.layout import Credentials
 from efface.snapshots.bundle import HEAD, Catalog, Head, KeyFile, KeyFileRef, SliceName, content_folder, read_key_file
 from efface.snapshots.objects import ArchiveError, ObjectStore
 from efface.snapshots.sealing import new_key, seal
@@ -33,6 +35,7 @@ class Site:
     content: ObjectStore
     bundle: ObjectStore
     cluster: str
+    credentials: Credentials
     operator_key: bytes  # public
     plain: bool
     offload: Offload
@@ -49,38 +52,38 @@ class Site:
 
 class Archive:
     def __init__(self, site: Site, secret: bytes, catalog: Catalog, tag: str | None) -> None:
-        self.site, self.catalog = site, catalog
-        self._secret, self._tag = secret, tag
+        self.site, self.secret, self.catalog, self._tag = site, secret, catalog, tag
         self._dropped_keys: list[str] = []
         self._dropped_content: list[str] = []
         self._deleting = asyncio.Lock()
 
     @classmethod
-    async def open(cls, site: Site, secret: bytes, owners: list[str], *, create: bool) -> "Archive":
-        """Takes the archive over from any earlier writer, for the last of `owners`, from any of them."""
-        await cls._read(site, secret, owners, create)  # so that a writer with no right to it disturbs nobody
+    async def open(cls, site: Site, secret: bytes, inherited: bytes | None = None, *, create: bool) -> "Archive":
+        """Takes the archive over from any earlier writer. `inherited` is the secret of a lost cluster."""
+        await cls._read(site, secret, inherited, create)  # so that a writer with no right to it disturbs nobody
         await site.bundle.claim()
         await site.content.claim()
-        archive = await cls._read(site, secret, owners, create)
+        archive = await cls._read(site, secret, inherited, create)
         archive.catalog.turn += 1
-        archive.catalog.owner = owners[-1]
         await archive.commit()
         await archive._sweep()
         return archive
 
     @classmethod
-    async def _read(cls, site: Site, secret: bytes, owners: list[str], create: bool) -> "Archive":
+    async def _read(cls, site: Site, secret: bytes, inherited: bytes | None, create: bool) -> "Archive":
         head, tag = await site.head()
-        if head is None and not create:
-            raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
-        catalog = head.catalog(secret) if head else Catalog(f"content-{secrets.token_hex(8)}", owners[-1])
-        if catalog.owner not in owners:
-            raise ArchiveError(f"a restored cluster has taken over {site.bundle.place}")
-        return cls(site, secret, catalog, tag)
+        if head is None:
+            if not create:
+                raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
+            return cls(site, secret, Catalog(f"content-{secrets.token_hex(8)}", site.credentials), tag)
+        for key in filter(None, (secret, inherited)):
+            with contextlib.suppress(ArchiveError):
+                return cls(site, secret, head.catalog(key), tag)
+        raise ArchiveError(f"{site.bundle.place} is damaged, or a restored cluster has taken it over")
 
     async def commit(self) -> None:
         site = self.site
-        head = await site.offload(lambda: Head.of(site.cluster, self.catalog, self._secret, site.operator_key).encode())
+        head = await site.offload(lambda: Head.of(site.cluster, self.catalog, self.secret, site.operator_key).encode())
         self._tag = await site.bundle.replace(HEAD, head, self._tag)
         async with self._deleting:
             await site.bundle.delete(self._dropped_keys)
@@ -95,6 +98,9 @@ class Archive:
 
     def drop_from_bundle(self, name: str) -> None:
         self._dropped_keys.append(name)
+
+    def drop_content(self, names: Iterable[str]) -> None:
+        self._dropped_content += names
 
     async def key_file(self, name: SliceName) -> KeyFile:
         ref = self.catalog.slices.get(name)
@@ -111,7 +117,8 @@ class Archive:
         after = KeyFile([file for file in after.files if file.name in used], after.views)
         replaced = self.catalog.slices.get(name)
         if used:
-            ref = KeyFileRef(self.new_name("keys"), new_key(), [view.since for view in after.views])
+            since, items = [view.since for view in after.views], sum(file.items for file in after.files)
+            ref = KeyFileRef(self.new_name("keys"), new_key(), since, items)
             await self.site.bundle.put(ref.name, seal(ref.key, ref.name, after))
             self.catalog.slices[name] = ref
         elif replaced:

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec import Struct
 
+from efface.config.layout import Credentials
 from efface.snapshots.content import ContentFile
 from efface.snapshots.objects import ArchiveError, ObjectStore, fetch
 from efface.snapshots.sealing import seal, unseal
@@ -39,23 +40,28 @@ class KeyFile(Struct, array_like=True, frozen=True):
     files: list[ContentFile]
     views: list[View]
 
+    def rows_in(self, snapshot: int) -> dict[str, bytes]:
+        return next((view.rows for view in reversed(self.views) if view.since <= snapshot), {})
+
 
 class KeyFileRef(Struct, array_like=True, frozen=True):
     name: str
     key: bytes
     views_since: list[int]
+    items: int
 
 
 class LogPart(Struct, array_like=True, frozen=True):
     name: str
     key: bytes
     last: int  # the position of its last entry
+    link: bytes  # and its hash
     size: int
 
 
 class Catalog(Struct):
     archive: str  # names the folder that holds its content
-    owner: str  # the run of the cluster that may change it; a restore begins a new run
+    credentials: Credentials
     turn: int = 0  # rises with every writer, and is part of the name of each object that it writes
     slices: dict[SliceName, KeyFileRef] = {}
     log: list[LogPart] = []

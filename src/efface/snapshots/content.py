@@ -39,6 +39,7 @@ class ContentFile(Struct, array_like=True, frozen=True):
     name: str
     plain: bool
     artifacts: bool
+    items: int  # that have a body, and still a key
     heads_at: int
     index_at: int
     size: int
@@ -100,7 +101,17 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     data = b"".join([_FORMAT, *frames, sealed_heads, sealed_index])
     index_at = len(data) - len(sealed_index)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
-    return ContentFile(name, plain, artifacts, heads_at, index_at, len(data), index_key, tree), data
+    return ContentFile(
+        name,
+        plain,
+        artifacts,
+        sum(item.body is not None for item in items),
+        heads_at,
+        index_at,
+        len(data),
+        index_key,
+        tree,
+    ), data
 
 
 async def read_index(store: ObjectStore, file: ContentFile) -> Index:

@@ -5,6 +5,7 @@ Small parts are merged like the carries of a binary counter, and a part of full 
 
 from collections.abc import AsyncIterator
 
+from efface.control.commands import link_of
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import Catalog, LogPart, read_log_part
 from efface.snapshots.objects import ObjectStore
@@ -25,9 +26,14 @@ async def extend(archive: Archive, entries: list[bytes]) -> None:
         merged = parts.pop()
         entries, size = await read_log_part(bundle, merged) + entries, merged.size + size
         archive.drop_from_bundle(merged.name)
-    part = LogPart(archive.new_name("log"), new_key(), last, size)
+    part = LogPart(archive.new_name("log"), new_key(), last, link_of(entries[-1]), size)
     await bundle.put(part.name, seal(part.key, part.name, entries))
     parts.append(part)
+
+
+def forget(archive: Archive) -> None:
+    while archive.catalog.log:
+        archive.drop_from_bundle(archive.catalog.log.pop().name)
 
 
 async def read(bundle: ObjectStore, catalog: Catalog) -> AsyncIterator[list[bytes]]:

@@ -42,7 +42,8 @@ async def purge(archive: Archive, name: SliceName, erased: Erased) -> Counter[by
 
 
 async def _purge_file(archive: Archive, file: ContentFile, index: Index, search: "_Search") -> ContentFile:
-    tree = await archive.site.offload(lambda: file.tree.without(search.condemned(file, index)))
+    rows = await archive.site.offload(lambda: search.condemned(file, index))
+    tree = await archive.site.offload(lambda: file.tree.without(rows)) if rows else file.tree
     if file.plain and (keyless := ~tree.held()).any():
         # Before the commit, so that a crash between the two leaves rows that the next purge still finds.
         stored = await fetch(archive.site.content, file.name)
@@ -52,7 +53,7 @@ async def _purge_file(archive: Archive, file: ContentFile, index: Index, search:
             data[start:end] = bytes(end - start)
         if data != stored.data:
             await archive.site.content.replace(file.name, bytes(data), stored.tag)
-    return replace(file, tree=tree)
+    return replace(file, tree=tree, items=file.items - len(set(rows).difference(index.outlines)))
 
 
 class _Search:

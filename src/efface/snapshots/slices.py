@@ -7,6 +7,7 @@ from itertools import islice
 import numpy as np
 from numpy.typing import NDArray
 
+from efface.errors import Unavailable
 from efface.items import Item, Kind
 from efface.snapshots import content
 from efface.snapshots.archive import Archive
@@ -26,7 +27,7 @@ async def save(archive: Archive, number: int, name: SliceName, stamps: dict[byte
     """Stages the slice, whose items have these stamps, as part of snapshot `number`."""
     before = await archive.key_file(name)
     files, missing = list(before.files), dict(stamps)
-    earlier = before.views[-1].rows if before.views else {}
+    earlier = before.rows_in(number)
     rows = await _reuse(archive, [file for file in files if file.name in earlier], missing)
 
     async def write(items: list[Item]) -> None:
@@ -38,11 +39,15 @@ async def save(archive: Archive, number: int, name: SliceName, stamps: dict[byte
 
     # Artifacts get files of their own: they are replaced far more often than records.
     drafts = {False: _Draft(), True: _Draft()}
-    async for items in fetch_items(list(missing)):
-        for item in items:
-            draft = drafts[item.head.kind is Kind.ARTIFACT]
-            if draft.add(item) >= FILE_BYTES:
-                await write(draft.take())
+    try:
+        async for items in fetch_items(list(missing)):
+            for item in items:
+                draft = drafts[item.head.kind is Kind.ARTIFACT]
+                if draft.add(item) >= FILE_BYTES:
+                    await write(draft.take())
+    except Unavailable:
+        archive.drop_content(file.name for file in files[len(before.files) :])
+        raise
     for draft in drafts.values():
         if draft.items:
             await write(draft.take())
@@ -54,11 +59,11 @@ async def save(archive: Archive, number: int, name: SliceName, stamps: dict[byte
 async def read(archive: Archive, number: int, name: SliceName) -> AsyncIterator[list[Item]]:
     """The slice as snapshot `number` has it. Artifacts come last, so that the door knows their sources."""
     key_file = await archive.key_file_beside_writer(name)
-    view = max((view for view in key_file.views if view.since <= number), key=lambda view: view.since, default=None)
+    rows = key_file.rows_in(number)
     for file in sorted(key_file.files, key=lambda file: file.artifacts):
-        if view and file.name in view.rows:
+        if file.name in rows:
             data = (await fetch(archive.site.content, file.name)).data
-            items = content.unpack(file, data, _unpack_rows(view.rows[file.name], file))
+            items = content.unpack(file, data, _unpack_rows(rows[file.name], file))
             while batch := await archive.site.offload(lambda items=items: list(islice(items, READ_BATCH))):  # type: ignore[misc]
                 yield batch
 
@@ -88,7 +93,7 @@ async def _reuse(archive: Archive, files: list[ContentFile], missing: dict[bytes
     rows = {}
     for file in files:
         worn = len(file.tree.nodes) > 32 + file.tree.rows * TREE_NODES_A_ROW_MAX
-        if worn or file.name in merged:
+        if worn or file.name in merged or file.plain != archive.site.plain:
             continue
         try:
             index = await content.read_index(archive.site.content, file)

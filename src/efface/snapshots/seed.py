@@ -1,0 +1,52 @@
+"""What `efface restore` leaves in each node's folder: the lost cluster's log, and the secret of its bundle.
+
+The secret opens the bundle only until the new cluster has sealed it under a key of its own, which it does first.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from efface.control import commands as c
+from efface.control.archive import Archive
+
+LOG_FILE = "restore.log"
+SECRET_FILE = "restore.key"
+
+_FORMAT = b"efface-seed-1\n"
+_LENGTH = struct.Struct("<I")
+
+
+def begin_log(file: BinaryIO) -> None:
+    file.write(_FORMAT)
+
+
+def write_page(file: BinaryIO, entries: list[bytes]) -> None:
+    page = msgspec.msgpack.encode(entries)
+    file.write(_LENGTH.pack(len(page)) + page)
+
+
+def plant_log(folder: Path, archive: Archive) -> None:
+    """Gives a node's own copy of the log whatever it lacks of the seed, before anything reads it."""
+    for page in _read_log(folder):
+        held = archive.tip().position
+        archive.append([(entry, raw) for raw in page if (entry := c.decode(raw)).position > held])
+
+
+def _read_log(folder: Path) -> Iterator[list[bytes]]:
+    """Pages of entries. None for a cluster that was never restored."""
+    if os.path.exists(folder / LOG_FILE):
+        with open(folder / LOG_FILE, "rb") as file:
+            if file.read(len(_FORMAT)) != _FORMAT:
+                raise ValueError(f"{folder / LOG_FILE} is not in a format that this release reads")
+            while length := file.read(_LENGTH.size):
+                yield msgspec.msgpack.decode(file.read(*_LENGTH.unpack(length)), type=list[bytes])
+
+
+def read_secret(folder: Path) -> bytes | None:
+    path = folder / SECRET_FILE
+    return bytes.fromhex(path.read_text()) if path.exists() else None

@@ -1,0 +1,55 @@
+"""What the tests on real clusters share."""
+
+import json
+import time
+
+from cryptography.hazmat.primitives.serialization import load_pem_public_key
+
+from efface.proof.check import check, parse
+from efface.proof.documents import Certificate
+
+QUICK = {"shards": 3, "purge_interval_s": 0.2, "workers": 1, "stores": 1}
+
+
+def ticket(name, *subjects, text=None):
+    return {
+        "id": f"id-{name}-end",
+        "subjects": subjects,
+        "chunks": [{"text": text or f"words{name}end", "vector": [1, 2]}],
+    }
+
+
+def summary(name, *parents):
+    return {"id": name, "kind": "summary", "recipe": "summary", "parents": [{"record": f"id-{p}-end"} for p in parents]}
+
+
+def until(look, patience_s=90):
+    deadline_s = time.monotonic() + patience_s
+    while not (found := look()):
+        assert time.monotonic() < deadline_s, "it did not happen in time"
+        time.sleep(0.05)
+    return found
+
+
+def files_with(folder, text):
+    def holds(path):
+        try:
+            return path.is_file() and text.encode() in path.read_bytes()
+        except FileNotFoundError:
+            return False
+
+    return [path for path in folder.rglob("*") if holds(path)]
+
+
+def checked(certificate, folder):
+    """The certificate's custodians, by name, once it has been found valid."""
+    parsed = parse(json.dumps(certificate).encode(), Certificate)
+    check(parsed, load_pem_public_key((folder / "cluster.pub").read_bytes()))
+    return {custodian.name: custodian for custodian in parsed.custodians}
+
+
+def erase(client, folder, tenant, target):
+    """Returns the certificate and its custodians."""
+    (erasure,) = client.erase(tenant, target).wait(90)
+    certificate = client.certificate(erasure.id)
+    return certificate, checked(certificate, folder)
