@@ -1,0 +1,99 @@
+"""A ControlStore in memory that is as unhelpful as its contract allows."""
+
+import asyncio
+import random
+from collections.abc import Callable
+
+from efface.control.store import Tip
+from efface.errors import Unavailable
+
+TIMEOUT_S = 3.0
+POLL_S = 1.0
+
+
+class Entries:
+    """What the members have agreed on."""
+
+    def __init__(self) -> None:
+        self.raw: list[bytes] = []
+        self.tip = Tip(0, b"")
+        self.trimmed = 0
+        self.watchers: dict[asyncio.Event, None] = {}
+        self.on_append: Callable[[bytes], None] = lambda _: None
+
+    def swap(self, after: Tip, entry: bytes, link: bytes) -> Tip:
+        if self.tip == after:
+            self.raw.append(entry)
+            self.tip = Tip(after.position + 1, link)
+            self.on_append(entry)
+            for watcher in self.watchers:
+                watcher.set()
+        return self.tip
+
+
+class MemoryControlStore:
+    """One client. `trouble()` is the share of reads that are stale, of events lost, and of appends that time out.
+
+    `later(delay_s, action)` must outlive this client, since a request does that has left it.
+    """
+
+    def __init__(
+        self,
+        entries: Entries,
+        rng: random.Random,
+        has_quorum: Callable[[], bool],
+        trouble: Callable[[], float],
+        later: Callable[[float, Callable[[], object]], object],
+    ) -> None:
+        self._entries, self._random = entries, rng
+        self._has_quorum, self._trouble, self._later = has_quorum, trouble, later
+        self._seen = 0
+
+    def _troubled(self) -> bool:
+        return self._random.random() < self._trouble()
+
+    async def _travel(self) -> None:
+        await asyncio.sleep(self._random.uniform(0.0002, 0.003))
+
+    async def _reach_quorum(self) -> None:
+        await self._travel()
+        for _ in range(10):
+            if self._has_quorum():
+                return
+            await asyncio.sleep(TIMEOUT_S / 10)
+        raise Unavailable("no quorum")
+
+    async def append(self, after: Tip, entry: bytes, link: bytes) -> Tip:
+        await self._reach_quorum()
+        if self._troubled():
+            self._later(8 * self._random.random() ** 3, lambda: self._entries.swap(after, entry, link))
+            await asyncio.sleep(self._random.uniform(0, TIMEOUT_S))
+            raise Unavailable("no answer")
+        tip = self._entries.swap(after, entry, link)
+        await self._travel()
+        return tip
+
+    async def read(self, after: int) -> list[tuple[int, bytes]]:
+        await self._travel()
+        if self._has_quorum() and not self._troubled():
+            self._seen = self._entries.tip.position
+        elif self._random.random() < 0.3:
+            raise Unavailable("no answer")
+        first = max(after, self._entries.trimmed)
+        page = self._entries.raw[first : min(self._seen, first + self._random.choice((1, 16, 128)))]
+        return list(enumerate(page, first + 1))
+
+    async def wait(self, after: int, timeout_s: float) -> list[tuple[int, bytes]]:
+        if self._entries.tip.position <= after or not self._has_quorum():
+            woken = asyncio.Event()
+            timer = asyncio.get_running_loop().call_later(min(timeout_s, POLL_S), woken.set)
+            if self._has_quorum() and not self._troubled():
+                self._entries.watchers[woken] = None
+            await woken.wait()
+            timer.cancel()
+            self._entries.watchers.pop(woken, None)
+        return await self.read(after)
+
+    async def trim(self, through: int) -> None:
+        await self._reach_quorum()
+        self._entries.trimmed = max(self._entries.trimmed, through)

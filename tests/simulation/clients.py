@@ -1,0 +1,227 @@
+"""The calls that simulated clients make. Each notes what it sends in the history, and has its reply judged."""
+
+import asyncio
+import zlib
+from collections import Counter
+from collections.abc import Container, Sequence
+from typing import Any
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from efface.api import schemas as s
+from efface.errors import Refused, Unavailable
+from efface.proof import check
+from efface.proof.documents import Certificate
+from tests.simulation import inspection
+from tests.simulation.history import NEVER, Erasure, History, Post
+from tests.simulation.loop import Violation
+from tests.simulation.words import words_in
+from tests.simulation.world import World
+
+DIM = 8
+COMMON = "common"  # a word in every text, so that one search finds them all
+
+
+def vector_of(text: str) -> list[float]:
+    bits = zlib.crc32(text.encode())
+    return [1.0 + (bits >> 4 * at & 15) for at in range(DIM)]
+
+
+class Clients:
+    """A call that finds the cluster unavailable raises Unavailable."""
+
+    def __init__(self, world: World) -> None:
+        self.world, self.history = world, History()
+        self.counts: Counter[str] = Counter()
+        self.damaged: dict[str, None] = {}  # machines that have lost something, and are not yet known to be repaired
+        self._looked_for: set[str] = set()
+        self._cluster_key = Ed25519PrivateKey.from_private_bytes(world.config.cluster_signing_key).public_key()
+
+    async def _ask(self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "") -> Any:
+        began_s = self.world.loop.now_s
+        try:
+            reply = await self.world.ask(name, tenant, request, id, node)
+        except Refused as refusal:
+            if refusal.status not in (404, 409):
+                raise Violation(f"refusal: {name} got {refusal.status} {refusal.code}") from refusal
+            reply = None
+        except Unavailable as failure:
+            self.counts["unavailable"] += 1
+            self.world.note(f"{name} {tenant} {id} {request or ''} from {began_s:.4f} -> {failure}")
+            raise
+        self.counts[name] += 1
+        shown = "a certificate" if isinstance(reply, dict) else reply
+        self.world.note(f"{name} {node} {tenant} {id} {request or ''} from {began_s:.4f} -> {shown}")
+        return reply
+
+    async def read(self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "") -> Any:
+        began = self.history.tick()
+        reply = await self._ask(name, tenant, request, id, node)
+        self.history.saw(words_in(msgspec.json.encode(reply)), began, name)
+        return reply
+
+    async def put_tenant(self, tenant: str, shards: int) -> None:
+        await self._ask("put_tenant", tenant, s.TenantSettings(shards, DIM))
+
+    # Records
+
+    def draft(self, name: str, subjects: Sequence[str], embedded: bool = True, **fields: Any) -> s.Record:
+        history = self.history
+        word = history.word("c", history.tenants[name], [name, *subjects])
+        chunks = [s.Chunk(f"{word} {COMMON}", vector_of(word) if embedded else None), s.Chunk(word, vector_of(name))]
+        return s.Record(name, list(subjects), chunks, [word], **fields)
+
+    async def write(self, records: Sequence[s.Record], node: str = "") -> list[s.WriteResult]:
+        history, began = self.history, self.history.tick()
+        tenant = history.tenants[records[0].id]
+        for record in records:
+            history.records[record.id].perhaps_subjects |= dict.fromkeys(record.subjects)
+        disks = self.world.etcd.state.min_disks
+        reply = await self._ask("write_records", tenant, s.WriteRecords(list(records)), node=node)
+        for record, result in zip(records, reply.results, strict=True):
+            history.wrote(record, result, began)
+            if result.status == "stored":
+                self.counts["stored"] += 1
+                inspection.check_durable(self.world, tenant, record.id, result.version, disks - len(self.damaged))
+        return reply.results
+
+    async def get_record(self, name: str, node: str = "") -> s.StoredRecord | None:
+        began = self.history.tick()
+        found = await self.read("get_record", self.history.tenants[name], id=name, node=node)
+        self.history.saw_record(name, found, began)
+        return found
+
+    async def search(self, tenant: str, node: str = "", by_vector: bool = False) -> s.Hits:
+        """The same few queries come again and again, so that caches answer some."""
+        request = s.Search(vector_of(COMMON), k=500) if by_vector else s.Search(text=COMMON, k=500)
+        hits = await self.read("search", tenant, request, node=node)
+        self.counts["cached"] += hits.cached
+        return hits
+
+    # Artifacts and jobs
+
+    async def get_artifact(self, name: str, node: str = "") -> s.StoredArtifact | None:
+        return await self.read("get_artifact", self.history.tenants[name], id=name, node=node)
+
+    async def post(
+        self,
+        name: str,
+        records: Sequence[str],
+        artifacts: Sequence[s.StoredArtifact] = (),
+        recipe: str | None = None,
+        with_content: bool = True,
+    ) -> str:
+        history, tenant = self.history, self.history.tenants[name]
+        parents = [s.Parent(record=record) for record in records]
+        parents += [s.Parent(artifact=parent.id, version=parent.version) for parent in artifacts]
+        sources = history.origins_of([*records, *(word for parent in artifacts for word in words_in(parent.text))])
+        word = history.word("d", tenant, sources)
+        text = f"{word} {COMMON}" if with_content else None
+        post = Post(s.Artifact(name, "summary", parents, recipe, text, text and vector_of(text)), sources)
+        posts, began = history.posts.setdefault(name, []), history.tick()
+        posts.append(post)
+        history.attempts[name] += 1
+        [result] = (await self._ask("write_artifacts", tenant, s.WriteArtifacts([post.artifact]))).results
+        if result.status == "stored":
+            if history.blocked(word) < began:
+                raise Violation(f"door: {name} was stored with an erased parent")
+            post.acknowledged = history.tick()
+            posts[:] = [other for other in posts if other.acknowledged > began]
+        return result.status
+
+    async def lease(self, recipes: list[str], lease_s: float) -> list[s.Job]:
+        return (await self.read("lease_jobs", request=s.Lease(recipes, 4, lease_s))).jobs
+
+    async def complete(self, job: s.Job) -> str:
+        history, began = self.history, self.history.tick()
+        word = history.word("d", job.tenant, history.origins_of(words_in(" ".join(i.text for i in job.inputs))))
+        if job.recipe == "embed":
+            outputs = [s.JobOutput(vector=vector_of(given.text)) for given in job.inputs]
+        else:
+            outputs = [s.JobOutput(f"{word} {COMMON}", vector_of(word))]
+        [outcome] = (
+            await self._ask("complete_jobs", request=s.CompleteJobs([s.JobResult(job.token, outputs)]))
+        ).results
+        if outcome.status == "stored" and history.blocked(word) < began:
+            raise Violation(f"door: a result was stored after the erasure of one of {sorted(history.origins[word])}")
+        return outcome.status
+
+    # Erasures
+
+    async def erase(self, name: str, node: str = "") -> Erasure:
+        """Of a subject, a record or a tenant."""
+        history = self.history
+        tenant = history.tenants.get(name, name)
+        kind = "everything" if name == tenant else "record" if name in history.records else "subject"
+        target = s.Target(**{kind: name == tenant or name})
+        erasure, began = history.erasures.setdefault(name, Erasure(tenant, target)), history.tick()
+        [accepted] = (await self._ask("erase", tenant, s.Erase([target]), node=node)).erasures
+        erasure.id = accepted.id
+        self._saw_state(erasure, accepted.state, began)
+        return erasure
+
+    async def follow(self, erasure: Erasure, node: str = "") -> s.Erasure:
+        began = self.history.tick()
+        found = await self._ask("get_erasure", id=erasure.id, node=node)
+        if found is None:
+            raise Violation(f"status: the erasure of {erasure.target.name or erasure.tenant} is unknown again")
+        self._saw_state(erasure, found.state, began)
+        if found.state == "complete":
+            await self._check_certificate(erasure, node)
+        elif not found.waiting_on:
+            raise Violation(f"status: an erasure is {found.state}, and waits on nothing")
+        return found
+
+    async def wait_complete(self, erasure: Erasure) -> None:
+        while (await self.follow(erasure)).state != "complete":
+            await asyncio.sleep(0.2)
+
+    def _saw_state(self, erasure: Erasure, state: str, began: int) -> None:
+        known = erasure.completed
+        self.history.saw_state(erasure, state, began)
+        if erasure.completed != known:
+            self.counts["completed"] += 1
+            if found := self.remains(self.damaged, self._looked_for):
+                raise Violation(f"remains: {found}, after its erasure is complete")
+
+    def remains(self, excused: Container[str] = (), skipped: Container[str] = ()) -> str | None:
+        """Anything of a complete erasure on a machine that is not revoked. An old disk is excused until repaired."""
+        history, state = self.history, self.world.etcd.state
+        erased = [word for word in history.origins if word not in skipped and history.completed(word) != NEVER]
+        self._looked_for.update(erased)
+        sound = [machine for name, machine in self.world.machines.items() if name not in excused]
+        for machine in sound:
+            node = state.nodes.get(machine.name)
+            if (found := inspection.remains(machine, erased)) and not (node and node.revoked_at):
+                return found
+        return None
+
+    async def _check_certificate(self, erasure: Erasure, node: str) -> None:
+        document = await self._ask("certificate", id=erasure.id, node=node)
+        if document is None:
+            raise Violation("status: a complete erasure has no certificate")
+        certificate = check.parse(msgspec.json.encode(document), Certificate)
+        claim = certificate.completed_at, certificate.log.index, certificate.removed, certificate.custodians
+        if erasure.proved not in (None, claim):
+            raise Violation("certificate: two nodes tell different stories")
+        if erasure.proved is None:
+            try:
+                check.check(certificate, self._cluster_key)
+                check.check_target(
+                    certificate, self.world.digests, erasure.tenant, erasure.target.kind, erasure.target.name
+                )
+            except check.Invalid as invalid:
+                raise Violation(f"certificate: {invalid}") from invalid
+            for custodian in certificate.custodians:
+                if custodian.outcome == "revoked":
+                    self._check_revoked(custodian.name)
+        erasure.proved = claim
+
+    def _check_revoked(self, name: str) -> None:
+        world, node = self.world, self.world.etcd.state.nodes[name]
+        self.counts["revoked"] += 1
+        # It may have been revoked a second time, and that key may not be destroyed yet.
+        last = node.incarnation - (not node.revoked_at or node.incarnation > 1)
+        sound = [machine for machine in world.machines.values() if machine.name not in self.damaged or machine.holds]
+        inspection.check_unopenable(world.machines[name], f"node/{name}/{last}", sound)

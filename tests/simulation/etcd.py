@@ -1,0 +1,55 @@
+"""Stands in for the etcd members: who votes, and who can reach a quorum of them."""
+
+from typing import TYPE_CHECKING
+
+from efface.control import commands
+from efface.control.model import majority
+from efface.control.state import ClusterState
+from efface.etcd.calls import SetControl
+from efface.net.rpc import Address
+from tests.fakes.control_store import Entries, MemoryControlStore
+
+if TYPE_CHECKING:
+    from tests.simulation.world import World
+
+
+class Etcd:
+    def __init__(self, world: "World", voters: list[str]) -> None:
+        self._world, self._voters, self._voters_position = world, voters, 0
+        self.entries = Entries()
+        self.trouble = 0.0
+        self._state = ClusterState()
+
+    def client(self, node: str) -> MemoryControlStore:
+        world = self._world
+        return MemoryControlStore(
+            self.entries, world.random, lambda: self._has_quorum(node), lambda: self.trouble, world.later
+        )
+
+    def set_control(self, node: str, call: SetControl) -> bool:
+        wanted = [member.name for member in call.members]
+        if call.position > self._voters_position and self._has_quorum(node):
+            self._voters, self._voters_position = wanted, call.position
+        return self._voters == wanted
+
+    @property
+    def state(self) -> ClusterState:
+        """As of the end of the log, which no node may have seen yet."""
+        for raw in self.entries.raw[self._state.position :]:
+            self._state.position += 1
+            for command in commands.decode(raw).commands:
+                self._state.apply(command)
+        return self._state
+
+    def _has_quorum(self, node: str) -> bool:
+        wires, needed = self._world.wires, majority(len(self._voters))
+        machines = [self._world.machines[name] for name in self._voters]
+        up = [Address(m.name, "supervisor") for m in machines if not m.frozen and not m.holds]
+        if not wires.cuts:
+            return len(up) >= needed
+
+        def linked(one: Address, other: Address) -> bool:
+            return not wires.is_cut(one, other) and not wires.is_cut(other, one)
+
+        asker = Address(node, "log")
+        return any(linked(asker, member) and sum(linked(member, peer) for peer in up) >= needed for member in up)

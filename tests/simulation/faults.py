@@ -1,0 +1,265 @@
+"""Every fault of the failure model. Each lasts a while and ends by itself.
+
+Any number of nodes may be down, paused or cut off at once. Only as many may lose what they had synced as an
+acknowledged write has disks to spare, until the cluster has been seen whole again.
+"""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import Any
+
+from efface.net.rpc import Address, Call
+from tests.simulation.clients import Clients
+from tests.simulation.machine import Machine
+from tests.simulation.storage import Databases, Drive
+
+# The steps of dealings, erasures, replication and catch-up, at which a fault may be aimed.
+STEPS = (
+    *("KeepShare", "GetShare", "Propose", "Forward", "Purge", "Verify", "VerifyCache", "DropReplica", "GetStates"),
+    *("WriteRecords", "WriteArtifacts", "CompleteJobs", "AddSources", "Describe", "Marks", "Fetch", "Fingerprints"),
+)
+
+
+class Faults:
+    def __init__(self, clients: Clients) -> None:
+        self._world, self._damaged, self._counts = clients.world, clients.damaged, clients.counts
+        self._wires, self._random = self._world.wires, random.Random(self._world.random.random())
+        self._images: dict[str, list[tuple[Drive, Databases]]] = {}
+        self._pending: list[asyncio.Task[object]] = []
+        self._favourite: Machine | None = None
+        kinds = [
+            *(self.kill, self.lose_power, self.lose_all_power, self.kill_process, self.crash_in_a_write),
+            *(self.pause, self.pause_process, self.isolate, self.partition, self.cut_one_link, self.cut_off_log),
+            *(self.flaky_network, self.flaky_etcd, self.skew_clock, self.strike_at_a_step, self.delay_a_step),
+            *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
+            *(self.wipe_keeper, self.stay_away, self.leave_for_good),
+        ]
+        # Each schedule has its own few kinds, so that rare meetings of two are common in some.
+        self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
+
+    async def run(self, duration_s: float) -> None:
+        rng, world = self._random, self._world
+        end_s, gap_s = world.loop.now_s + duration_s, rng.choice((1.0, 2.5, 4.0))
+        self._favourite = rng.choice(self._present())
+        while world.loop.now_s < end_s:
+            machine = self._victim()
+            if self.old_disk in self._kinds:
+                for each in self._present():
+                    self.take_image(each)
+            await asyncio.sleep(min(rng.expovariate(1 / gap_s), 2 * gap_s))
+            fault = rng.choice(self._kinds)
+            world.note(f"FAULT {fault.__name__} {machine.name}")
+            self._counts["faults"] += 1
+            self._pending.append(world.spawn(fault(machine)))
+        await asyncio.gather(*self._pending)
+        world.note("HEALED")
+
+    def _present(self) -> list[Machine]:
+        return [machine for machine in self._world.machines.values() if not machine.gone]
+
+    def _victim(self) -> Machine:
+        return self._favourite if self._random.random() < 0.3 else self._random.choice(self._present())
+
+    async def _a_while(self) -> None:
+        await asyncio.sleep(self._random.choice((0.1, 1.0, 4.0, 9.0)) * self._random.uniform(0.3, 1.3))
+
+    def _may_damage(self, machine: Machine) -> bool:
+        spare_disks = min(self._world.etcd.state.min_disks - 1, (len(self._present()) - 1) // 2)
+        if machine.name in self._damaged or len(self._damaged) < spare_disks:
+            self._damaged[machine.name] = None
+            self._world.note(f"{machine.name} is damaged")
+        return machine.name in self._damaged
+
+    @contextlib.asynccontextmanager
+    async def down(self, machine: Machine, power: bool = True) -> AsyncIterator[None]:
+        machine.holds += 1
+        machine.kill(power=power)
+        yield
+        machine.holds -= 1
+        self._world.note(f"{machine.name} starts")
+        machine.start()
+
+    @contextlib.contextmanager
+    def cut(self, is_cut: Callable[[Address, Address], bool]) -> Iterator[None]:
+        self._wires.cuts.append(is_cut)
+        yield
+        self._wires.cuts.remove(is_cut)
+        self._world.note("a cut heals")
+
+    # Processes
+
+    async def kill(self, machine: Machine) -> None:
+        async with self.down(machine, power=False):
+            await self._a_while()
+
+    async def lose_power(self, machine: Machine) -> None:
+        async with self.down(machine):
+            await self._a_while()
+
+    async def lose_all_power(self, _: Machine) -> None:
+        await asyncio.gather(*map(self.lose_power, self._present()))
+
+    async def kill_process(self, machine: Machine) -> None:
+        if machine.ends:
+            machine.kill_process(self._random.choice(list(machine.ends)))
+
+    async def crash_in_a_write(self, machine: Machine) -> None:
+        disk, power = machine.disk, self._random.random() < 0.7
+
+        def crash() -> None:
+            self._world.note(f"{machine.name} crashes in a write")
+            machine.kill(power=power)
+            self._world.later(self._random.uniform(0.05, 3), machine.start)
+
+        disk.cut_power_after, disk.on_cut = self._random.randrange(40), crash
+        await asyncio.sleep(5)
+        if disk is machine.disk:
+            disk.cut_power_after = disk.on_cut = None
+
+    async def pause(self, machine: Machine) -> None:
+        machine.freeze()
+        await self._a_while()
+        self._world.note(f"{machine.name} thaws")
+        machine.thaw()
+
+    async def pause_process(self, machine: Machine) -> None:
+        if machine.ends:
+            process = self._random.choice(list(machine.ends.values())).process
+            self._world.note(f"{process.name} is paused")
+            process.pauses += 1
+            await self._a_while()
+            self._world.loop.resume(process)
+
+    async def skew_clock(self, machine: Machine) -> None:
+        machine.skew_ms = self._random.randint(-30, 30) * 3_600_000
+
+    # The network
+
+    async def _separate(self, side: list[str], rest: list[str]) -> None:
+        ways = self._random.choice(([(side, rest), (rest, side)],) * 2 + ([(side, rest)], [(rest, side)]))
+        self._world.note(f"cut: {ways}")
+        with self.cut(lambda sender, to: any(sender.node in a and to.node in b for a, b in ways)):
+            await self._a_while()
+
+    async def isolate(self, machine: Machine) -> None:
+        await self._separate([machine.name], list(self._world.machines))
+
+    async def partition(self, _: Machine) -> None:
+        names = self._random.sample(list(self._world.machines), len(self._world.machines))
+        await self._separate(names[: len(names) // 2], names[len(names) // 2 :])
+
+    async def cut_one_link(self, machine: Machine) -> None:
+        await self._separate([machine.name], [self._victim().name])
+
+    async def cut_off_log(self, machine: Machine) -> None:
+        """It hears clients, witnesses and primaries, and not the log. Or only its stores are cut off."""
+        role = self._random.choice(("log", "log", "store", "steward", "serve"))
+        self._world.note(f"cut: {machine.name}'s {role}")
+        with self.cut(lambda sender, to: (machine.name, role) in (sender[:2], to[:2])):
+            await self._a_while()
+
+    async def flaky_network(self, _: Machine) -> None:
+        self._wires.loss, self._wires.lateness = self._random.choice(((0.1, 0.0), (0.0, 0.1), (0.02, 0.02)))
+        await asyncio.sleep(6)
+        self._wires.loss = self._wires.lateness = 0.0
+
+    async def flaky_etcd(self, _: Machine) -> None:
+        self._world.etcd.trouble = self._random.choice((0.1, 0.5))
+        await asyncio.sleep(6)
+        self._world.etcd.trouble = 0.0
+
+    async def strike_at_a_step(self, _: Machine) -> None:
+        steps, struck = self._random.sample(STEPS, 3), self._world.loop.create_future()
+
+        def tap(sender: Address, to: Address, call: Call[Any]) -> None:
+            if type(call).__name__ in steps and not struck.done():
+                struck.set_result(self._world.machines[self._random.choice((sender, to)).node])
+
+        self._wires.taps.append(tap)
+        await asyncio.wait([struck], timeout=6)
+        self._wires.taps.remove(tap)
+        if struck.done():
+            await asyncio.sleep(self._random.choice((0, 3, 10)) * self._random.random() * self._world.shape.disk_s)
+            fault = self._random.choice((self.kill, self.lose_power, self.lose_all_power, self.pause, self.isolate))
+            self._world.note(f"FAULT {fault.__name__} {struck.result().name}, at one of {steps}")
+            await fault(struck.result())
+
+    async def delay_a_step(self, machine: Machine) -> None:
+        step = self._random.choice((*STEPS, "Replicate", "Replicate", "Replicate", "Follow", "Witness"))
+        self._world.note(f"{step} is slow to reach {machine.name}")
+
+        def tap(_: Address, to: Address, call: Call[Any]) -> float | None:
+            return 8 * self._random.random() ** 2 if (to.node, type(call).__name__) == (machine.name, step) else None
+
+        self._wires.taps.append(tap)
+        await asyncio.sleep(6)
+        self._wires.taps.remove(tap)
+
+    # Disks
+
+    async def fill_disk(self, machine: Machine) -> None:
+        machine.disk.fill(self._random.choice((0, 100, 2000)))
+        await self._a_while()
+        machine.disk.capacity_bytes = None
+
+    async def fail_syncs(self, machine: Machine) -> None:
+        machine.disk.failing_syncs = self._random.choice((1, 2, 10))
+        await asyncio.sleep(5)
+        machine.disk.failing_syncs = 0
+
+    async def flip_bits(self, machine: Machine) -> None:
+        if self._may_damage(machine):
+            for _ in range(self._random.choice((1, 4, 16))):
+                machine.disk.flip_bit()
+
+    async def corrupt_database(self, machine: Machine) -> None:
+        if self._may_damage(machine):
+            async with self.down(machine, power=False):
+                machine.databases = Databases()
+
+    async def wipe_keeper(self, machine: Machine) -> None:
+        if self._may_damage(machine):
+            machine.disk.on_cut = machine.disk.cut_power_after = None
+            machine.disk.remove_tree("keys")
+
+    async def empty_disk(self, machine: Machine) -> None:
+        if self._may_damage(machine):
+            async with self.down(machine):
+                machine.disk, machine.databases, machine.disk_is_current = machine.new_drive(), Databases(), False
+                await self._a_while()
+
+    def take_image(self, machine: Machine) -> None:
+        images = self._images.setdefault(machine.name, [])
+        if not images or self._random.random() < 0.2:
+            images.append((machine.disk.image(), machine.databases.after_kill()))
+
+    async def old_disk(self, machine: Machine) -> None:
+        if self._may_damage(machine):
+            disk, databases = self._random.choice(self._images[machine.name])
+            async with self.down(machine):
+                machine.disk, machine.databases, machine.disk_is_current = disk.image(), databases.after_kill(), False
+                machine.disk.capacity_bytes = None
+                machine.kill(power=True)
+                await self._a_while()
+
+    # Absence
+
+    async def stay_away(self, machine: Machine) -> None:
+        """Past `evict_after_s`, where that is short."""
+        away_s = self._random.uniform(7, 16)
+        if self._random.random() < 0.5:
+            async with self.down(machine):
+                await asyncio.sleep(away_s)
+        else:
+            with self.cut(lambda sender, to: machine.name in (sender.node, to.node)):
+                await asyncio.sleep(away_s)
+
+    async def leave_for_good(self, machine: Machine) -> None:
+        shape = self._world.shape
+        revocable = shape.encrypt and shape.evict_after_s < 60
+        if revocable and len(self._present()) == len(self._world.machines) and self._may_damage(machine):
+            machine.gone = True
+            machine.holds += 1
+            machine.kill(power=True)

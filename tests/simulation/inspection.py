@@ -1,0 +1,106 @@
+"""Checks that look where no client can: at disks, key shares and shared memory."""
+
+import errno
+import os
+from collections.abc import Iterable, Iterator
+from itertools import combinations
+
+import msgspec
+
+from efface.items import Item
+from efface.keys import data_key, keeper, vault
+from efface.storage.cipher import Cipher
+from efface.storage.errors import Unreadable
+from efface.storage.shelf import Shelf
+from tests.simulation.loop import Violation
+from tests.simulation.machine import Machine
+from tests.simulation.words import WORD, words_in
+from tests.simulation.world import World
+
+
+def items_on(machine: Machine, shard: int, tenant: bytes) -> dict[bytes, Item]:
+    """What would be left of a slice after the worst power loss."""
+    for incarnation in reversed(machine.disk.listdir(data_key.FOLDER)):
+        folder = f"{data_key.FOLDER}/{incarnation}/{shard}/{tenant.hex()}"
+        for key in reversed(machine.keys) if machine.disk.is_folder(folder) else ():
+            try:
+                return {
+                    item.head.key: item for item, _ in Shelf(machine.disk.synced(folder), folder, Cipher(key)).load()
+                }
+            except Unreadable:
+                continue
+    return {}
+
+
+def check_durable(world: World, tenant: str, record: str, version: int, disks: int) -> None:
+    digest = world.digests.tenant(tenant)
+    key, known = world.digests.of(digest, "record", record), world.etcd.state.tenants[digest]
+    holding = []
+    for machine in world.machines.values():
+        if len(holding) >= disks:
+            return
+        found = (items_on(machine, shard, digest).get(key) for shard in (known.shard_of(key), *known.shards))
+        if any(item and (item.head.version >= version or item.head.buried) for item in found):
+            holding.append(machine.name)
+    if len(holding) < disks and not known.gone:
+        raise Violation(f"durability: version {version} of {record} is acknowledged, and synced only on {holding}")
+
+
+def remains(machine: Machine, words: Iterable[str]) -> str | None:
+    """Says where one of the words is, in the open or inside the encryption."""
+    views = machine.disk, machine.disk.synced()
+    files = b"\0".join({view.read_file(path) for view in views for path in view.paths()}).replace(bytes(32), b"\0")
+    in_memory, in_the_open = set(_arena_words(machine)), set(words_in(files))
+    for word in words:
+        if word in in_the_open or any(sealed in files for sealed in machine.sealed.get(word.encode(), ())):
+            return f"{word} is on the disk of {machine.name}"
+        if word in in_memory:
+            return f"{word} is in the arena of {machine.name}"
+    return None
+
+
+def _arena_words(machine: Machine) -> Iterator[str]:
+    end = 0
+    while machine.arena is not None:
+        try:
+            start = os.lseek(machine.arena, end, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno == errno.ENXIO:
+                return
+            raise
+        end = os.lseek(machine.arena, start, os.SEEK_HOLE)
+        yield from words_in(os.pread(machine.arena, end - start, start))
+
+
+def shares_on(machine: Machine) -> list[keeper.Share]:
+    """Those that are whole."""
+    shares = []
+    for name in machine.disk.listdir(keeper.FOLDER):
+        try:
+            share = msgspec.msgpack.decode(machine.disk.read_file(f"{keeper.FOLDER}/{name}"), type=keeper.Share)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            continue
+        shares += [share] * (share.hash.hex() == name)
+    return shares
+
+
+def check_unopenable(revoked: Machine, secret: str, machines: Iterable[Machine]) -> None:
+    """Not with any minority, and not with all the disks there are."""
+    dealings: dict[int, list[keeper.Share]] = {}
+    for share in (share for machine in machines for share in shares_on(machine) if share.secret == secret):
+        dealings.setdefault(share.replaces, []).append(share)
+    for shares in dealings.values():
+        for some in (some for size in (1, 2, 3) for some in combinations(shares, size)):
+            if len({share.index for share in some}) == len(some) and vault.combine(some) in revoked.keys:
+                raise Violation(f"revocation: {len(some)} shares that are left open the disk of {revoked.name}")
+
+
+def check_nothing_outside_custodians(world: World) -> None:
+    places = {"the control log": world.etcd.entries.raw}
+    for machine in world.machines.values():
+        places |= {
+            f"{machine.name}'s {name} database": images[-1:] for name, images in machine.databases.images().items()
+        }
+    for place, contents in places.items():
+        if found := WORD.search(b"\0".join(contents)):
+            raise Violation(f"custody: {found[0].decode()} is in {place}")

@@ -1,0 +1,170 @@
+"""One simulated node: the real roles of node/roles.py under a stand-in for the supervisor."""
+
+import contextlib
+import os
+import random
+from collections.abc import AsyncIterator, Callable
+from typing import TYPE_CHECKING
+
+from efface.config.settings import NodeConfig
+from efface.control.board import Board
+from efface.control.environment import Environment, Reboot
+from efface.etcd.calls import DiskRecovered, SetControl
+from efface.index.arena import create_arena
+from efface.index.reader import IndexReader
+from efface.index.writer import IndexHeap
+from efface.net.rpc import Address
+from efface.node import roles
+from efface.node.context import BOARD_BYTES
+from efface.serving.service import NodeService
+from efface.storage.cipher import Cipher
+from tests.fakes.disk import PowerCut
+from tests.simulation.loop import Process
+from tests.simulation.network import Endpoint
+from tests.simulation.storage import Databases, Drive
+from tests.simulation.words import WORD
+
+if TYPE_CHECKING:
+    from tests.simulation.world import World
+
+EPOCH_MS = 1_800_000_000_000
+
+
+class Machine:
+    def __init__(self, world: "World", config: NodeConfig) -> None:
+        self.world, self.config, self.name = world, config, config.me.name
+        self._random = random.Random(world.random.random())
+        self.disk, self.databases = self.new_drive(), Databases()
+        self.disk_is_current = True
+        self.skew_ms = 0
+        self.running = self.gone = False
+        self.frozen = 0  # pauses of the whole machine
+        self.holds = 0  # faults that keep it down
+        self.ends: dict[Address, Endpoint] = {}
+        self.services: dict[int, tuple[Process, NodeService]] = {}
+        self.arena: int | None = None
+        self.keys: list[bytes | None] = []  # each data key that it has used
+        self.sealed: dict[bytes, list[bytes]] = {}  # how each word looks in each of its blocks
+        self._boot, self._board = 0, bytearray()
+
+    def new_drive(self) -> Drive:
+        return Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
+
+    # Starting and stopping
+
+    def start(self) -> None:
+        if self.running or self.holds:
+            return
+        settings = self.config.settings
+        self.running = True
+        self.world.wires.unpowered.discard(self.name)
+        self._boot, self._board = self._random.getrandbits(62), bytearray(BOARD_BYTES // 32)
+        self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
+        warden = self._endpoint(Address(self.name, "supervisor"))
+        warden.handle(SetControl, lambda call: self.world.etcd.set_control(self.name, call))
+        warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
+        for role, slots in ("log", 1), ("steward", 1), ("store", settings.stores), ("serve", settings.workers):
+            for slot in range(slots):
+                self._spawn(Address(self.name, role, slot))
+
+    def kill(self, *, power: bool = False) -> None:
+        """The code that was running may still be unwinding, so it keeps a disk and databases that nobody else sees."""
+        for end in self.ends.values():
+            end.close(reset=not power)
+        self.running, self.ends, self.services = False, {}, {}
+        if self.arena is not None:
+            os.close(self.arena)
+            self.arena = None
+        abandoned, self.disk, self.databases = self.disk, self.disk.image(), self.databases.after_kill()
+        abandoned.on_cut = None
+        if power:
+            self.world.wires.unpowered.add(self.name)
+            self.disk.power_loss()
+            self.databases = self.databases.after_power_loss(self._random)
+
+    def kill_process(self, address: Address) -> None:
+        """What the supervisor does: a serving process is replaced alone, and any other takes the rest with it."""
+        if address.role == "serve":
+            self.ends.pop(address).close(reset=True)
+            self.services.pop(address.slot, None)
+            boot = self._boot
+            self.world.later(0.05, lambda: self.running and self._boot == boot and self._spawn(address))
+        else:
+            self.kill()
+            self.world.later(self._random.uniform(0.05, 0.5), self.start)
+
+    def freeze(self) -> None:
+        self.frozen += 1
+        for end in self.ends.values():
+            end.process.pauses += 1
+
+    def thaw(self) -> None:
+        self.frozen -= 1
+        for end in self.ends.values():
+            self.world.loop.resume(end.process)
+
+    # Its processes
+
+    def _endpoint(self, address: Address) -> Endpoint:
+        process = Process("/".join(map(str, address)))
+        process.pauses = self.frozen
+        self.ends[address] = Endpoint(self.world.wires, address, process)
+        return self.ends[address]
+
+    def _spawn(self, address: Address) -> None:
+        end, board = self._endpoint(address), Board(self._board, self.config.settings.workers)
+        env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
+        self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
+
+    def _wall_ms(self) -> int:
+        return EPOCH_MS + self.skew_ms + int(self.world.loop.now_s * 1000)
+
+    async def _supervise(self, env: Environment, process: Process) -> None:
+        try:
+            await self._run_role(env, process)
+        except* PowerCut:
+            pass
+        except* (Reboot, OSError) as ended:  # a disk that fails may end a process, and nothing else may
+            if not process.dead:
+                reason = ended.exceptions[0]
+                self.world.note(f"{process.name} ends: {reason!r}")
+                self.kill_process(env.me)
+                if isinstance(reason, Reboot) and reason.forget_log:
+                    self.databases = Databases()
+        except* Exception as failures:
+            if not process.dead:
+                self.world.loop.fail(failures.exceptions[0])
+
+    async def _run_role(self, env: Environment, process: Process) -> None:
+        slot, arena = env.me.slot, self.arena
+
+        @contextlib.asynccontextmanager
+        async def listen(service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
+            self.services[slot] = process, service
+            yield dict
+
+        match env.me.role:
+            case "log":
+                await roles.run_log(env, self.world.etcd.client(self.name), self.disk_is_current, lambda _: None)
+            case "steward":
+                await roles.run_steward(env)
+            case "store":
+                await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher)
+            case "serve":
+                await roles.run_serve(env, lambda chunks: IndexReader(arena, slot, chunks), listen)
+
+    def _watched_cipher(self, key: bytes | None) -> Cipher:
+        """GCM keeps each byte in its place, so the checks can look for a word inside the encryption."""
+        cipher = Cipher(key, self._random.randbytes)
+        seal = cipher.seal
+        if key not in self.keys:
+            self.keys.append(key)
+
+        def watched(nonce: bytes, plain: bytes, _: None) -> bytes:
+            sealed = seal(nonce, plain, None)
+            for word in WORD.finditer(plain) if key else ():
+                self.sealed.setdefault(word[0], []).append(sealed[word.start() : word.end()])
+            return sealed
+
+        cipher.seal = watched
+        return cipher

@@ -1,0 +1,131 @@
+"""The network between simulated processes. Every message is really encoded, and may come late or never."""
+
+import asyncio
+import random
+import zlib
+from collections.abc import Callable
+from functools import partial
+from types import CoroutineType
+from typing import Any
+
+from efface.errors import Refused, Unavailable
+from efface.net import wire
+from efface.net.rpc import ANY, Address, Call
+from tests.simulation.loop import Process, VirtualLoop
+
+Answer = Callable[[int, bytes], None]
+Tap = Callable[[Address, Address, Call[Any]], float | None]  # sees each call, and may return a delay for it
+
+
+class Wires:
+    def __init__(self, loop: VirtualLoop, rng: random.Random, latency_s: float, workers: int) -> None:
+        self.loop, self._random, self._latency_s, self._workers = loop, rng, latency_s, workers
+        self.process = Process("network")
+        self.endpoints: dict[Address, Endpoint] = {}
+        self.unpowered: set[str] = set()
+        self.cuts: list[Callable[[Address, Address], bool]] = []
+        self.taps: list[Tap] = []
+        self.loss = self.lateness = 0.0  # shares of the messages between nodes
+        self.digest = 0  # of every call so far, with its time
+
+    def is_cut(self, sender: Address, to: Address) -> bool:
+        return sender.node != to.node and any(cut(sender, to) for cut in self.cuts)
+
+    def carry(self, sender: Address, to: Address, arrive: Callable[[], None], delay_s: float = 0.0) -> None:
+        chance = self._random.random
+        if sender.node == to.node:
+            delay_s += chance() * 2e-4
+        elif self.cuts and self.is_cut(sender, to):
+            if chance() < 0.7:  # as TCP does, it tries again until the cut heals or the connection is given up
+                self.loop.call_later(0.2 + chance(), self.carry, sender, to, arrive, context=self.process.context)
+            return
+        elif self.loss and chance() < self.loss:
+            return
+        elif self.lateness and chance() < self.lateness:
+            delay_s += 15 * chance() ** 3
+        else:
+            delay_s += self._latency_s * (0.2 + chance() ** 4 * 4)
+        self.loop.call_later(delay_s, arrive, context=self.process.context)
+
+    def deliver(self, to: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
+        slots = range(self._workers) if to.slot == ANY else [to.slot]
+        listening = [end for slot in slots if (end := self.endpoints.get(Address(to.node, to.role, slot)))]
+        if listening:
+            end = self._random.choice(listening)
+            end.answering[answer] = None
+            self.loop.call_soon(end.receive, kind, body, answer, context=end.process.context)
+        elif to.node not in self.unpowered:
+            answer(wire.UNAVAILABLE, wire.encode("cannot connect"))
+
+
+class Endpoint:
+    """One process's Network."""
+
+    def __init__(self, wires: Wires, me: Address, process: Process) -> None:
+        self._wires, self._loop, self.me, self.process = wires, wires.loop, me, process
+        self._handlers: dict[type, Callable[[Any], Any]] = {}
+        self.answering: dict[Answer, None] = {}
+        wires.endpoints[me] = self
+
+    def close(self, reset: bool) -> None:
+        """With `reset`, callers hear of it, as they do when a process dies on a machine that stays up."""
+        self.process.dead = True
+        del self._wires.endpoints[self.me]
+        for answer in self.answering if reset else ():
+            answer(wire.UNAVAILABLE, wire.encode("the connection was lost"))
+
+    def learn(self, node: str, host: str, port: int) -> None:
+        """Names are enough here."""
+
+    def handle(self, kind: type, handler: Callable[[Any], Any]) -> None:
+        self._handlers[kind] = handler
+
+    def call(self, to: Address, request: Call[Any], timeout_s: float) -> asyncio.Future[Any]:
+        wires, loop, kind, body = self._wires, self._loop, type(request), wire.encode(request)
+        reply, context = loop.create_future(), self.process.context
+        delay_s = sum(tap(self.me, to, request) or 0 for tap in list(wires.taps)) if wires.taps else 0
+        if self.process.dead:
+            return reply
+        wires.digest = zlib.crc32(body, zlib.crc32(loop.now_s.hex().encode(), wires.digest))
+
+        def settle(outcome: int, answered: bytes) -> None:
+            timer.cancel()
+            if reply.done():
+                return
+            if outcome == wire.OK:
+                reply.set_result(wire.codec(kind).reply.decode(answered))
+            else:
+                reply.set_exception(wire.decode_failure(outcome, answered))
+
+        def answer(outcome: int, answered: bytes) -> None:
+            wires.carry(to, self.me, partial(loop.call_soon, settle, outcome, answered, context=context))
+
+        timer = loop.call_later(timeout_s, settle, wire.UNAVAILABLE, _TIMED_OUT, context=context)
+        wires.carry(self.me, to, partial(wires.deliver, to, kind, body, answer), delay_s)
+        return reply
+
+    def receive(self, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
+        self._answer(answer, partial(self._handlers.get(kind, _unhandled), wire.codec(kind).request.decode(body)))
+
+    def _answer(self, answer: Answer, result: Callable[[], Any]) -> None:
+        try:
+            reply = result()
+            if isinstance(reply, CoroutineType | asyncio.Future):
+                asyncio.ensure_future(reply).add_done_callback(lambda task: self._answer(answer, task.result))
+                return
+            outcome, body = wire.OK, wire.encode(reply)
+        except (Refused, Unavailable) as error:
+            frame = wire.failure_frame(0, error)
+            outcome, body = wire.HEADER.unpack_from(frame)[2], frame[wire.HEADER.size :]
+        except (OSError, asyncio.CancelledError):  # a fault of the disk, which the real listener reports so too
+            outcome, body = wire.UNAVAILABLE, wire.encode("the handler failed")
+        if not self.process.dead:
+            del self.answering[answer]
+            answer(outcome, body)
+
+
+_TIMED_OUT = wire.encode("no answer in time")
+
+
+def _unhandled(_: object) -> None:
+    raise Unavailable("the process does not take this call now")

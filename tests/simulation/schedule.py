@@ -1,0 +1,150 @@
+"""One schedule: a cluster, a workload and faults, all drawn from a seed. Each runs in a process of its own."""
+
+import asyncio
+import gc
+import logging
+import os
+import pickle
+import random
+import signal
+import traceback
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+from Crypto.Protocol import SecretSharing
+
+from efface.control import commands
+from efface.tasks import insist
+from tests.simulation.clients import Clients
+from tests.simulation.faults import Faults
+from tests.simulation.loop import Violation, VirtualLoop, current
+from tests.simulation.settling import settle, unwhole
+from tests.simulation.workload import Workload
+from tests.simulation.world import Shape, World
+
+FAULT_PHASE_S = 18.0
+MOST_STEPS = 5_000_000
+MOST_CPU_S = 300
+
+Script = Callable[[Clients], Awaitable[None]]
+
+
+@dataclass
+class Outcome:
+    seed: int
+    failure: str | None
+    fingerprint: tuple[int, int]  # equal for two runs only if every message and its time were
+    simulated_s: float
+    counts: Counter[str]
+    story: list[str]
+
+
+def shape_of(seed: int) -> Shape:
+    choose = random.Random(f"shape {seed}").choice
+    return Shape(
+        nodes=choose((1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 7)),
+        shards=choose((1, 2, 2, 3)),
+        stores=choose((1, 1, 2)),
+        workers=choose((1, 1, 2)),
+        encrypt=choose((True, True, True, False)),
+        builtin_workers=choose((True, True, False)),
+        evict_after_s=choose((5.0, 5.0, 3600.0)),
+        purge_interval_s=choose((0.0, 0.2, 2.0)),
+        audit_pause_s=choose((3.0, 10.0)),
+        latency_s=choose((0.0005, 0.002, 0.02)),
+        disk_s=choose((0.0005, 0.005, 0.04)),
+    )
+
+
+async def faults_then_calm(clients: Clients) -> None:
+    workload, faults = Workload(clients), Faults(clients)
+    for _ in range(2):
+        await insist(workload.add_tenant)
+    for _ in range(clients.world.random.choice((1, 1, 2))):
+        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S))
+        await workload.finish()
+        await settle(clients, workload.recipes)
+
+
+def simulate(
+    seed: int,
+    script: Script = faults_then_calm,
+    shape: Shape | None = None,
+    plant: Callable[[], None] | None = None,
+    tell: bool = False,
+) -> Outcome:
+    """The process is forked since killed tasks must never unwind, and since randomness and bugs are patched in."""
+    reading, writing = os.pipe()
+    if not (child := os.fork()):
+        try:
+            os.close(reading)
+            signal.setitimer(signal.ITIMER_PROF, MOST_CPU_S)
+            if plant:
+                plant()
+            with open(writing, "wb") as pipe:
+                pickle.dump(run_here(seed, script, shape or shape_of(seed), tell), pipe)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(0)
+    os.close(writing)
+    with open(reading, "rb") as pipe:
+        told = pipe.read()
+    status = os.waitpid(child, 0)[1]
+    return pickle.loads(told) if told else Outcome(seed, f"crash: wait status {status}", (0, 0), 0, Counter(), [])
+
+
+def run_here(seed: int, script: Script, shape: Shape, tell: bool) -> Outcome:
+    gc.disable()
+    os.urandom = random._urandom = SecretSharing.rng = random.Random(seed).randbytes
+    loop = VirtualLoop()
+    world = World(loop, seed, shape)
+    clients, failure = Clients(world), None
+    world.note(str(shape))
+    logging.root.handlers = [_Notes(world)]
+    if tell:
+        world.etcd.entries.on_append = partial(_note_entry, world)
+
+    async def main() -> None:
+        for machine in world.machines.values():
+            machine.start()
+        if world.random.random() < 0.8 or script is not faults_then_calm:  # else faults meet the first dealings
+            await world.until(lambda: unwhole(world), 30)
+        await script(clients)
+
+    try:
+        loop.run(main(), MOST_STEPS)
+    except Violation as violation:
+        failure = str(violation)
+    except Exception as error:
+        failure = f"exception: {error!r}\n{''.join(traceback.format_exception(error))}"
+    story = world.notes if tell else []
+    _leave_alone.append(world)
+    return Outcome(seed, failure, (loop.steps, world.wires.digest), loop.now_s, clients.counts, story)
+
+
+_leave_alone: list[World] = []
+
+
+def _note_entry(world: World, raw: bytes) -> None:
+    entry = commands.decode(raw)
+    for command in entry.commands:
+        fields = {name: value for name, value in msgspec.structs.asdict(command).items() if name not in _LONG}
+        if receipt := getattr(command, "receipt", None):
+            fields |= {"by": receipt.custodian, "through": receipt.position, "shards": receipt.shards}
+        world.note(f"LOG {entry.position} {type(command).__name__} {fields}")
+
+
+_LONG = ("receipt", "removed", "share_hashes", "sealed_name", "tenant", "digests", "kinds", "admin_token_hash")
+
+
+class _Notes(logging.Handler):
+    def __init__(self, world: World) -> None:
+        super().__init__()
+        self._world = world
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._world.note(f"{current().name} logs: {record.getMessage()} {getattr(record, 'found', '')}")

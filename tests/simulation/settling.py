@@ -1,0 +1,115 @@
+"""What must come true once the faults have ended: the cluster is whole, and owes nothing."""
+
+import asyncio
+
+from efface.control.placement import REPLICAS
+from efface.errors import Unavailable
+from efface.items import Item, Kind
+from tests.simulation import inspection
+from tests.simulation.clients import Clients
+from tests.simulation.history import NEVER
+from tests.simulation.loop import Violation
+from tests.simulation.world import World
+
+PATIENCE_S = 150.0
+
+
+async def settle(clients: Clients, recipes: list[str]) -> None:
+    """An outside worker with these recipes stays at work meanwhile."""
+    world, obstacle = clients.world, None
+    deadline_s = world.loop.now_s + PATIENCE_S
+    while world.loop.now_s < deadline_s:
+        try:
+            while jobs := await clients.lease(recipes, 5):
+                for job in jobs:
+                    await clients.complete(job)
+            obstacle = (
+                unwhole(world)
+                or await _open_erasure(clients)
+                or _disagreement(world)
+                or clients.remains()
+                or await _missing(clients)
+            )
+        except Unavailable as failure:
+            obstacle = f"a call fails: {failure}"
+        if not obstacle:
+            inspection.check_nothing_outside_custodians(world)
+            clients.damaged.clear()
+            world.note("SETTLED")
+            return
+        world.note(f"waiting: {obstacle}")
+        await asyncio.sleep(2)
+    raise Violation(f"progress: {obstacle}")
+
+
+def unwhole(world: World) -> str | None:
+    state = world.etcd.state
+    present = [name for name, machine in world.machines.items() if not machine.gone]
+    for name, machine in world.machines.items():
+        node = state.nodes.get(name)
+        if node is None or node.state not in (("revoked", "removed") if machine.gone else ("active",)):
+            return f"{name} is {node and node.state}"
+        ready = machine.disk_is_current and machine.services and all(s.ready() for _, s in machine.services.values())
+        if not ready and not machine.gone:
+            return f"{name} is not ready"
+    for number, shard in enumerate(state.shards):
+        wanted = set(shard.wanted)
+        whole = len(wanted) == min(REPLICAS, len(present)) and wanted.issubset(present)
+        if not whole or any(set(nodes) != wanted for nodes in (shard.trusted, shard.members, shard.holders)):
+            return f"shard {number} is {shard}"
+    if state.former_control or state.obsolete or len(state.keepers) < min(len(state.control), len(present)):
+        return f"the control nodes are {state.control}, after {state.former_control}, with {state.obsolete} to destroy"
+    held = {share.hash for name in present for share in inspection.shares_on(world.machines[name])}
+    for name, dealing in state.dealings.items():
+        if dealing.keepers and (dealing.keepers != state.keepers or not held.issuperset(dealing.share_hashes)):
+            return f"a keeper lacks its share of {name}"
+    return None
+
+
+async def _open_erasure(clients: Clients) -> str | None:
+    for name, erasure in clients.history.erasures.items():
+        if not erasure.id:
+            await clients.erase(name)
+        if not erasure.proved and (found := await clients.follow(erasure)).state != "complete":
+            return f"the erasure of {name} waits on {found.waiting_on}"
+    return None
+
+
+def _disagreement(world: World) -> str | None:
+    """Replicas that bury an item at different times may note different causes, and nothing else may differ."""
+
+    def essence(item: Item | None) -> object:
+        return (item.head.stamp, item.head.version, item.head.job, item.body) if item and item.head.buried else item
+
+    state = world.etcd.state
+    for digest, tenant in state.tenants.items():
+        for shard in tenant.shards:
+            held = {n: inspection.items_on(world.machines[n], shard, digest) for n in state.shards[shard].holders}
+            for key in sorted({key for items in held.values() for key in items}):
+                copies = {name: items.get(key) for name, items in held.items()}
+                first, *others = copies.values()
+                if tenant.gone or any(essence(other) != essence(first) for other in others):
+                    return f"the replicas of shard {shard} differ, or outlive their tenant: {copies}"
+                if first.head.job and first.head.kind is not Kind.SOURCE:
+                    return f"a job is left in shard {shard}: {first}"
+    return None
+
+
+async def _missing(clients: Clients) -> str | None:
+    """Every node must find each record that was acknowledged, and each summary with a parent left."""
+    history = clients.history
+    wanted: dict[str, set[str]] = {}
+    for name, record in history.records.items():
+        if record.acknowledged and history.blocked(name) == NEVER and await clients.get_record(name):
+            wanted.setdefault(record.tenant, set()).add(name)
+    for name in history.posts:
+        if await clients.get_artifact(name):
+            wanted.setdefault(history.tenants[name], set()).add(name)
+        elif history.must_exist(name):
+            return f"the summary {name} has not come back"
+    for tenant, names in wanted.items():
+        for node in [name for name, machine in clients.world.machines.items() if not machine.gone]:
+            hits = await clients.search(tenant, node, by_vector=True)
+            if lacking := names - {hit.record or hit.artifact for hit in hits.hits}:
+                return f"a search on {node} does not find {sorted(lacking)}"
+    return None

@@ -1,0 +1,137 @@
+"""A simulated cluster, and the way in for its clients."""
+
+import asyncio
+import hashlib
+import random
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+from types import CoroutineType
+from typing import Any
+
+import msgspec
+
+from efface.api.routes import ROUTES, Call
+from efface.config.settings import Member, NodeConfig, Settings
+from efface.digests import Digests
+from efface.errors import Refused, Unavailable
+from efface.serving.service import NodeService
+from tests.simulation.etcd import Etcd
+from tests.simulation.loop import Violation, VirtualLoop
+from tests.simulation.machine import Machine
+from tests.simulation.network import Wires
+
+TOKEN = b"admin"
+CLIENT_S = 20.0
+_ROUTES = {route.name: route for route in ROUTES}
+
+
+@dataclass(frozen=True)
+class Shape:
+    nodes: int = 3
+    shards: int = 2
+    stores: int = 1
+    workers: int = 1
+    encrypt: bool = True
+    builtin_workers: bool = True
+    evict_after_s: float = 3600.0
+    purge_interval_s: float = 0.2
+    audit_pause_s: float = 20.0
+    index_memory_mb: int = 64
+    latency_s: float = 0.001
+    disk_s: float = 0.002
+
+
+class World:
+    def __init__(self, loop: VirtualLoop, seed: int, shape: Shape) -> None:
+        self.loop, self.shape, self.random = loop, shape, random.Random(seed)
+        self.wires = Wires(loop, random.Random(self.random.random()), shape.latency_s, shape.workers)
+        self.notes: list[str] = []
+        self._kept: list[object] = []
+        self.config = self._found()
+        self.digests = Digests(self.config.audit_key)
+        self.etcd = Etcd(self, self.config.control)
+        self.machines: dict[str, Machine] = {}
+        for member in self.config.founders:
+            self.add_machine(member)
+
+    def _found(self) -> NodeConfig:
+        shape, secret = self.shape, self.random.randbytes
+        members = [self.member(number) for number in range(1, shape.nodes + 1)]
+        given = {name: value for name, value in vars(shape).items() if name in Settings.__struct_fields__}
+        return NodeConfig(
+            cluster_id=secret(8).hex(),
+            me=members[0],
+            founders=members,
+            control=[member.name for member in members[:5]],
+            shards=shape.shards,
+            settings=Settings(**given, snapshot_interval_s=0),
+            folder=Path("node"),
+            data=Path("data"),
+            cluster_secret=secret(32),
+            audit_key=secret(32),
+            admin_token_hash=hashlib.sha256(TOKEN).digest(),
+            cluster_signing_key=secret(32),
+            node_signing_key=b"",
+            recovery_public_key=secret(32),
+        )
+
+    @staticmethod
+    def member(number: int) -> Member:
+        return Member(f"n{number}", "127.0.0.1", 7000 + 50 * number, f"zone{number % 3}")
+
+    def add_machine(self, member: Member) -> Machine:
+        config = msgspec.structs.replace(self.config, me=member, node_signing_key=self.random.randbytes(32))
+        self.machines[member.name] = Machine(self, config)
+        return self.machines[member.name]
+
+    def note(self, text: str) -> None:
+        self.notes.append(f"{self.loop.now_s:9.4f} {text}")
+
+    def keep(self, task: object) -> None:
+        """A task that nothing refers to would be closed, and a dead process must not unwind."""
+        self._kept.append(task)
+
+    def later(self, delay_s: float, action: Callable[[], object]) -> None:
+        self.loop.call_later(delay_s, action, context=self.wires.process.context)
+
+    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[object]:
+        """Runs beside the caller. Its failure ends the simulation."""
+        task = self.loop.start(self.wires.process, work)
+        task.add_done_callback(lambda _: task.cancelled() or task.result(), context=self.wires.process.context)
+        return task
+
+    async def until(self, obstacle: Callable[[], object], patience_s: float) -> None:
+        deadline_s = self.loop.now_s + patience_s
+        while found := obstacle():
+            if self.loop.now_s > deadline_s:
+                raise Violation(f"progress: {found}")
+            await asyncio.sleep(0.25)
+
+    async def ask(self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "") -> Any:
+        """Calls an endpoint as the HTTP layer does, on one node or any. Raises Refused or Unavailable."""
+        route = _ROUTES[name]
+        machines = [self.machines[node]] if node else self.machines.values()
+        listening = [each for machine in machines for each in machine.services.values()]
+        if not listening:
+            raise Unavailable("cannot connect")
+        process, service = self.random.choice(listening)
+        task = self.loop.start(process, _serve(service, name, tenant, id, request))
+        self.keep(task)
+        await asyncio.wait([task], timeout=CLIENT_S)
+        if not task.done():
+            raise Unavailable("no answer in time")
+        return msgspec.json.decode(task.result(), type=route.reply)
+
+
+async def _serve(service: NodeService, name: str, tenant: str, id: str, request: Any) -> bytes:
+    route, fresh = _ROUTES[name], asyncio.get_running_loop().create_future()
+    service.when_fresh(fresh.set_result, route.urgent)
+    if not await fresh:
+        raise Unavailable("the freshness round failed")
+    if (grant := service.grant(TOKEN)) is None:
+        raise Refused(401, "unauthorized", "the founding token is unknown")
+    answer = route.act(service, Call(grant, tenant, id, request))
+    if type(answer) is CoroutineType:
+        answer = await answer
+    return answer if type(answer) is bytes else msgspec.json.encode(answer)
