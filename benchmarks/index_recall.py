@@ -76,10 +76,9 @@ async def measure(vectors: np.ndarray, queries: np.ndarray, truth: list[set[int]
     await index.purge()
     purged = time.process_time()
     found = recall([[int(hit["record"]) for hit in json.loads(reply)] for reply in replies], truth)
-    return (
-        f"recall {found:.3f}, {(searched - built) * 1e6 / len(queries):.0f} us a search, "
-        f"build {built - started:.2f} s, remove a tenth {purged - searched:.3f} s, {reader.work[0] // len(queries)} scanned"
-    )
+    search_us, scanned = (searched - built) * 1e6 / len(queries), reader.work[0] // len(queries)
+    upkeep = f"build {built - started:.2f} s, remove a tenth {purged - searched:.3f} s"
+    return f"recall {found:.3f}, {search_us:.0f} us a search, {scanned} scanned, {upkeep}"
 
 
 if __name__ == "__main__":

@@ -1,0 +1,31 @@
+# The keyword index
+
+## The problem
+
+Postings and dictionaries are derived from people's text, so a purge must remove them, and a burst touches every tenant.
+Every serving process has to read the index without a hop, and one record must be searchable as soon as it is added.
+No library index lives in memory that other processes read, so none was built for comparison.
+
+## The choice
+
+Every add makes a small immutable *run*: a sorted array of 64-bit term hashes, and 4-byte postings that hold the document,
+the term's count and the document's length. Four runs of one size are merged, until a run has 262,144 entries.
+
+- There is no mutable tail, so search, purge and verification each know one structure.
+- A purge is a merge of one run. The size limit bounds it: erasing 12 scattered records from a tenant of 2.4 million chunks
+  took 77 to 87 ms, against 750 to 880 ms for a twentieth of its records.
+- BM25's statistics are sums over runs, so they forget a row when its postings go.
+- Subjects, meta fields and kinds are terms too. A filter becomes a bitmap that both scans test.
+- Scoring goes term by term, and skips the postings of terms too common to matter (MaxScore).
+
+Three Zipf words cost 18 to 29 us on the reference workload, and 260 to 290 us in the tenant of 2.4 million chunks, where
+the search visits every run.
+
+## What went wrong on the way
+
+- Small runs were merged before their rows were switched live, and a merge drops hidden rows. Every fourth batch lost its
+  words. The comparison with plain BM25 caught it.
+- Tags were first posted for each chunk. A record with 4,096 chunks and thousands of meta fields would have made tens of
+  millions of postings from a small request. They are now posted once, and the following chunks are marked as continuing.
+- Rank fusion in Python cost 207 to 212 us a hybrid search, since 200 hits were copied out to keep 10. In the kernel it is 95
+  to 140 us. The Python version remains for hits from several slices or from disk, and a test holds the two together.
