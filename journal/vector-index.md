@@ -50,7 +50,7 @@ Inverted lists over 4-bit codes, in our own kernel.
   0.97 overall and 0.966 for the newest rows. Such data retrains far more often.
 - **A crowd of near-duplicates** is split among lists at random, and got 0.88. Lists within 0.03 of the best are now always visited.
 - **The scan waited for memory.** 48 us a search became 29 us once each piece of a list was fetched during the piece before,
-  across list ends, and the next list was picked with integer maxima. The same change scanned a quarter fewer rows.
+  across list ends, and the next list was picked with integer maxima. Part of that gain came from a lower recall target in the same run, which scanned a quarter fewer rows.
 - **The number of lists hardly matters.** At 64 dimensions, 2 and 4 times the root of the row count gave 28 and 26 us, and
   doubled the training cost. At 384, 1.2 and 2 gave 31 us both. We use 3 up to 128 dimensions and 2 above.
 
