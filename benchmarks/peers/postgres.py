@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 import click
@@ -75,6 +75,31 @@ class Peer:
         with ThreadPoolExecutor(self.cores) as pool:
             list(pool.map(drain, range(self.cores)))
         return time.monotonic() - began
+
+    def prepare(self, bands: list[Band]) -> dict:
+        """Loads, indexes and tunes. Returns what was chosen."""
+        corpus, load_s = self.corpus, self.load()
+        designs = [self.choose(band) for band in bands if corpus.rows(band.tenants[0]) <= LARGEST_TRIAL_ROWS]
+        designs = designs[:1] * (len(bands) - len(designs)) + designs
+        index_s = sum(map(self.build, bands, designs))
+        recall = tune(bands, self.searcher)
+        self.load_words()
+        with self.server.connect() as db:
+            db.execute("CREATE EXTENSION pg_prewarm; CHECKPOINT")
+        return {
+            "chunks_copied_per_s": round(corpus.workload.chunks / load_s),
+            "chunks_loaded_per_s": round(corpus.workload.chunks / (load_s + index_s)),
+            "recall": recall,
+            "bands": [
+                {"from_rows": corpus.rows(band.tenants[-1]), **asdict(design), "effort": band.effort}
+                for band, design in zip(bands, designs, strict=True)
+            ],
+        }
+
+    def warm(self) -> None:
+        with self.server.connect() as db:
+            db.execute("""SELECT sum(pg_prewarm(oid)) FROM pg_class
+                WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'i')""")
 
     def load(self) -> float:
         w = self.corpus.workload
@@ -240,30 +265,30 @@ class Session:
     default=Path(tempfile.gettempdir()) / "efface-postgres",
     help="Where PostgreSQL is, or is to be, installed.",
 )
-def main(dim, chunks, seconds, runs, cores, column, modes, port, prefix):
+@click.option("--data", type=Path, help="Keep the database here. A later run with the same options only measures.")
+def main(dim, chunks, seconds, runs, cores, column, modes, port, prefix, data):
     threadpoolctl.threadpool_limits(1)
     server_cores, client_cores = split_cores(cores)
     os.sched_setaffinity(0, client_cores)
     corpus = Corpus(dim, chunks)
-    with running(prefix.resolve(), port, server_cores) as server:
-        peer, bands = Peer(server, corpus, column, cores), corpus.bands()
-        load_s = peer.load()
-        designs = [peer.choose(band) for band in bands if corpus.rows(band.tenants[0]) <= LARGEST_TRIAL_ROWS]
-        designs = designs[:1] * (len(bands) - len(designs)) + designs
-        load_s += sum(map(peer.build, bands, designs))
-        result = {"peer": "postgresql", "dim": dim, "chunks": corpus.workload.chunks, "column": column}
-        result |= {"chunks_loaded_per_s": round(corpus.workload.chunks / load_s), "recall": tune(bands, peer.searcher)}
-        result["bands"] = [
-            f"from {corpus.rows(band.tenants[-1])} rows: {design.method} {design.size}, effort {band.effort}"
-            for band, design in zip(bands, designs, strict=True)
-        ]
-        if set(modes) != {"vector"}:
-            peer.load_words()
-        peer.each([0], lambda db, _: db.execute("CHECKPOINT"))
-        for mode in modes:
-            measured = peer.measure(bands, mode, seconds, runs)
-            result[mode] = {"per_cpu_s": statistics.median(run["per_cpu_s"] for run in measured), "runs": measured}
-            click.echo(f"{mode}: {measured}", err=True)
+    with tempfile.TemporaryDirectory(prefix="efface-postgres-") as scratch:
+        data = (data or Path(scratch)).resolve()
+        tuned = data / f"tuned-v1-{corpus.workload.chunks}-{dim}-{column}.json"
+        if data.exists() and any(data.iterdir()) and not tuned.exists():
+            raise click.UsageError(f"{data} holds something other than a finished database for these options")
+        with running(prefix.resolve(), data, port, server_cores) as server:
+            peer, bands = Peer(server, corpus, column, cores), corpus.bands()
+            if not tuned.exists():
+                tuned.write_text(json.dumps(peer.prepare(bands)))
+            result = {"peer": "postgresql", "dim": dim, "chunks": corpus.workload.chunks, "column": column}
+            result |= json.loads(tuned.read_text())
+            for band, found in zip(bands, result["bands"], strict=True):
+                band.effort = found["effort"]
+            peer.warm()
+            for mode in modes:
+                measured = peer.measure(bands, mode, seconds, runs)
+                result[mode] = {"per_cpu_s": statistics.median(run["per_cpu_s"] for run in measured), "runs": measured}
+                click.echo(f"{mode}: {measured}", err=True)
     click.echo(json.dumps(result))
 
 

@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import subprocess
-import tempfile
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -64,27 +63,28 @@ def fetch(prefix: Path) -> None:
 
 
 @contextlib.contextmanager
-def running(prefix: Path, port: int, cores: list[int]) -> Iterator[Postgres]:
+def running(prefix: Path, data: Path, port: int, cores: list[int]) -> Iterator[Postgres]:
     fetch(prefix)
     user = "nobody" if os.getuid() == 0 else None  # PostgreSQL refuses to run as root.
-    with tempfile.TemporaryDirectory(prefix="efface-postgres-") as data:
+    if not (data / "PG_VERSION").exists():
+        data.mkdir(exist_ok=True)
         if user:
             shutil.chown(data, user)
         initdb = [prefix / "bin" / "initdb", "-U", "peer", "--no-locale", "-A", "trust", data]
         subprocess.run(initdb, check=True, user=user, cwd=data, stdout=subprocess.DEVNULL)
-        flags = [f"--{name}={value}" for name, value in (SETTINGS | {"port": port}).items()]
-        server = subprocess.Popen(
-            [prefix / "bin" / "postgres", "-D", data, "--log_min_messages=panic", *flags],
-            user=user,
-            cwd=data,
-            preexec_fn=lambda: os.sched_setaffinity(0, cores),
-        )
-        try:
-            while subprocess.run([prefix / "bin" / "pg_isready", "-q", "-h", "127.0.0.1", "-p", str(port)]).returncode:
-                if server.poll() is not None:
-                    raise RuntimeError(f"PostgreSQL did not start; is port {port} free?")
-                time.sleep(0.2)
-            yield Postgres(port, server.pid)
-        finally:
-            server.send_signal(signal.SIGQUIT)
-            server.wait()
+    flags = [f"--{name}={value}" for name, value in (SETTINGS | {"port": port}).items()]
+    server = subprocess.Popen(
+        [prefix / "bin" / "postgres", "-D", data, "--log_min_messages=panic", *flags],
+        user=user,
+        cwd=data,
+        preexec_fn=lambda: os.sched_setaffinity(0, cores),
+    )
+    try:
+        while subprocess.run([prefix / "bin" / "pg_isready", "-q", "-h", "127.0.0.1", "-p", str(port)]).returncode:
+            if server.poll() is not None:
+                raise RuntimeError(f"PostgreSQL did not start; is port {port} free?")
+            time.sleep(0.2)
+        yield Postgres(port, server.pid)
+    finally:
+        server.send_signal(signal.SIGQUIT)
+        server.wait()

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from efface.client.access import Node
 
-TIME_OUT_S = 2.0
+TIME_OUT_S = 2.0  # For a free connection, and again for the reply.
 TIMED_OUT = 0  # In place of an HTTP status.
 RECONNECT_S = 0.2
 
@@ -129,7 +129,7 @@ class Pool:
             while lanes.waiting and lanes.waiting[0].due < overdue:
                 self.settle(lanes.waiting.popleft(), TIMED_OUT, b"")
             for connection in list(lanes.open):
-                if (call := connection.call) is not None and call.due < overdue:
+                if (call := connection.call) is not None and call.sent < overdue:
                     connection.call = None
                     connection.transport.abort()
                     self.settle(call, TIMED_OUT, b"")
