@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 from huggingface_hub import hf_hub_download
-from tokenizers import Tokenizer
+from tokenizers import Padding, Tokenizer, Truncation
 
 from efface.client import Artifact, Chunk, Client, Parent, Record
 from efface.client.worker import Content, Worker
@@ -30,16 +30,14 @@ TENANT = "acme"
 
 class MiniLM:
     def __init__(self) -> None:
-        self._tokenizer = Tokenizer.from_file(hf_hub_download(MODEL, "tokenizer.json"))
-        self._tokenizer.enable_truncation(256)
-        self._tokenizer.enable_padding()
+        self._tokenizer = Tokenizer.from_file(hf_hub_download(MODEL, "tokenizer.json")).compile()
         self._model = onnxruntime.InferenceSession(hf_hub_download(MODEL, "onnx/model.onnx"))
 
     def __call__(self, texts: list[str]) -> np.ndarray:
         return np.concatenate([self._embed(texts[start : start + 32]) for start in range(0, len(texts), 32)])
 
     def _embed(self, texts: list[str]) -> np.ndarray:
-        encoded = self._tokenizer.encode_batch(texts)
+        encoded = self._tokenizer.encode_batch(texts, padding=Padding(), truncation=Truncation(256))
         ids = np.array([text.ids for text in encoded])
         mask = np.array([text.attention_mask for text in encoded])
         tokens = self._model.run(None, {"input_ids": ids, "attention_mask": mask, "token_type_ids": 0 * ids})[0]

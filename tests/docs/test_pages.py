@@ -18,10 +18,18 @@ from urllib.parse import unquote, urlsplit
 import pytest
 from markdown_it import MarkdownIt
 
+from efface.cli.exits import Exit
+from efface.cli.main import COMMANDS
+
 ROOT = Path(__file__).parents[2]
 MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
 PAGES = sorted({*MANUAL, *ROOT.glob("*.md"), *ROOT.glob("journal/*.md")})
 SHELLS = ("sh", "bash", "shell")
+# A forgotten marker must not let an example change this machine, reach another, or run for ever.
+BEYOND_THE_SANDBOX = re.compile(
+    r"\b(sudo|useradd|systemctl|pip|uv|apt(-get)?|docker|git|ssh|scp|kill|efface (init|up|node|bench|chaos|restore))\s"
+    r"|\./dev\b|://|(?<![\w$}])/(etc|opt|srv|var|usr|home|root|mnt)\b|~/"
+)
 MARKDOWN = MarkdownIt("commonmark").enable("table")
 
 
@@ -67,6 +75,8 @@ def test_every_example_parses(page):
 
 @pytest.mark.parametrize("page", [page for page in MANUAL if any(runs for *_, runs in blocks(page))], ids=name)
 def test_examples_run(page, cluster, tmp_path, monkeypatch):
+    for _, code, runs in blocks(page):
+        assert not (runs and BEYOND_THE_SANDBOX.search(code)), f"mark this block <!-- not run: the reason -->\n{code}"
     shutil.copytree(ROOT / "examples", tmp_path / "examples")
     (tmp_path / "cluster").mkdir()
     for file in ("client.toml", "cluster.pub", "audit.key", "ca.pem"):
@@ -88,9 +98,6 @@ def test_examples_run(page, cluster, tmp_path, monkeypatch):
 
 
 def test_every_command_and_exit_code_is_in_the_reference():
-    from efface.cli.exits import Exit
-    from efface.cli.main import COMMANDS
-
     reference = (ROOT / "docs/cli.md").read_text()
     assert [command for command in COMMANDS if f"`efface {command}" not in reference] == []
     assert [code for code in Exit if f"| {code:d} |" not in reference] == []

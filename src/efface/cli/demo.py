@@ -61,7 +61,8 @@ def demo() -> None:
         client = stack.enter_context(Client(cluster.client_toml))
         nodes = [stack.enter_context(Client(cluster.client_toml, urls=[url])) for url in cluster.urls]
         Story(client, nodes).tell(folder / "cluster.pub")
-    say(f"\nEvery step held, in {time.monotonic() - started:.0f} s. The cluster is stopped and its files are deleted.")
+    say()
+    say(f"Every step held, in {time.monotonic() - started:.0f} s. The cluster is stopped and its files are deleted.")
 
 
 def _interrupt(*_: object) -> NoReturn:
@@ -132,6 +133,7 @@ class Story:
         _step(f"Find {NAME} through every read path, on every node")
         _eventually(lambda: all(all(self._look(node).values()) for node in self._nodes), "every path finds her")
         self._show_paths(expected=True)
+        _eventually(lambda: all(self._by_vector(node).cached for node in self._nodes), "every node has cached her")
 
     def _erase(self) -> Erasing:
         _step(f"Erase {PERSON}")
@@ -179,7 +181,8 @@ class Story:
         _require(_is_valid(certificate, key), "the certificate is valid")
         _note(f"erasure {erasure_id}: valid, and it does not name her")
         _note("custodians: " + ", ".join(f"{c['name']} {c['outcome']}" for c in certificate["custodians"]))
-        _note("removed:    " + ", ".join(f"{kind} {n}" for kind, n in certificate["removed"].items() if n))
+        removed = (f"{kind.replace('_', ' ')} {count}" for kind, count in certificate["removed"].items() if count)
+        _note(f"over all replicas: {', '.join(removed)}")
         forged = certificate | {"custodians": certificate["custodians"][1:]}
         _require(not _is_valid(forged, key), "a changed certificate is rejected")
         _note("a copy with one custodian left out: rejected")
@@ -198,8 +201,8 @@ class Story:
             return summary is not None and NAME in summary.text
 
         return {
-            "vector search": shows(node.search(TENANT, vector=vector, kinds=["chunk"])),
-            "the same again (cache)": shows(node.search(TENANT, vector=vector, kinds=["chunk"])),
+            "vector search": shows(self._by_vector(node)),
+            "the same again (cache)": shows(self._by_vector(node)),
             "keyword search": shows(node.search(TENANT, "Harbour Street")),
             "both together": shows(node.search(TENANT, "refund", vector=vector)),
             "filter by person": shows(node.search(TENANT, vector=vector, subject=PERSON)),
@@ -209,6 +212,9 @@ class Story:
             "summary by id": tells(SUMMARIES[0]),
             "summary of summaries": tells(SUMMARIES[-1]),
         }
+
+    def _by_vector(self, node: Client) -> Hits:
+        return node.search(TENANT, vector=self._hers[0].chunks[0].vector, kinds=["chunk"])
 
     def _show_paths(self, expected: bool) -> None:
         looks = [self._look(node) for node in self._nodes]
