@@ -10,6 +10,7 @@ from efface.errors import Refused, Unavailable
 
 COMMANDS = {
     "bench": "efface.cli.bench:bench",
+    "chaos": "efface.cli.chaos:chaos",
     "init": "efface.cli.cluster:init",
     "node": "efface.cli.cluster:node",
     "up": "efface.cli.cluster:up",

@@ -1,0 +1,41 @@
+"""Every id and text of the load is made of canaries: words that say whose they are, wherever they turn up.
+
+`zqs…` is a subject, `zqr…` a record and `zqa…` an artifact. An id followed by `v2` is the *word* of that item's second
+revision. A chunk begins with its record's word, and a summary holds the words of all the records behind it.
+"""
+
+import base64
+import hashlib
+import re
+import struct
+
+SUBJECT, RECORD, ARTIFACT = "zqs", "zqr", "zqa"
+DIMENSIONS = 16
+MAX_CLIENTS = 100
+
+_PATTERN = r"zq[sra][0-9]{9}(?:v[0-9]+)?"
+in_bytes = re.compile(_PATTERN.encode()).findall
+in_text = re.compile(_PATTERN).findall
+
+
+def name(kind: str, client: int, serial: int) -> str:
+    return f"{kind}{client:02}{serial:07}"
+
+
+def word(item: str, revision: int) -> str:
+    return f"{item}v{revision}"
+
+
+def item_of(canary: str) -> str:
+    return canary.partition("v")[0]
+
+
+def record_words(text: str) -> list[str]:
+    """The words of records in a text, without repeats."""
+    return list(dict.fromkeys(found for found in in_text(text) if found.startswith(RECORD) and "v" in found))
+
+
+def vector(item: str) -> str:
+    """An item's own direction, in the API's base64 form."""
+    digest = hashlib.shake_128(item.encode()).digest(DIMENSIONS)
+    return base64.b64encode(struct.pack(f"<{DIMENSIONS}f", *(byte - 127.5 for byte in digest))).decode()

@@ -1,0 +1,43 @@
+"""An erasure's status only moves forward, explains itself, and reaches `complete`."""
+
+from collections.abc import Iterator
+
+from efface.chaos.facts import NEVER, STATES, Facts, Sighting
+
+
+def _rank(sighting: Sighting) -> int:
+    return -1 if sighting.state is None else STATES.index(sighting.state)
+
+
+def status_is_monotonic(facts: Facts) -> Iterator[str]:
+    for erasure, sightings in facts.sightings.items():
+        earliest: dict[int, Sighting] = {}
+        for sighting in sorted(sightings, key=lambda sighting: sighting.call.end):
+            if sighting.call.status == 200:
+                earliest.setdefault(_rank(sighting), sighting)
+        for later in sightings:
+            ahead = [s for rank, s in earliest.items() if rank > _rank(later) and s.call.end < later.call.start]
+            if ahead:
+                yield f"{erasure} was {ahead[0].state}: {ahead[0].call}; and then went back: {later.call}"
+                break
+        shown = [s.call.json() for s in sightings if s.call.op == "erasure" and s.state]
+        for field in ("blocked_at", "completed_at"):
+            if len(times := {status[field] for status in shown} - {None}) > 1:
+                yield f"{field} of {erasure} changed: {sorted(times)}"
+
+
+def waiting_is_explained(facts: Facts) -> Iterator[str]:
+    for call in facts.answered("erasure"):
+        if (status := call.json())["state"] != "complete" and not status["waiting_on"]:
+            yield f"an open erasure waits on nothing: {call}"
+
+
+def every_erasure_completes(facts: Facts) -> Iterator[str]:
+    certified = {call.about for call in facts.answered("certificate")}
+    for target, ids in facts.erasure_ids.items():
+        for erasure in ids:
+            last = max(facts.sightings[erasure], key=lambda s: (s.call.op == "erasure", s.call.end))
+            if facts.completed[target] == NEVER:
+                yield f"the erasure of {target}, blocked at {facts.blocked[target]:.3f}, is still open: {last.call}"
+            elif erasure not in certified:
+                yield f"the erasure of {target} is complete, but gave no certificate: {last.call}"

@@ -1,0 +1,190 @@
+"""What a history establishes: what was written, and from when each canary is surely, or only possibly, erased.
+
+A call that timed out or got 429 or 503 may have taken effect at any time after it started, or never. So only an
+acknowledgement makes an item surely erased, while a mere attempt is enough to make it doubtful.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from efface.chaos import canaries
+from efface.chaos.history import Call, Event, Setup
+
+NEVER = math.inf
+STATES = ("blocked", "purging", "verifying", "complete")
+SEARCHABLE_S = 60.0
+
+
+@dataclass(slots=True)
+class Write:
+    """One attempt to store one record or artifact. `status` is None if no result came back."""
+
+    call: Call
+    item: dict[str, Any]
+    word: str
+    status: str | None
+    version: int | None
+    is_first_attempt: bool = False
+
+
+@dataclass(slots=True)
+class Sighting:
+    """A reply that tells the state of an erasure. The state is None if the node denied knowing it."""
+
+    call: Call
+    state: str | None
+
+
+def _lower(times: dict[str, float], name: str, time: float) -> None:
+    times[name] = min(time, times.get(name, NEVER))
+
+
+class Facts:
+    def __init__(self, setup: Setup, calls: Iterable[Call], events: list[Event]) -> None:
+        self.setup, self.events = setup, events
+        self.calls = sorted(calls, key=lambda call: call.start)
+        self.by_op: defaultdict[str, list[Call]] = defaultdict(list)
+        for call in self.calls:
+            self.by_op[call.op].append(call)
+        self.healed = next((event for event in events if event.kind == "healed"), None)
+
+        self.records = self._writes("put_records", "records")
+        self.artifacts = self._writes("put_artifacts", "artifacts")
+        self.texts = {text for writes in self.records.values() for w in writes for text in chunk_texts(w.item)}
+        self.supporters: defaultdict[str, set[str]] = defaultdict(set)
+        for record, writes in self.records.items():
+            for write in writes:
+                for phrase in write.item["suggest"]:
+                    self.supporters[phrase].add(record)
+
+        # These three are keyed by target: a subject, a record or a tenant.
+        self.asked: dict[str, float] = {}
+        self.blocked: dict[str, float] = {}
+        self.erasure_ids: defaultdict[str, set[str]] = defaultdict(set)
+        self.sightings: defaultdict[str, list[Sighting]] = defaultdict(list)
+        self._read_erasures()
+        self.completed = {
+            target: min((s.call.end for i in ids for s in self.sightings[i] if s.state == "complete"), default=NEVER)
+            for target, ids in self.erasure_ids.items()
+        }
+
+        self.hidden_from = self._spread(self.blocked)
+        self.purged_from = self._spread(self.completed)
+        self.doubtful_from = {record: min(map(self.write_doubt, writes)) for record, writes in self.records.items()}
+        self._hidden_bytes = {canary.encode(): time for canary, time in self.hidden_from.items()}
+        self._lasts: dict[str, bool] = {}
+
+    def answered(self, op: str) -> list[Call]:
+        return [call for call in self.by_op[op] if call.status == 200]
+
+    def erased_in(self, content: bytes, at: float) -> list[str]:
+        """The canaries in `content` whose erasure had been acknowledged before `at`."""
+        hidden = self._hidden_bytes.get
+        return [canary.decode() for canary in set(canaries.in_bytes(content)) if hidden(canary, NEVER) < at]
+
+    def write_doubt(self, write: Write) -> float:
+        """When an erasure was first asked for that may have taken the record because of this write.
+
+        A write that starts after one of its subjects is blocked must be refused whole, and so adds no subject.
+        """
+        call, subjects = write.call, write.item["subjects"]
+        refused = any(self.blocked.get(subject, NEVER) < call.start for subject in subjects)
+        targets = [write.item["id"], call.tenant, *([] if refused else subjects)]
+        return min(self.asked.get(target, NEVER) for target in targets)
+
+    def stored(self, item: str) -> list[Write]:
+        return [write for write in self.records.get(item) or self.artifacts.get(item, []) if write.status == "stored"]
+
+    def lasts(self, item: str) -> bool:
+        """Whether a record or artifact has to be there when the cluster has settled."""
+        if item not in self._lasts:
+            self._lasts[item] = bool(self.stored(item)) and self._is_spared(item)
+        return self._lasts[item]
+
+    def _is_spared(self, item: str) -> bool:
+        if item in self.records:
+            return self.doubtful_from[item] == NEVER
+        if self.artifacts[item][0].item.get("recipe"):
+            return any(map(self.lasts, self.parents(item)))
+        return all(self.doubtful_from[record] == NEVER for record in self.ancestors(item))
+
+    def parents(self, artifact: str) -> list[str]:
+        return [parent.get("record") or parent["artifact"] for parent in self.artifacts[artifact][0].item["parents"]]
+
+    def ancestors(self, item: str) -> set[str]:
+        """Every record that was ever behind an item."""
+        return set().union(*map(self.ancestors, self.parents(item))) if item in self.artifacts else {item}
+
+    def lasting_sources(self, item: str) -> set[str]:
+        """The records that have to be behind an item when the cluster has settled."""
+        if not self.lasts(item):
+            return set()
+        return set().union(*map(self.lasting_sources, self.parents(item))) if item in self.artifacts else {item}
+
+    def _writes(self, op: str, field: str) -> dict[str, list[Write]]:
+        writes: defaultdict[str, list[Write]] = defaultdict(list)
+        for call in self.by_op[op]:
+            for item, result in _with_results(call, field, "results"):
+                text = item["chunks"][0]["text"] if "chunks" in item else item.get("text", item["id"])
+                write = Write(call, item, text.split()[0], result.get("status"), result.get("version"))
+                write.is_first_attempt = all(earlier.word != write.word for earlier in writes[item["id"]])
+                writes[item["id"]].append(write)
+        return dict(writes)
+
+    def _read_erasures(self) -> None:
+        for call in self.by_op["erase"]:
+            for target, result in _with_results(call, "targets", "erasures"):
+                name = target.get("subject") or target.get("record") or call.tenant
+                _lower(self.asked, name, call.start)
+                if result:
+                    _lower(self.blocked, name, call.end)
+                    self.erasure_ids[name].add(result["id"])
+                    self.sightings[result["id"]].append(Sighting(call, result["state"]))
+        for call in self.answered("erasures"):
+            for listed in call.json()["erasures"]:
+                self.sightings[listed["id"]].append(Sighting(call, listed["state"]))
+        for call in self.by_op["erasure"]:
+            if call.status in (200, 404):
+                self.sightings[call.about].append(Sighting(call, call.json().get("state")))
+        for call in self.by_op["certificate"]:
+            if state := {200: "complete", 409: "verifying"}.get(call.status):
+                # A 409 only says "not complete". It is weighed as the latest such state, and never as progress.
+                self.sightings[call.about].append(Sighting(call, state))
+
+    def _spread(self, targets: dict[str, float]) -> dict[str, float]:
+        """Carries a time from each target to every canary that the target takes with it."""
+        times = dict(targets)
+        for record, writes in self.records.items():
+            whole = min(targets.get(record, NEVER), targets.get(writes[0].call.tenant, NEVER))
+            for subject in set.intersection(*(set(write.item["subjects"]) for write in writes)):
+                whole = min(whole, targets.get(subject, NEVER))
+            for write in self.stored(record):
+                for subject in write.item["subjects"]:
+                    whole = min(whole, max(write.call.end, targets.get(subject, NEVER)))
+            times[record] = whole
+            for write in writes:
+                subjects = write.item["subjects"]
+                # Whoever shows this revision has taken its subjects too, acknowledged or not.
+                times[write.word] = min(whole, *(targets.get(subject, NEVER) for subject in subjects))
+                for subject in subjects:
+                    _lower(times, subject, targets.get(write.call.tenant, NEVER))
+        for artifact, writes in self.artifacts.items():
+            times[artifact] = targets.get(writes[0].call.tenant, NEVER)
+            for write in writes:
+                behind = canaries.record_words(write.item.get("text", ""))
+                times[write.word] = min(times.get(canary, NEVER) for canary in [artifact, *behind])
+        return {canary: time for canary, time in times.items() if time < NEVER}
+
+
+def chunk_texts(record: dict[str, Any]) -> list[str]:
+    return [chunk["text"] for chunk in record["chunks"]]
+
+
+def _with_results(call: Call, sent_field: str, reply_field: str) -> Iterator[tuple[Any, dict[str, Any]]]:
+    items = msgspec.json.decode(call.sent)[sent_field]
+    return zip(items, call.json()[reply_field] if call.status == 200 else [{}] * len(items), strict=True)

@@ -1,0 +1,178 @@
+"""Runs every checker over a history, and refuses to pass one that is too idle to prove anything."""
+
+import multiprocessing
+import os
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+
+import msgspec
+
+from efface.chaos import canaries
+from efface.chaos.checks import erased, kept, proof, running, status
+from efface.chaos.facts import NEVER, Facts
+from efface.chaos.history import BULK, CALLS, UNDECIDED, Block, Call, History
+
+REPLY_CHECKERS: list[Callable[[Facts, Call], Iterator[str]]] = [
+    erased.no_leak_after_blocked,
+    kept.searchable_within_60_s,
+    kept.only_written_data_is_served,
+    proof.certificates_verify,
+    running.no_500_and_no_false_refusal,
+]
+HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
+    erased.no_resurrection,
+    erased.erased_bytes_are_gone,
+    erased.no_plain_text_outside_the_data,
+    kept.no_lost_write,
+    kept.no_bystander_erased,
+    kept.summaries_come_back,
+    kept.versions_only_rise,
+    kept.repeating_changes_nothing,
+    kept.stale_parents_are_refused,
+    status.status_is_monotonic,
+    status.waiting_is_explained,
+    status.every_erasure_completes,
+    proof.one_consistent_log,
+    proof.custodians_are_truthful,
+    running.nodes_keep_running,
+    running.cluster_recovers,
+]
+LEAST_EVIDENCE = {
+    **{f"{op} for the erased": 20 for op in sorted(erased.READS - {"lease", "get_artifact"})},
+    "cached searches": 1,
+    "job inputs": 5,
+    "erasures": 10,
+    "records kept": 20,
+    "summaries rebuilt": 3,
+    "nested summaries hit": 1,
+    "subjects added, then erased": 1,
+    "late writes": 3,
+}
+_EXAMPLES = 5
+_MAX_PROCESSES = 8
+
+
+@dataclass
+class Verdict:
+    replies: int = 0
+    undecided: int = 0
+    evidence: Counter[str] = field(default_factory=Counter)
+    faults: Counter[str] = field(default_factory=Counter)
+    violations: Counter[str] = field(default_factory=Counter)
+    examples: dict[str, list[str]] = field(default_factory=dict)
+
+    def blame(self, checker: str, problems: Iterable[str]) -> None:
+        for problem in problems:
+            self.violations[checker] += 1
+            if len(examples := self.examples.setdefault(checker, [])) < _EXAMPLES:
+                examples.append(problem)
+
+    def add(self, other: "Verdict") -> None:
+        self.replies += other.replies
+        self.undecided += other.undecided
+        self.evidence += other.evidence
+        self.violations += other.violations
+        for checker, examples in other.examples.items():
+            self.examples[checker] = [*self.examples.get(checker, []), *examples][:_EXAMPLES]
+
+
+def read_facts(history: History) -> Facts:
+    calls = (call for block in history.blocks(CALLS) for call in history.calls(block))
+    return Facts(history.setup, calls, history.events())
+
+
+def judge_replies(facts: Facts, calls: Iterable[Call]) -> Verdict:
+    verdict = Verdict()
+    for call in calls:
+        if call.status in UNDECIDED:
+            verdict.undecided += 1
+            continue
+        verdict.replies += 1
+        try:
+            for checker in REPLY_CHECKERS:
+                for problem in checker(facts, call):
+                    verdict.blame(checker.__name__, [problem])
+        except (msgspec.DecodeError, KeyError) as error:
+            verdict.blame("replies_have_their_shape", [f"{error!r}: {call}"])
+        if call.op in erased.READS and facts.hidden_from.get(call.about, NEVER) < call.start:
+            verdict.evidence[f"{call.op} for the erased"] += 1
+        elif call.about in facts.records and facts.records[call.about][0].call.end < call.start - 60:
+            verdict.evidence["reads of records over 60 s old"] += 1
+        if b'"cached":true' in call.reply or b'"cached": true' in call.reply:
+            verdict.evidence["cached searches"] += 1
+    return verdict
+
+
+def _evidence(facts: Facts) -> Counter[str]:
+    def is_hit(artifact: str) -> bool:
+        return bool(facts.stored(artifact)) and any(record in facts.hidden_from for record in facts.ancestors(artifact))
+
+    def is_late(content: bytes, call: Call) -> bool:
+        return bool(facts.erased_in(content, call.start))
+
+    hit = list(filter(is_hit, facts.artifacts))
+    outcomes = [c["outcome"] for call in facts.answered("certificate") for c in call.json()["custodians"]]
+    on_disk = {canary for event in facts.events for found in event.found.values() for canary in found}
+    return Counter(
+        {
+            "erasures": len(facts.blocked),
+            "tenants erased": sum(not canaries.in_text(target) for target in facts.blocked),
+            "records kept": sum(map(facts.lasts, facts.records)),
+            "summaries rebuilt": sum(map(facts.lasts, hit)),
+            "nested summaries hit": sum(any(parent in facts.artifacts for parent in facts.parents(a)) for a in hit),
+            "subjects added, then erased": sum(
+                subject in facts.blocked and subject not in writes[0].item["subjects"]
+                for record, writes in facts.records.items()
+                for write in facts.stored(record)
+                for subject in write.item["subjects"]
+            ),
+            "job inputs": sum(len(job["inputs"]) for call in facts.answered("lease") for job in call.json()["jobs"]),
+            "late writes": sum(
+                is_late(c.sent, c) for op in ("put_records", "put_artifacts") for c in facts.answered(op)
+            ),
+            "late job results": sum(is_late(call.about.encode(), call) for call in facts.answered("complete")),
+            "revoked custodians": outcomes.count("revoked"),
+            "live records on disk": sum(canary in facts.records and facts.lasts(canary) for canary in on_disk),
+        }
+    )
+
+
+def too_idle(facts: Facts, verdict: Verdict) -> Iterator[str]:
+    least = dict(LEAST_EVIDENCE)
+    if facts.setup.own_cluster and not facts.setup.encrypted:
+        least["live records on disk"] = verdict.evidence["records kept"]
+    for what, count in least.items():
+        if verdict.evidence[what] < count:
+            yield f"{what}: {verdict.evidence[what]}, and at least {count} are needed"
+    if facts.setup.own_cluster and not verdict.faults:
+        yield "no fault was injected"
+
+
+# The judging processes are forked, and find the facts here instead of having them pickled.
+_shared: list[tuple[History, Facts]] = []
+
+
+def _judge_part(part: Block | Callable[[Facts], Iterator[str]]) -> Verdict:
+    ((history, facts),) = _shared
+    if isinstance(part, Block):
+        return judge_replies(facts, history.calls(part))
+    verdict = Verdict()
+    verdict.blame(part.__name__, part(facts))
+    return verdict
+
+
+def judge(history: History) -> Verdict:
+    facts = read_facts(history)
+    verdict = Verdict(faults=Counter(event.name for event in facts.events if event.kind == "fault"))
+    _shared[:] = [(history, facts)]
+    processes = min(_MAX_PROCESSES, len(os.sched_getaffinity(0)))
+    with ProcessPoolExecutor(processes, multiprocessing.get_context("fork")) as pool:
+        parts = pool.map(_judge_part, [*HISTORY_CHECKERS, *history.blocks(CALLS), *history.blocks(BULK)])
+        verdict.evidence += _evidence(facts)
+        for part in parts:
+            verdict.add(part)
+    _shared.clear()
+    verdict.blame(too_idle.__name__, too_idle(facts, verdict))
+    return verdict

@@ -1,0 +1,172 @@
+"""A throw-away cluster whose nodes can be harmed, started only through `efface init` and `efface node`."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+from typing import Self
+
+import psutil
+
+from efface.chaos import disks, sandbox
+from efface.chaos.disks import Disk
+from efface.chaos.sandbox import Sandbox
+from efface.etcd.notes import memory_path
+from efface.node import ports
+from efface.node.local import LocalCluster
+
+SETTINGS = {"workers": "2", "stores": "2", "purge_interval_s": "1", "evict_after_s": "12"}
+# libfaketime 0.9.10 shifts the deadline of time.sleep() although it leaves the monotonic clock alone.
+_SLEEP = "import select, time\n\ndef sleep(seconds):\n    select.select((), (), (), seconds)\n\ntime.sleep = sleep\n"
+
+
+class Lab:
+    """`with` makes the cluster under `folder`, and starts it. `lacks` says what this machine cannot do, and why."""
+
+    def __init__(self, folder: Path, nodes: int, settings: dict[str, str], efface: list[str]) -> None:
+        self.folder, self.nodes = folder, list(range(nodes))
+        self.client_toml = folder / "cluster" / "client.toml"
+        self.lacks: dict[str, str] = {}
+        self.sandbox: Sandbox | None = None
+        self.disks = [Disk(folder / "disks" / f"n{node + 1}") for node in self.nodes]
+        self._asked_settings, self._efface = SETTINGS | settings, efface
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._faketime = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+        self._undo = contextlib.ExitStack()
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as self._undo:
+            for name in ("logs", "tmp", "clocks"):
+                (self.folder / name).mkdir()
+            (self.folder / "clocks" / "sitecustomize.py").write_text(_SLEEP)
+            if not self._faketime:
+                self.lacks["clock"] = "needs libfaketime"
+            self.addresses = self._wire()
+            options = [f"--node={address}" for address in self.addresses]
+            options += [f"--set={key}={value}" for key, value in self._asked_settings.items()]
+            sandbox.run(*self._efface, "init", self.client_toml.parent, *options)
+            written = tomllib.loads((self._node_folder(0) / "node.toml").read_text())
+            self.settings, self._cluster_id = written["settings"], written["cluster_id"]
+            for node in self.nodes:
+                self._undo.callback(self.forget_memory, node)
+                self._undo.callback(self.kill, node)
+                self.start(node)
+            self._undo = self._undo.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._undo.close()
+
+    def _wire(self) -> list[str]:
+        if obstacle := sandbox.obstacle():
+            self.lacks |= {"network": obstacle, "file system": obstacle}
+            blocks = [ports.reserve_block() for _ in self.nodes]
+            for _, marker in blocks:
+                self._undo.callback(marker.close)
+            return [f"127.0.0.1:{port}" for port, _ in blocks]
+        if "etcd_bin" not in self._asked_settings and not shutil.which("etcd"):
+            # A node fetches etcd the first time that it needs it, and in the sandbox it could not.
+            with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder) / "c", 1, workers=1, stores=1):
+                pass
+        self._asked_settings.setdefault("tls", "false")
+        self.sandbox = self._undo.enter_context(contextlib.closing(Sandbox(self.folder, len(self.nodes))))
+        try:
+            self._format_disks()
+        except OSError as error:
+            self.lacks["file system"] = f"needs loop devices and mkfs.ext4 ({error})"
+        return [f"{sandbox.host(node)}:{sandbox.PORT}" for node in self.nodes]
+
+    def _format_disks(self) -> None:
+        images = self.folder / "images"
+        images.mkdir()
+        self._undo.callback(shutil.rmtree, images)
+        for node, disk in enumerate(self.disks):
+            disk.format(images / str(node))
+            self._undo.callback(disk.close)
+
+    def _node_folder(self, node: int) -> Path:
+        return self.client_toml.parent / f"n{node + 1}"
+
+    def log(self, node: int) -> Path:
+        return self.folder / "logs" / f"n{node + 1}.log"
+
+    def start(self, node: int) -> None:
+        """Call it from the main thread: a node ends with the thread that started it."""
+        environment = os.environ | {"TMPDIR": str(self.folder / "tmp")}
+        if (clock := self.folder / "clocks" / str(node)).exists():
+            environment |= {
+                "LD_PRELOAD": str(self._faketime),
+                "FAKETIME_TIMESTAMP_FILE": str(clock),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "NO_FAKE_STAT": "1",
+                "PYTHONPATH": os.pathsep.join(filter(None, [str(clock.parent), os.environ.get("PYTHONPATH")])),
+            }
+        command = [*self._efface, "node", str(self._node_folder(node)), f"--data={self.disks[node].data}"]
+        with self.log(node).open("ab") as log:
+            self._processes[node] = subprocess.Popen(
+                [*(self.sandbox.prefix(node) if self.sandbox else []), *command, f"--parent={os.getpid()}"],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                process_group=0,
+            )
+
+    def set_clock(self, node: int, offset_s: int) -> bool:
+        """Whether the node follows the change as it runs. If not, it does from its next start."""
+        clock = self.folder / "clocks" / str(node)
+        follows = clock.exists()
+        clock.with_suffix(".new").write_text(f"{offset_s:+}\n")
+        clock.with_suffix(".new").replace(clock)
+        return follows
+
+    def signal(self, node: int, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._processes[node].pid, number)
+
+    def children(self, node: int) -> list[psutil.Process]:
+        try:
+            return psutil.Process(self._processes[node].pid).children(recursive=True)
+        except psutil.NoSuchProcess:
+            return []
+
+    def exit_code(self, node: int) -> int | None:
+        """Not None if a node that should be running has ended."""
+        return self._processes[node].poll() if node in self._processes else None
+
+    def kill(self, node: int) -> None:
+        """Returns when every process of the node has let go of its ports and files."""
+        if node not in self._processes:
+            return
+        self.signal(node, signal.SIGKILL)
+        process = self._processes.pop(node)
+        process.wait()
+        while any(_is_alive_in(process.pid, pid) for pid in psutil.pids()):
+            time.sleep(0.01)
+        for leftover in (f"faketime_shm_{process.pid}", f"sem.faketime_sem_{process.pid}"):
+            Path("/dev/shm", leftover).unlink(missing_ok=True)
+
+    def forget_memory(self, node: int) -> None:
+        """What a reboot does to the note that a node keeps in shared memory."""
+        memory_path(self._cluster_id, f"n{node + 1}").unlink(missing_ok=True)
+
+    def scan(self, nodes: list[int]) -> dict[str, list[str]]:
+        shared = [self.folder / name for name in ("logs", "tmp", "cluster")]
+        return disks.scan(self.folder, [*shared, *(self.disks[node].data for node in nodes)])
+
+
+def _is_alive_in(group: int, pid: int) -> bool:
+    try:
+        if os.getpgid(pid) != group:
+            return False
+        process = psutil.Process(pid)
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except (ProcessLookupError, psutil.NoSuchProcess):
+        return False

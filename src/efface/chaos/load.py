@@ -1,0 +1,104 @@
+"""The client processes. They know only the cluster's URLs and token."""
+
+import asyncio
+import contextlib
+import functools
+import multiprocessing
+import os
+import random
+import secrets
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Self
+
+import uvloop
+
+from efface.chaos import worker
+from efface.chaos.history import Recorder
+from efface.chaos.reader import Reader
+from efface.chaos.wire import PATIENCE_S, Nodes, Target
+from efface.chaos.worker import Tenant
+from efface.chaos.writer import Writer
+from efface.errors import Unavailable
+
+NO_NODE = -1
+_TENANT_SHARDS = (1, 4, 8)
+_WRITERS = 3
+_FORK = multiprocessing.get_context("fork")
+
+
+class Load:
+    """`with` makes the tenants and runs the clients. It forks, so enter it outside any event loop."""
+
+    def __init__(self, target: Target, history: Path, seed: int, clients: int, rate_per_s: float) -> None:
+        self.tenants: list[Tenant] = []
+        self.flooded = _FORK.RawValue("i", NO_NODE)
+        self._stopping = _FORK.RawValue("b", False)
+        self._target, self._history, self._seed = target, history, seed
+        self._rate_per_s = rate_per_s / clients / len(target.urls)
+        self._parent = os.getpid()
+        self._processes = [_FORK.Process(target=self._main, args=(n,), daemon=True) for n in range(clients)]
+
+    def __enter__(self) -> Self:
+        uvloop.run(self._open_tenants())
+        for process in self._processes:
+            process.start()
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        self._stopping.value = True
+        for process in self._processes:
+            process.join(0 if failure else 2 * PATIENCE_S)
+            process.kill()
+            process.join()
+        if not failure and any(process.exitcode for process in self._processes):
+            raise Unavailable("a client process failed, so the history is not whole")
+
+    async def _open_tenants(self) -> None:
+        # The names are not seeded: a cluster may have seen this seed before, and erased tenants stay erased.
+        run = secrets.token_hex(4)
+        with contextlib.closing(Nodes(self._target, None, random.Random(self._seed))) as nodes:
+            self.tenants = [await worker.open_tenant(nodes, f"chaos-{run}-{n}", n) for n in _TENANT_SHARDS]
+
+    def _main(self, number: int) -> None:
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        with contextlib.closing(Recorder(self._history)) as recorder:
+            uvloop.run(self._client(number, recorder))
+
+    def _running(self) -> bool:
+        return not self._stopping.value and os.getppid() == self._parent
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]], pause_s: float) -> None:
+        while self._running():
+            await step()
+            due = time.monotonic() + pause_s
+            while self._running() and (left_s := due - time.monotonic()) > 0.001:
+                await asyncio.sleep(min(left_s, 0.2))
+
+    async def _client(self, number: int, recorder: Recorder) -> None:
+        rng = random.Random(f"{self._seed}/{number}")
+        nodes, unrecorded = Nodes(self._target, recorder, rng), Nodes(self._target, None, rng)
+        async with asyncio.TaskGroup() as tasks:
+            reader = Reader(nodes, tasks, rng)
+            writer = Writer(number, self.tenants, nodes, unrecorded, reader, rng)
+
+            async def flood() -> None:
+                if (node := self.flooded.value) != NO_NODE:
+                    await reader.flood(node)
+
+            async def replace_tenant() -> None:
+                with contextlib.suppress(Unavailable):  # a cluster that stays down is the judge's to report
+                    await writer.replace_own_tenant()
+
+            await asyncio.gather(
+                *(self._repeat(writer.step, 0.05) for _ in range(_WRITERS)),
+                *(self._repeat(functools.partial(reader.read, node, self._rate_per_s), 0) for node in nodes.all),
+                self._repeat(lambda: reader.poll_erasures(rng.choice(self.tenants).name), 0.05),
+                self._repeat(replace_tenant, 6 + 2 * number),
+                self._repeat(flood, 0.02),
+            )
+            await writer.finish()
+        nodes.close()
+        unrecorded.close()

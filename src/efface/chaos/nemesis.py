@@ -1,0 +1,149 @@
+"""Draws faults from a seed, in rounds, and keeps them inside the failure model.
+
+A round harms at most a minority, unless it takes down all nodes at once. One that can lose a disk starts only in a
+healthy cluster, and the next round waits until it is healthy again.
+"""
+
+import asyncio
+import contextlib
+import random
+import time
+import urllib.request
+from collections.abc import Callable
+
+from efface.chaos.faults import FAULTS, Scene
+from efface.chaos.history import Event, Recorder
+from efface.chaos.lab import Lab
+from efface.chaos.load import Load
+from efface.chaos.sweep import wait_until
+from efface.chaos.wire import Nodes
+
+_SCAN_EVERY_S = 30.0
+_GONE_AFTER_SHARE = 0.75
+
+
+def left_out(lab: Lab, wanted: list[str]) -> dict[str, str]:
+    """The wanted faults that this cluster or machine rules out, each with the reason."""
+    lacks = dict(lab.lacks)
+    if len(lab.nodes) < 5 or not lab.settings["encrypt"]:
+        lacks["spare node"] = "needs five nodes, and encryption"
+    if lab.settings["tls"]:
+        lacks["leader"] = "needs tls=false to ask etcd who leads"
+    return {name: lacks[FAULTS[name].needs] for name in wanted if FAULTS[name].needs in lacks}
+
+
+class Nemesis:
+    def __init__(
+        self, lab: Lab, load: Load, nodes: Nodes, recorder: Recorder, seed: int, say: Callable[[str], None]
+    ) -> None:
+        self.up = list(lab.nodes)
+        self._lab, self._load, self._nodes, self._recorder, self._say = lab, load, nodes, recorder, say
+        self._rng = random.Random(seed)
+        self._scanned_at = time.monotonic()
+
+    async def run(self, names: list[str], seconds: float) -> None:
+        started = time.monotonic()
+        watching = asyncio.create_task(self._watch_for_exits())
+        await asyncio.sleep(2)
+        while (share := (time.monotonic() - started) / seconds) < 1:
+            may_go = share > _GONE_AFTER_SHARE and self.up == self._lab.nodes
+            if not await self._round(self._draw([name for name in names if name != "gone" or may_go])):
+                break
+        watching.cancel()
+
+    def _draw(self, names: list[str]) -> list[str]:
+        room = (len(self._lab.nodes) - 1) // 2 - (len(self._lab.nodes) - len(self.up))
+        drawn: list[str] = []
+        for name in self._rng.choices(names, [FAULTS[name].weight for name in names], k=4) if names else []:
+            harms = FAULTS[name].harms
+            cost = {"none": 0, "one": 1, "all": max(1, room)}[harms]
+            is_first = all(FAULTS[earlier].harms == "none" for earlier in drawn)
+            if cost <= room and (harms != "all" or is_first) and (name not in drawn or _can_repeat(name)):
+                drawn.append(name)
+                room -= cost
+        return drawn
+
+    async def _round(self, names: list[str]) -> bool:
+        loses_disk = any(FAULTS[name].loses_disk for name in names)
+        if loses_disk and not await self._is("healthy"):
+            return False
+        if loses_disk and time.monotonic() > self._scanned_at + _SCAN_EVERY_S:
+            await self.scan()
+        free = self._rng.sample(self.up, len(self.up))
+        victims = {}
+        if "pause_etcd_leader" in names and (leader := await asyncio.to_thread(self._etcd_leader)) is not None:
+            victims["pause_etcd_leader"] = free.pop(free.index(leader))
+        scenes = [
+            Scene(
+                self._lab,
+                self._nodes,
+                self._recorder,
+                self._load.flooded,
+                random.Random(self._rng.random()),
+                name,
+                victims[name]
+                if name in victims
+                else free.pop()
+                if FAULTS[name].harms == "one"
+                else self._rng.choice(self.up),
+                self.up,
+            )
+            for name in names
+            if name != "pause_etcd_leader" or victims
+        ]
+        self._say(f"{time.monotonic():.1f} " + ", ".join(f"{scene.name} n{scene.victim + 1}" for scene in scenes))
+        await asyncio.gather(*map(self._inject, scenes))
+        await asyncio.sleep(self._rng.uniform(0.1, 0.6))
+        if loses_disk:
+            return await self._is("healthy")
+        # Now and then, the next fault hits a cluster that is still recovering.
+        return self._rng.random() < 0.2 or await self._is("ready")
+
+    async def _inject(self, scene: Scene) -> None:
+        await asyncio.sleep(scene.rng.uniform(0, 0.3))
+        self.note_exits()
+        await FAULTS[scene.name].inject(scene)
+
+    async def _is(self, state: str) -> bool:
+        """`healthy` is asked twice, because a node may not yet know of a fault that has just happened."""
+        if state == "healthy" and await wait_until(self._nodes, self._recorder, state, self.up):
+            await asyncio.sleep(1)
+        elif state == "healthy":
+            return False
+        return bool(await wait_until(self._nodes, self._recorder, state, self.up))
+
+    async def scan(self) -> None:
+        start = time.monotonic()
+        found = await asyncio.to_thread(self._lab.scan, self.up)
+        self._scanned_at = time.monotonic()
+        self._recorder.note(Event("scan", "", start, self._scanned_at, self.up, found=found))
+
+    def _etcd_leader(self) -> int | None:
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for node in self.up:
+            host, _, port = self._lab.addresses[node].rpartition(":")
+            with (
+                contextlib.suppress(OSError),
+                direct.open(f"http://{host}:{int(port) + 1}/metrics", timeout=1) as reply,
+            ):
+                if b"\netcd_server_is_leader 1" in reply.read():
+                    return node
+        return None
+
+    async def _watch_for_exits(self) -> None:
+        while True:
+            self.note_exits()
+            await asyncio.sleep(0.5)
+
+    def note_exits(self) -> None:
+        """A node that has ended is reported and started again, as a service manager would."""
+        for node in self.up:
+            if (code := self._lab.exit_code(node)) is not None:
+                ending = self._lab.log(node).read_text(errors="replace")[-1500:]
+                self._recorder.note_now("exit", "", [node], f"exit code {code}; its log ends: {ending}")
+                self._lab.kill(node)
+                self._lab.start(node)
+
+
+def _can_repeat(name: str) -> bool:
+    return FAULTS[name].harms == "one" and name not in ("gone", "pause_etcd_leader")

@@ -1,0 +1,108 @@
+"""The calls of the public API that the run makes, each encoded once so that it is cheap to repeat."""
+
+from typing import Any, NamedTuple
+
+import msgspec
+
+from efface.chaos import canaries
+
+Json = dict[str, Any]
+
+
+class Request(NamedTuple):
+    op: str
+    tenant: str
+    about: str
+    body: bytes
+    head: bytes
+    token: str | None
+
+
+def call(
+    op: str, line: str, body: Json | None = None, tenant: str = "", about: str = "", token: str | None = None
+) -> Request:
+    """`line` is the method and the path. Without a `token`, the admin's is used."""
+    encoded = b"" if body is None else msgspec.json.encode(body)
+    head = f"{line} HTTP/1.1\r\nHost: efface\r\n"
+    if not line.startswith("GET"):
+        head += f"Content-Type: application/json\r\nContent-Length: {len(encoded)}\r\n"
+    return Request(op, tenant, about, encoded, head.encode(), token)
+
+
+def _post(op: str, tenant: str, path: str, body: Json, about: str = "") -> Request:
+    return call(op, f"POST /v1/tenants/{tenant}/{path}", body, tenant, about)
+
+
+def _get(op: str, tenant: str, path: str, about: str) -> Request:
+    return call(op, f"GET /v1/tenants/{tenant}/{path}{about}", None, tenant, about)
+
+
+def put_tenant(tenant: str, shards: int) -> Request:
+    return call("put_tenant", f"PUT /v1/tenants/{tenant}", {"shards": shards, "dim": canaries.DIMENSIONS}, tenant)
+
+
+def put_records(tenant: str, records: list[Json]) -> Request:
+    return _post("put_records", tenant, "records", {"records": records})
+
+
+def put_artifact(tenant: str, artifact: Json) -> Request:
+    return _post("put_artifacts", tenant, "artifacts", {"artifacts": [artifact]}, artifact["id"])
+
+
+def erase(tenant: str, names: list[str]) -> Request:
+    """Each name is a subject, a record or the tenant itself."""
+    targets = [{"everything": True} if name == tenant else {_kind(name): name} for name in names]
+    return _post("erase", tenant, "erasures", {"targets": targets})
+
+
+def _kind(name: str) -> str:
+    return "subject" if name.startswith(canaries.SUBJECT) else "record"
+
+
+def get_record(tenant: str, record: str) -> Request:
+    return _get("get_record", tenant, "records/", record)
+
+
+def get_artifact(tenant: str, artifact: str) -> Request:
+    return _get("get_artifact", tenant, "artifacts/", artifact)
+
+
+def suggest(tenant: str, prefix: str) -> Request:
+    return _get("suggest", tenant, "suggest?prefix=", prefix)
+
+
+def lineage(tenant: str, name: str) -> Request:
+    return _get("lineage", tenant, f"lineage?{_kind(name)}=", name)
+
+
+def search_words(tenant: str, canary: str) -> Request:
+    return _post("search_words", tenant, "search", {"text": canary, "k": 10}, canary)
+
+
+def search_vector(tenant: str, item: str, **options: Any) -> Request:
+    return _post("search_vector", tenant, "search", {"vector": canaries.vector(item), "k": 4, **options}, item)
+
+
+def search_both(tenant: str, item: str, text: str) -> Request:
+    return _post("search_both", tenant, "search", {"vector": canaries.vector(item), "text": text, "k": 4}, item)
+
+
+def erasure(erasure_id: str) -> Request:
+    return call("erasure", f"GET /v1/erasures/{erasure_id}", about=erasure_id)
+
+
+def certificate(erasure_id: str) -> Request:
+    return call("certificate", f"GET /v1/erasures/{erasure_id}/certificate", about=erasure_id)
+
+
+def erasures(tenant: str) -> Request:
+    return call("erasures", f"GET /v1/erasures?tenant={tenant}&limit=20", tenant=tenant)
+
+
+def consistency(first: int, second: int) -> Request:
+    return call("consistency", f"GET /v1/proof/consistency?first={first}&second={second}", about=f"{first}-{second}")
+
+
+HEAD = call("head", "GET /v1/proof/head")
+READY = call("ready", "GET /readyz")
+CLUSTER = call("cluster", "GET /v1/cluster")

@@ -1,0 +1,151 @@
+"""A pipelining HTTP client that records every call. It repeats nothing by itself, so the record is what was sent."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+import time
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple, Self, cast
+from urllib.parse import urlsplit
+
+import httptools
+
+from efface.chaos.history import NO_REPLY, UNDECIDED, Call, Recorder
+from efface.chaos.requests import Request
+from efface.errors import Unavailable
+
+TIMEOUT_S = 3.0
+PATIENCE_S = 120.0
+_IDLE_CONNECTIONS = 8
+
+
+class Target(NamedTuple):
+    urls: list[str]
+    token: str
+    ca: Path | None
+
+    @classmethod
+    def load(cls, client_toml: Path) -> Self:
+        settings = tomllib.loads(client_toml.read_text())
+        ca = client_toml.parent / settings["ca"] if "ca" in settings else None
+        return cls(settings["urls"], settings["token"], ca)
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.transport: asyncio.Transport
+        self.replies: list[tuple[int, bytes, float]] = []
+        self._parser = httptools.HttpResponseParser(self)
+        self._body = b""
+        self._wanted = 0
+        self._done = asyncio.Event()
+
+    async def exchange(self, payload: bytes, count: int) -> None:
+        self._wanted = count
+        self._done.clear()
+        self.transport.write(payload)
+        await self._done.wait()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._done.set()
+
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed_data(data)
+
+    def on_body(self, body: bytes) -> None:
+        self._body += body
+
+    def on_message_complete(self) -> None:
+        self.replies.append((self._parser.get_status_code(), self._body, time.monotonic()))
+        self._body = b""
+        if len(self.replies) == self._wanted:
+            self._done.set()
+
+
+class Nodes:
+    """Connections to every node of a cluster, counted from 0. With no recorder, nothing is recorded."""
+
+    def __init__(self, target: Target, recorder: Recorder | None, rng: random.Random) -> None:
+        self.all = list(range(len(target.urls)))
+        self._addresses = [urlsplit(url) for url in target.urls]
+        self._tls = ssl.create_default_context(cafile=target.ca) if target.urls[0].startswith("https") else None
+        self._admin = _credentials(target.token)
+        self._recorder = recorder
+        self._rng = rng
+        self._idle: list[list[_Connection]] = [[] for _ in self.all]
+        self._answering = set(self.all)
+
+    def pick(self) -> int:
+        """Mostly a node that answered its last call, so that one frozen node does not stall the load."""
+        return self._rng.choice(sorted(self._answering) if self._answering and self._rng.random() < 0.97 else self.all)
+
+    async def send(self, node: int, requests: Sequence[Request], timeout_s: float = TIMEOUT_S) -> list[Call]:
+        payload = b"".join(r.head + (_credentials(r.token) if r.token else self._admin) + r.body for r in requests)
+        connection, start = None, time.monotonic()
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(timeout_s):
+                connection = await self._connection(node)
+                start = time.monotonic()
+                await connection.exchange(payload, len(requests))
+        replies = self._release(node, connection, len(requests)) if connection else []
+        replies += [(NO_REPLY, b"", time.monotonic())] * (len(requests) - len(replies))
+        calls = [
+            Call(request.op, node, start, end, request.tenant, request.about, request.body, status, reply)
+            for request, (status, reply, end) in zip(requests, replies, strict=True)
+        ]
+        if self._recorder and connection:
+            for call in calls:
+                self._recorder.add(call)
+        (self._answering.discard if calls[-1].status in UNDECIDED else self._answering.add)(node)
+        return calls
+
+    async def ask(self, request: Request, node: int | None = None) -> Any:
+        """One try. The JSON of a 200 reply, or else None."""
+        (call,) = await self.send(self.pick() if node is None else node, [request])
+        return call.json() if call.status == 200 else None
+
+    async def insist(self, request: Request) -> Any:
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            (call,) = await self.send(self.pick(), [request])
+            if call.status == 200:
+                return call.json()
+            if call.status not in UNDECIDED or call.end > deadline:
+                raise Unavailable(f"the cluster did not take a call: {call}")
+            await asyncio.sleep(0.1)
+
+    def close(self) -> None:
+        for idle in self._idle:
+            while idle:
+                idle.pop().transport.abort()
+
+    async def _connection(self, node: int) -> _Connection:
+        # The longest idle goes first, so that calls reach every serving process of a node.
+        while self._idle[node]:
+            if not (connection := self._idle[node].pop(0)).transport.is_closing():
+                return connection
+        address = self._addresses[node]
+        port = address.port or (443 if self._tls else 80)
+        loop = asyncio.get_running_loop()
+        _, connection = await loop.create_connection(_Connection, address.hostname or "", port, ssl=self._tls)
+        if connection.transport.is_closing():
+            raise ConnectionResetError
+        return connection
+
+    def _release(self, node: int, connection: _Connection, wanted: int) -> list[tuple[int, bytes, float]]:
+        replies, connection.replies = connection.replies, []
+        if len(replies) == wanted and len(self._idle[node]) < _IDLE_CONNECTIONS:
+            self._idle[node].append(connection)
+        else:
+            connection.transport.abort()
+        return replies
+
+
+def _credentials(token: str) -> bytes:
+    return f"Authorization: Bearer {token}\r\n\r\n".encode()
