@@ -1,0 +1,462 @@
+"""Shows each checker a bad history, and beside it the nearest one that is allowed."""
+
+import hashlib
+from collections.abc import Callable
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from efface.chaos import requests
+from efface.chaos.checks import proof
+from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
+from tests.chaos.story import A1, A2, ADA, BEN, R1, R2, Story, T, certificate, chunk, custodian, erasure_id, signed
+
+Case = Callable[[Story, bool], object]
+CASES: list[tuple[str, Case]] = []
+
+
+def breaks(checker: str) -> Callable[[Case], Case]:
+    """A case writes a bad history if `bad`, and else a good one. Ada has the record R1, and Ben has R2."""
+
+    def register(case: Case) -> Case:
+        CASES.append((checker, case))
+        return case
+
+    return register
+
+
+def begin() -> Story:
+    story = Story()
+    story.put(R1, ADA)
+    story.put(R2, BEN)
+    return story
+
+
+def settle(story: Story, *records: tuple[str, str]) -> None:
+    story.event("healed")
+    for record, subject in records:
+        story.get(record, subject)
+        story.search(record, chunk(record))
+
+
+@breaks("no_leak_after_blocked")
+def search_that_starts_after_the_acknowledgement(story, bad):
+    erasure = story.erase(ADA)
+    story.search(R1, chunk(R1)).start = erasure.end + (0.001 if bad else -0.001)
+
+
+@breaks("no_leak_after_blocked")
+def get_after_an_erasure_that_did_or_may_have_happened(story, bad):
+    story.erase(R1, status=200 if bad else 503)
+    story.get(R1, ADA)
+
+
+@breaks("no_leak_after_blocked")
+def erased_tenant(story, bad):
+    story.erase(T)
+    story.search(R2, *[chunk(R2)] * bad)
+
+
+@breaks("no_leak_after_blocked")
+def nested_summary(story, bad):
+    story.post(A1, [R1, R2])
+    story.post(A2, [A1], [R1, R2])
+    story.erase(ADA)
+    story.get_artifact(A2, R2, *[R1] * bad)
+
+
+@breaks("no_leak_after_blocked")
+def old_revision_of_a_record_whose_added_subject_is_erased(story, bad):
+    story.put(R1, BEN, revision=2, status=200 if bad else 0)
+    story.erase(BEN)
+    story.search(R1, chunk(R1))
+
+
+@breaks("no_leak_after_blocked")
+def unacknowledged_revision_with_an_erased_subject(story, bad):
+    story.put(R1, BEN, revision=2, status=0)
+    story.erase(BEN)
+    story.search(R1, chunk(R1, 2 if bad else 1))
+
+
+@breaks("no_leak_after_blocked")
+def suggestion_that_counts_an_erased_record(story, bad):
+    story.put(R2, ADA, revision=2)
+    story.erase(R1)
+    story.call(requests.suggest(T, ADA), {"suggestions": [{"text": ADA, "count": 1 + bad}]})
+
+
+@breaks("no_leak_after_blocked")
+def lineage_of_the_erased(story, bad):
+    story.erase(ADA)
+    story.call(requests.lineage(T, ADA), {"records": [], "artifacts": [A1] * bad})
+
+
+@breaks("no_leak_after_blocked")
+def job_input(story, bad):
+    story.erase(ADA)
+    story.call(requests.call("lease", "POST /"), {"jobs": [{"inputs": [chunk(R1 if bad else R2)]}]})
+
+
+@breaks("no_resurrection")
+def erased_id_sent_with_another_subject(story, bad):
+    story.erase(ADA)
+    story.put(R1, BEN, revision=2, result="stored" if bad else "erased")
+
+
+@breaks("no_resurrection")
+def summary_from_a_version_since_rebuilt(story, bad):
+    story.post(A1, [R1, R2])
+    story.erase(ADA)
+    story.post(A2, [A1], [R1, R2], result="stored" if bad else "stale_parent")
+
+
+@breaks("no_resurrection")
+def lease_held_across_the_erasure(story, bad):
+    story.erase(ADA)
+    result = requests.call("complete", "POST /", about=f"{R1}v1")
+    story.call(result, {"results": [{"status": "stored" if bad else "erased"}]})
+
+
+@breaks("erased_bytes_are_gone")
+def bytes_left_after_complete(story, bad):
+    story.erase(ADA)
+    story.state(ADA, "complete" if bad else "verifying")
+    story.event("scan", found={"disks/n1/data/file": [R1, R2]})
+
+
+@breaks("no_plain_text_outside_the_data")
+def id_in_a_log(story, bad):
+    story.event("scan", found={"logs/n1.log" if bad else "disks/n1/data/file": [BEN]})
+
+
+@breaks("no_plain_text_outside_the_data")
+def plain_text_on_an_encrypted_disk(story, bad):
+    story.setup.encrypted = bad
+    story.event("scan", found={"disks/n1/data/file": [BEN]})
+
+
+@breaks("no_lost_write")
+def record_missing_at_the_end(story, bad):
+    if not bad:
+        story.erase(ADA, status=0)
+    settle(story, (R2, BEN))
+    story.get(R1)
+    story.search(R1)
+
+
+@breaks("no_lost_write")
+def record_never_read_back(story, bad):
+    settle(story, (R2, BEN), *[(R1, ADA)] * (not bad))
+
+
+@breaks("no_lost_write")
+def update_rolled_back(story, bad):
+    story.put(R1, ADA, revision=2, status=200 if bad else 503)
+    settle(story, (R1, ADA), (R2, BEN))
+
+
+@breaks("no_lost_write")
+def subject_dropped(story, bad):
+    story.put(R1, BEN, revision=2)
+    settle(story, (R2, BEN))
+    story.get(R1, BEN, *[ADA] * (not bad), revision=2)
+    story.search(R1, chunk(R1, 2))
+
+
+@breaks("no_lost_write")
+def record_taken_by_a_refused_write(story, bad):
+    story.erase(BEN)
+    story.put(R1, BEN, revision=2, result="erased")
+    settle(story, *[(R1, ADA)] * (not bad))
+
+
+@breaks("no_lost_write")
+def vector_lost(story, bad):
+    settle(story, (R1, ADA), (R2, BEN))
+    story.call(requests.search_vector(T, R1), {"hits": [chunk(R2 if bad else R1)], "partial": False})
+
+
+@breaks("searchable_within_60_s")
+def search_misses_an_old_write(story, bad):
+    story.now += 60 if bad else 50
+    story.search(R1)
+
+
+@breaks("searchable_within_60_s")
+def search_does_not_admit_that_it_is_partial(story, bad):
+    story.now += 60
+    story.search(R1, partial=not bad)
+
+
+@breaks("no_bystander_erased")
+def write_refused_for_another_persons_erasure(story, bad):
+    story.erase(ADA if bad else BEN, status=0)
+    story.put(R2, BEN, revision=2, result="erased")
+
+
+@breaks("no_bystander_erased")
+def artifact_refused_for_another_persons_erasure(story, bad):
+    story.erase(ADA if bad else BEN)
+    story.post(A1, [R2], result="erased")
+
+
+@breaks("no_bystander_erased")
+def artifact_deleted_for_another_persons_erasure(story, bad):
+    story.post(A1, [R2], recipe=None)
+    story.erase(ADA if bad else BEN)
+    settle(story)
+    story.get_artifact(A1)
+
+
+@breaks("summaries_come_back")
+def nested_summary_stays_away(story, bad):
+    story.post(A1, [R1, R2])
+    story.post(A2, [A1], [R1, R2])
+    story.erase(ADA)
+    settle(story)
+    story.get_artifact(A1, R2)
+    story.get_artifact(A2, *[R2] * (not bad))
+
+
+@breaks("summaries_come_back")
+def summary_rebuilt_without_a_bystander(story, bad):
+    story.post(A1, [R1, R2])
+    settle(story)
+    story.get_artifact(A1, R2, *[R1] * (not bad))
+
+
+@breaks("only_written_data_is_served")
+def damaged_hit(story, bad):
+    story.search(R1, chunk(R1) | ({"text": chunk(R1)["text"] + "?"} if bad else {}))
+
+
+@breaks("only_written_data_is_served")
+def hit_from_another_tenant(story, bad):
+    story.search(R1, chunk(R1)).tenant = "other" if bad else T
+
+
+@breaks("only_written_data_is_served")
+def invented_revision(story, bad):
+    story.get(R1, ADA, revision=1 + bad)
+
+
+@breaks("versions_only_rise")
+def version_goes_down(story, bad):
+    story.put(R1, ADA, revision=2, version=5)
+    story.put(R1, ADA, revision=3, version=4 if bad else 9)
+
+
+@breaks("versions_only_rise")
+def version_used_again(story, bad):
+    story.post(A1, [R1, R2])
+    story.erase(ADA)
+    story.get_artifact(A1, R2, version=1 if bad else 2)
+
+
+@breaks("repeating_changes_nothing")
+def repeated_write_gets_a_new_version(story, bad):
+    story.put(R1, ADA, version=1 + bad)
+
+
+@breaks("repeating_changes_nothing")
+def repeated_erasure_gets_a_new_id(story, bad):
+    story.erase(ADA)
+    story.call(requests.erase(T, [ADA]), {"erasures": [{"id": erasure_id(BEN if bad else ADA), "state": "blocked"}]})
+
+
+@breaks("stale_parents_are_refused")
+def parent_replaced_earlier(story, bad):
+    story.post(A1, [R1])
+    story.post(A1, [R1], version=2)
+    story.post(A2, [A1], [R1], result="stored" if bad else "stale_parent")
+
+
+@breaks("status_is_monotonic")
+def another_node_shows_an_earlier_state(story, bad):
+    story.erase(ADA)
+    ahead = story.state(ADA, "verifying")
+    story.state(ADA, "purging", node=1).start = ahead.end + (0.001 if bad else -0.001)
+
+
+@breaks("status_is_monotonic")
+def erasure_forgotten(story, bad):
+    story.erase(ADA)
+    story.call(requests.erasure(erasure_id(ADA)), {}, 404 if bad else 503)
+
+
+@breaks("status_is_monotonic")
+def certificate_withheld(story, bad):
+    story.erase(ADA)
+    story.call(requests.certificate(erasure_id(ADA)), {}, 409)
+    story.state(ADA, "complete" if bad else "purging")
+    story.call(requests.certificate(erasure_id(ADA)), {}, 409)
+
+
+@breaks("status_is_monotonic")
+def completion_time_changes(story, bad):
+    story.erase(ADA)
+    story.state(ADA, "complete", completed_at="now")
+    story.state(ADA, "complete", completed_at="later" if bad else "now")
+
+
+@breaks("waiting_is_explained")
+def waits_on_nothing(story, bad):
+    story.erase(ADA)
+    story.state(ADA, "purging" if bad else "complete", waiting_on=[])
+
+
+@breaks("every_erasure_completes")
+def never_completes(story, bad):
+    story.erase(ADA)
+    story.state(ADA, "verifying") if bad else story.certify(ADA)
+
+
+@breaks("every_erasure_completes")
+def complete_with_no_certificate(story, bad):
+    story.erase(ADA)
+    story.state(ADA, "complete") if bad else story.certify(ADA)
+
+
+def _resigned_by_a_stranger():
+    fields = {field: value for field, value in certificate(ADA).items() if field != "signature"}
+    return signed(fields, Ed25519PrivateKey.generate())
+
+
+@pytest.mark.parametrize(
+    "forged",
+    [
+        certificate(ADA) | {"completed_at": "earlier"},
+        certificate(BEN),
+        certificate(ADA, root="00" * 32),
+        certificate(ADA, custodian("n1", position=6)),
+        certificate(ADA, custodian("n1") | {"receipts": []}),
+        certificate(ADA, custodian("n1", "revoked")),
+        certificate(ADA, custodian("n1"), custodian("n2", "revoked") | {"keepers": []}),
+        _resigned_by_a_stranger(),
+    ],
+)
+def test_a_forged_certificate_is_caught(forged):
+    story = begin()
+    story.erase(ADA)
+    assert list(proof.certificates_verify(story.facts(), story.certify(ADA, forged)))
+
+
+@breaks("certificates_verify")
+def certificate_names_the_person(story, bad):
+    story.erase(ADA)
+    story.certify(ADA, certificate(ADA, custodian(ADA if bad else "n1")))
+
+
+@breaks("one_consistent_log")
+def two_entries_in_one_place(story, bad):
+    story.erase(ADA)
+    story.erase(BEN)
+    story.certify(ADA)
+    story.certify(BEN if bad else ADA)
+
+
+@breaks("one_consistent_log")
+def later_head_drops_an_entry(story, bad):
+    story.erase(ADA)
+    first = story.certify(ADA).json()["log"]["head"]["root"]
+    second = hashlib.sha256(b"\1" + (bytes(32) if bad else bytes.fromhex(first)) + bytes(32)).hexdigest()
+    story.call(requests.HEAD, {"size": 2, "root": second})
+    story.call(requests.consistency(1, 2), {"path": ["00" * 32]})
+
+
+@breaks("custodians_are_truthful")
+def revoked_after_a_short_absence(story, bad):
+    story.erase(ADA)
+    story.certify(ADA, certificate(ADA, custodian("n1"), custodian("n2", "revoked")))
+    for tenth in range(300):
+        if not 20 < tenth < (40 if bad else 140):
+            answer = story.get(R2, BEN)
+            answer.node, answer.start, answer.end = 1, tenth / 10, tenth / 10
+
+
+@breaks("custodians_are_truthful")
+def verified_while_it_was_dead(story, bad):
+    story.event("fault", "kill", lasts_s=100 if bad else 2)
+    story.erase(ADA)
+    story.certify(ADA)
+
+
+@breaks("no_500_and_no_false_refusal")
+def server_error(story, bad):
+    story.call(requests.search_words(T, R1), {}, 500 if bad else 503)
+
+
+@breaks("no_500_and_no_false_refusal")
+def good_token_refused(story, bad):
+    story.call(requests.get_record(T, R1), {}, 401 if bad else 404)
+
+
+@breaks("replies_have_their_shape")
+def search_reply_without_partial(story, bad):
+    story.call(requests.search_words(T, R1), {"hits": []} | ({} if bad else {"partial": False}))
+
+
+@breaks("nodes_keep_running")
+def supervisor_exits(story, bad):
+    story.event("exit" if bad else "fault")
+
+
+@breaks("cluster_recovers")
+def never_healthy_again(story, bad):
+    story.event("stuck" if bad else "fault")
+    story.event("healed")
+
+
+@pytest.mark.parametrize("bad", [True, False], ids=["bad", "good"])
+@pytest.mark.parametrize(("checker", "case"), CASES, ids=[case.__name__ for _, case in CASES])
+def test_checker(checker, case, bad):
+    story = begin()
+    case(story, bad)
+    assert (checker in story.broken()) == bad
+
+
+def test_every_checker_has_a_case():
+    assert {checker.__name__ for checker in (*REPLY_CHECKERS, *HISTORY_CHECKERS)} <= {name for name, _ in CASES}
+
+
+def test_a_whole_good_history_breaks_nothing():
+    story = begin()
+    story.post(A1, [R1, R2])
+    story.erase(ADA)
+    story.certify(ADA)
+    settle(story, (R2, BEN))
+    story.get_artifact(A1, R2)
+    assert story.broken() == set()
+
+
+def test_an_idle_run_fails():
+    complaints = list(too_idle(begin().facts(), Verdict()))
+    assert "no fault was injected" in complaints
+    assert any(complaint.startswith("erasures: 0") for complaint in complaints)
+
+
+def _root(leaves):
+    if len(leaves) == 1:
+        return leaves[0]
+    half = 1 << (len(leaves) - 1).bit_length() - 1
+    return hashlib.sha256(b"\1" + _root(leaves[:half]) + _root(leaves[half:])).digest()
+
+
+def _subproof(first, leaves, is_whole):
+    if first == len(leaves):
+        return [] if is_whole else [_root(leaves)]
+    half = 1 << (len(leaves) - 1).bit_length() - 1
+    if first <= half:
+        return [*_subproof(first, leaves[:half], is_whole), _root(leaves[half:])]
+    return [*_subproof(first - half, leaves[half:], False), _root(leaves[:half])]
+
+
+def test_consistency_follows_the_recursive_definition():
+    leaves = [bytes([number]) * 32 for number in range(20)]
+    for second in range(2, len(leaves)):
+        for first in range(1, second):
+            path = [step.hex() for step in _subproof(first, leaves[:second], True)]
+            new = _root(leaves[:second]).hex()
+            assert proof.extends(first, _root(leaves[:first]).hex(), second, new, path)
+            assert not proof.extends(first, _root(leaves[1 : first + 1]).hex(), second, new, path)
