@@ -16,6 +16,7 @@ ID_BYTES = 512
 LABEL_BYTES = 128  # an artifact's kind, a recipe
 REFERENCE_BYTES = 256
 TEXT_BYTES = 64 * KIB
+RECORD_TEXT_BYTES = 4 * MIB  # all its chunks; a replica indexes a record in one step
 PHRASE_BYTES = 1 * KIB
 META_BYTES = 64 * KIB
 META_DEPTH = 16
@@ -42,4 +43,5 @@ CURSOR_BYTES = 2 * KIB
 # Erasures and jobs
 TARGETS = 10_000
 LEASE_S = 3600
+JOB_INPUT_BYTES = 48 * MIB  # of text in one job, and again of vectors
 JOB_TOKEN_BYTES = 64 * KIB

@@ -130,6 +130,8 @@ class Record(Request):
         check_size("`id`", self.id, limits.ID_BYTES)
         _check_sizes("a subject", self.subjects, limits.ID_BYTES)
         _check_sizes("a suggest phrase", self.suggest, limits.PHRASE_BYTES)
+        if len(self.chunks) * limits.TEXT_BYTES > limits.RECORD_TEXT_BYTES:
+            check_size("a record's text", "".join(chunk.text for chunk in self.chunks), limits.RECORD_TEXT_BYTES)
         if self.meta:
             _check_meta(self.meta)
 
@@ -232,10 +234,13 @@ class JobInput(Reply):
 
 
 class Job(Reply):
+    """`truncated`: the inputs' texts were over the limit for one job, and the longest were cut to fit."""
+
     token: str
     recipe: str
     tenant: str
     inputs: list[JobInput]
+    truncated: bool = False
 
 
 class Jobs(Reply):

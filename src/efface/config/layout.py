@@ -154,7 +154,7 @@ def _defaults(members: Sequence[Member], shards: int) -> dict[str, Any]:
     return {
         "tls": not all(member.is_loopback for member in members),
         "workers": max(1, min(8, int(cores * 0.75))),
-        "stores": max(1, min(4, shards, int(cores * 0.4))),
+        "stores": max(1, min(8, shards, int(cores * 0.8))),
     }
 
 

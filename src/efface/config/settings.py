@@ -42,7 +42,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Every key of `--set`. In a file, a relative path starts at the node's folder."""
 
     evict_after_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
-    purge_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 30.0
+    purge_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 120.0
     snapshot_dir: str = "../snapshots"
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7

@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 ENTRY_BYTES = 768 << 10
 QUEUED_PROPOSALS = 20_000
 PROPOSAL_S = 5.0
+BURST_CALLS, BURST_S = 16, 0.25  # so many erasure calls in this time are a burst
+BURST_GAP_S = 0.025
 FORWARD_S = 0.4
 SHUN_S = 5.0
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
@@ -45,7 +47,8 @@ class Log:
         self.grown = Signal()
         self._known_head = 0
         self._behind = Signal()
-        self._queue: deque[tuple[list[c.Command], bool, asyncio.Future[int]]] = deque()
+        self._queue: deque[tuple[list[c.Command], asyncio.Future[int]]] = deque()
+        self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
         self._queued = Signal()
         self._shunned: dict[str, float] = {}
         self._store_doubted = False
@@ -156,10 +159,14 @@ class Log:
 
     async def propose(self, commands: list[c.Command], here: bool = False) -> int:
         """Returns the commands' position. With `here`, this node appends them itself."""
+        if not here and (position := await self._forward(commands)):
+            return position
         if len(self._queue) >= QUEUED_PROPOSALS:
             raise Overloaded("too many changes wait for the control log")
         done: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-        self._queue.append((commands, here, done))
+        self._queue.append((commands, done))
+        if isinstance(commands[0], c.Erase):
+            self._erasures_came_s.append(now_s())
         self._queued.notify()
         try:
             async with asyncio.timeout(PROPOSAL_S):
@@ -172,26 +179,28 @@ class Log:
         return calls.Appended(position, self._archive.read(call.after))
 
     async def _append_queued(self) -> None:
-        """All that waits goes into one entry."""
+        """All that waits goes into one entry. Every process of the cluster pays for each, so a burst shares them."""
+        began_s = 0.0
         while True:
             if not self._queue:
                 await self._queued.wait(60)
+            if now_s() - self._erasures_came_s[0] < BURST_S:
+                await asyncio.sleep(began_s + BURST_GAP_S - now_s())
+            began_s = now_s()
             batch: list[c.Command] = []
-            waiting, size, any_here = [], 0, False
+            waiting, size = [], 0
             while self._queue:
-                commands, here, done = self._queue[0]
+                commands, done = self._queue[0]
                 size += len(c.encode(commands))
                 if batch and size > ENTRY_BYTES:
                     break
                 self._queue.popleft()
                 if not done.done():
                     batch += commands
-                    any_here |= here
                     waiting.append(done)
             position = None
             while position is None and not all(done.done() for done in waiting):
-                position = None if any_here else await self._forward(batch)
-                position = position or await attempt(self._append(batch))
+                position = await attempt(self._append(batch))
                 if position is None:
                     await asyncio.sleep(0.05)
             for done in waiting:

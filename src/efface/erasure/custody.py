@@ -3,7 +3,8 @@
 import asyncio
 import logging
 from collections import deque
-from typing import NoReturn
+from collections.abc import Awaitable
+from typing import NoReturn, TypeVar
 
 from efface.control import commands as c
 from efface.digests import unpack
@@ -13,12 +14,16 @@ from efface.errors import Unavailable
 from efface.items import Kind
 from efface.shard.purge import purge, purge_locked
 from efface.shard.replica import Replica
+from efface.shard.routing import flush
 from efface.shard.slice import Slice
 from efface.shard.store import Store
-from efface.tasks import Signal, attempt, together
+from efface.tasks import Signal, attempt, now_s, together
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
+PASS_GAP_S = 0.1  # between the purge of a shard and its verification
 AUDIT_BYTES_PER_S = 4 << 20
 AUDIT_SLICE_S = 60.0
 
@@ -30,8 +35,9 @@ class Custody:
         self._stirred = Signal()
         self._counted: dict[int, dict[bytes, tuple[int, list[int]]]] = {number: {} for number in store.replicas}
         store.mirror.on_command.append(self._on_command)
-        self._env.net.handle(calls.Purge, self._purge)
-        self._env.net.handle(calls.Verify, self._verify)
+        self._passes, self._pass_ended_s = 0, -PASS_GAP_S
+        self._env.net.handle(calls.Purge, lambda call: self._as_pass(self._purge(call)))
+        self._env.net.handle(calls.Verify, lambda call: self._as_pass(self._verify(call)))
         self._env.net.handle(calls.DropReplica, self._drop)
 
     async def run(self) -> None:
@@ -60,6 +66,16 @@ class Custody:
 
     # Erasures
 
+    def is_purging(self) -> bool:
+        return self._passes > 0 or now_s() < self._pass_ended_s + PASS_GAP_S
+
+    async def _as_pass(self, work: Awaitable[T]) -> T:
+        self._passes += 1
+        try:
+            return await work
+        finally:
+            self._passes, self._pass_ended_s = self._passes - 1, now_s()
+
     async def _replica(self, call: calls.Purge | calls.Verify) -> Replica:
         """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure."""
         await self._store.mirror.reach(call.position)
@@ -70,9 +86,9 @@ class Custody:
         return replica
 
     async def _purge(self, call: calls.Purge) -> None:
+        await self._replica(call)
+        await flush(self._store.mirror, call.shard)
         replica = await self._replica(call)
-        if primary := self._store.primaries.get(call.shard):
-            await primary.committed()  # what was admitted before the tombstone has reached every member's door
         while self._uncounted and self._uncounted[0][2] <= call.position:
             self._count_some()
             await asyncio.sleep(0)

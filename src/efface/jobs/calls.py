@@ -35,6 +35,7 @@ class Leased(Struct, array_like=True):
     ticket: Ticket
     recipe: str
     inputs: list[Chunk]
+    truncated: bool
 
 
 class LeaseJobs(Call[list[Leased]]):

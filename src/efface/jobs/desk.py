@@ -1,8 +1,10 @@
 """Jobs in a store process: a set for each shard that it leads, outside workers' calls, and the built-in workers."""
 
 import asyncio
+from collections.abc import Callable
 from typing import NoReturn
 
+from efface.api.limits import JOB_INPUT_BYTES
 from efface.control import commands as c
 from efface.items import EMBED, Chunk
 from efface.jobs import calls, nightly, recipes
@@ -13,13 +15,14 @@ from efface.tasks import attempt, every, now_s, together
 
 LEASE_BYTES = 16 << 20
 BUILTIN_LEASE_S = 60.0
-BUILTIN_BATCH = 64
-IDLE_S = 0.25
+BUILTIN_BATCH = 8
+BUILTIN_WORKERS = 4  # for each shard, so that waiting for other shards' records overlaps
+IDLE_S = 0.1
 
 
 class JobDesk:
-    def __init__(self, store: Store) -> None:
-        self._store, self._env = store, store.env
+    def __init__(self, store: Store, purging: Callable[[], bool]) -> None:
+        self._store, self._env, self._purging = store, store.env, purging
         self._jobs: dict[Primary, Jobs] = {}
         self._turn = 0
         store.duties.append(self._serve)
@@ -37,7 +40,7 @@ class JobDesk:
             jobs.on_command(entry, command)
 
     async def _serve(self, primary: Primary) -> None:
-        jobs = self._jobs[primary] = Jobs(primary)
+        jobs = self._jobs[primary] = Jobs(primary, self._purging)
 
         async def forget() -> None:
             jobs.forget_expired()
@@ -46,7 +49,7 @@ class JobDesk:
         try:
             await together(
                 every(10.0, forget),
-                *([self._work(jobs)] if settings.builtin_workers else []),
+                *(self._work(jobs) for _ in range(BUILTIN_WORKERS if settings.builtin_workers else 0)),
                 *([nightly.run_nightly(primary)] if settings.nightly_at else []),
             )
         finally:
@@ -63,8 +66,9 @@ class JobDesk:
             while len(leased) < call.count and size < LEASE_BYTES:
                 if (work := await attempt(jobs.lease(call.recipes, call.tenant, call.lease_s))) is None:
                     break
-                inputs = [*map(recipes.as_input, work.records), *work.artifacts]
-                leased.append(calls.Leased(work.ticket, work.recipe, inputs))
+                whole = [*map(recipes.as_input, work.records), *work.artifacts]
+                inputs = recipes.cut_to_fit(whole, JOB_INPUT_BYTES)
+                leased.append(calls.Leased(work.ticket, work.recipe, inputs, truncated=inputs is not whole))
                 size += sum(len(given.text) + len(given.vector or b"") for given in inputs)
                 await asyncio.sleep(0)
         return leased
@@ -82,20 +86,28 @@ class JobDesk:
     async def _work(self, jobs: Jobs) -> NoReturn:
         while True:
             if not jobs.queue.since_s or not await attempt(self._work_batch(jobs)):
-                await jobs.queue.stirred.wait(IDLE_S)
+                await jobs.queue.stirred.wait(IDLE_S if jobs.queue.since_s else 60)
 
     async def _work_batch(self, jobs: Jobs) -> int:
+        """Some jobs of one tenant, whose results share one sync. The batch before is committed meanwhile."""
         await jobs.primary.writable()
-        done = 0
-        while done < BUILTIN_BATCH and (work := await jobs.lease([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S)):
-            try:
-                await jobs.complete(work.ticket, await self._outputs(work), just_leased=True)
-            finally:
-                jobs.release(work.ticket.lease)
-            done += 1
-            await asyncio.sleep(0)
-        await jobs.primary.committed()
-        return done
+        tickets: list[calls.Ticket] = []
+        outputs = []
+        try:
+            while len(tickets) < BUILTIN_BATCH:
+                tenant = tickets[0].tenant if tickets else None
+                if (work := await jobs.lease([EMBED, recipes.SUMMARY], tenant, BUILTIN_LEASE_S)) is None:
+                    break
+                tickets.append(work.ticket)
+                outputs.append(await self._outputs(work))
+                await asyncio.sleep(0)
+            await jobs.primary.committed()
+            for result in zip(tickets, outputs, strict=True):
+                await jobs.complete(*result, just_leased=True)
+        finally:
+            for ticket in tickets:
+                jobs.release(ticket.lease)
+        return len(tickets)
 
     async def _outputs(self, work: Work) -> list[Chunk]:
         if work.recipe != EMBED:

@@ -5,6 +5,7 @@ is stored only if they all still stand; it then passes the door like any other w
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -48,8 +49,8 @@ class Work:
 
 
 class Jobs:
-    def __init__(self, primary: Primary) -> None:
-        self.primary, self.queue = primary, JobQueue()
+    def __init__(self, primary: Primary, purging: Callable[[], bool]) -> None:
+        self.primary, self.queue = primary, JobQueue(purging)
         self._leases: dict[int, Lease] = {}
         self._holder: dict[JobId, Lease] = {}
         self._count = 0
@@ -143,13 +144,14 @@ class Jobs:
             chunks = [[chunk] for chunk in body.chunks if chunk.vector is None]
             return Work(self._ticket(lease, len(chunks)), EMBED, chunks, [])
 
-        abroad = await Abroad().ask(self.primary, held.tenant, parents_of(held, item, body)[0], with_content=True)
+        records, artifacts = parents_of(held, item, body)
+        abroad = await Abroad().ask(self.primary, held.tenant, records, with_content=True)
         self.primary.check()
         if lease.outcome or abroad.unreachable or held.closed:
             return None
         # From here on nothing waits, so every input is alive when it is handed out.
-        records, artifacts = parents_of(held, item, body)
         if abroad.items:
+            records, artifacts = parents_of(held, item, body)
             records = [record for record in records if abroad.verdict(held, record) == "stored"]
         if any(parent in catalog.waiting for parent, _ in artifacts):
             return None
@@ -157,17 +159,20 @@ class Jobs:
             stamped = Item(replace(item.head, stamp=self.primary.last_stamp(held) + 1), None)
             self.primary.put(held, [bury_artifact(held, stamped)])
             return None
-        inputs = [abroad.items.get(record) or held.shelf.get(record) for record in records]
-        if any(record.head.job for record in inputs):
+        fetched = [abroad.items.get(record) for record in records]
+        heads = [far.head if far else catalog.heads[record] for record, far in zip(records, fetched, strict=True)]
+        if any(head.job for head in heads):
             return None
+        read = held.shelf.get_chunks
+        inputs = [body_of(far).chunks if far else read(record) for record, far in zip(records, fetched, strict=True)]
         parents = held.shelf.get_many([parent for parent, _ in artifacts])
         recipe = artifact_detail(body.detail).recipe
         current = [(parent.head.key, parent.head.version) for parent in parents]
         lease.draft = ArtifactDraft(key, body.id, body.label, recipe, records, current, None)
-        lease.versions = {record.head.key: record.head.version for record in inputs}
+        lease.versions = {head.key: head.version for head in heads}
         lease.stamps = {parent.head.key: parent.head.stamp for parent in parents}
         contents = [body_of(parent).chunks[0] for parent in parents]
-        return Work(self._ticket(lease, 1), recipe, [body_of(record).chunks for record in inputs], contents)
+        return Work(self._ticket(lease, 1), recipe, inputs, contents)
 
     # Results
 

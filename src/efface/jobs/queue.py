@@ -2,7 +2,7 @@
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from efface.tasks import Signal, now_s
 
@@ -15,12 +15,14 @@ LONGEST_HOLD_S = 120.0
 class JobQueue:
     """A job is ready, held or put off, and in only one of these at a time.
 
-    Rebuilds are held while erasures keep coming, so that a burst rebuilds each summary about once.
+    Rebuilds are held while erasures keep coming, so that a burst rebuilds each summary about once, and while
+    their process purges, so that they never slow a completion.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, purging: Callable[[], bool]) -> None:
         self.stirred = Signal()
         self.last_erasure_s = -QUIET_S
+        self._purging = purging
         self.since_s: dict[JobId, float] = {}  # every job, oldest first
         self._recipes: dict[JobId, str] = {}
         self._ready: dict[str, dict[bytes, OrderedDict[bytes, None]]] = {}  # by recipe, then by tenant in turn
@@ -35,6 +37,8 @@ class JobQueue:
         self._recipes[job] = recipe
         self.since_s.setdefault(job, now_s())
         if hold:
+            if not self._held:
+                self.stirred.notify()
             self._held[job] = now_s()
         else:
             self._make_ready(job)
@@ -87,7 +91,7 @@ class JobQueue:
                 self.hasten(job)
         if not self._put_off:
             self._timers.clear()
-        quiet = now >= self.last_erasure_s + QUIET_S
+        quiet = now >= self.last_erasure_s + QUIET_S and not self._purging()
         if self._held and (quiet or now >= next(iter(self._held.values())) + LONGEST_HOLD_S):
             held, self._held = self._held, {}
             for job in held:

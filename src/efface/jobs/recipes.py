@@ -23,7 +23,7 @@ def embed(text: str, dim: int) -> bytes:
 def summarise(records: Sequence[Sequence[Chunk]], artifacts: Sequence[Chunk]) -> Chunk:
     words = [word for chunks in records for word in _first_word(chunks)]
     words += [word for artifact in artifacts for word in artifact.text.split()]
-    text = " ".join(dict.fromkeys(words)).encode()[:SUMMARY_BYTES].decode(errors="ignore")
+    text = _cut(" ".join(dict.fromkeys(words)), SUMMARY_BYTES)
     groups = [vectors for chunks in (*records, *zip(artifacts)) if (vectors := _vectors(chunks))]
     if not groups:
         return Chunk(text)
@@ -37,6 +37,20 @@ def as_input(chunks: Sequence[Chunk]) -> Chunk:
     vectors = _vectors(chunks)
     mean = np.frombuffer(b"".join(vectors), "<f4").reshape(len(vectors), -1).mean(0).tobytes() if vectors else None
     return Chunk("\n".join(chunk.text for chunk in chunks), mean)
+
+
+def cut_to_fit(inputs: list[Chunk], limit_bytes: int) -> list[Chunk]:
+    """The same list if its texts fit. Else the longest are cut to one length, which leaves the shorter ones whole."""
+    sizes, room = sorted(len(given.text.encode()) for given in inputs), limit_bytes
+    for at, size in enumerate(sizes):
+        if size > (share := room // (len(sizes) - at)):
+            return [Chunk(_cut(given.text, share), given.vector) for given in inputs]
+        room -= size
+    return inputs
+
+
+def _cut(text: str, limit_bytes: int) -> str:
+    return text.encode()[:limit_bytes].decode(errors="ignore")
 
 
 def _vectors(chunks: Sequence[Chunk]) -> list[bytes]:

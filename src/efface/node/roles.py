@@ -69,7 +69,8 @@ async def run_steward(env: Environment, open_store: Callable[[str], ObjectStore]
     ledger = Ledger(mirror.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
     mirror.on_command.append(ledger.apply)
     signer = Signer(config.cluster_id, config.cluster_signing_key, config.node_signing_key)
-    health, vault, keeper = Health(mirror), Vault(mirror), Keeper(mirror)
+    health, keeper = Health(mirror), Keeper(mirror)
+    vault = Vault(mirror, health.is_lost)
     overseer, inquiries = Overseer(mirror, health, ledger, vault), Inquiries(mirror, ledger, signer, health.is_away)
     supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
 
@@ -108,7 +109,8 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     key = await _data_key(env)
     mirror = await Mirror.open(env)
     store = Store(mirror, heap, make_cipher(key.key), key.folder)
-    custody, jobs = Custody(store), JobDesk(store)
+    custody = Custody(store)
+    jobs = JobDesk(store, custody.is_purging)
     SnapshotDesk(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     await together(mirror.run(), store.run(), custody.run(), upkeep.build_indexes(store), upkeep.sweep(store))

@@ -42,7 +42,7 @@ class Working(Front):
     def _job(self, leased: calls.Leased) -> s.Job:
         tenant = self.sealer.open_name(self.state.tenants[leased.ticket.tenant].sealed_name)
         inputs = [s.JobInput(given.text, numbers(given.vector)) for given in leased.inputs]
-        return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs)
+        return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated)
 
     async def complete_jobs(self, grant: s.Grant, request: s.CompleteJobs) -> s.JobOutcomes:
         tickets = [self._ticket(grant, at, result) for at, result in enumerate(request.results)]

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 
 from efface.api import schemas as s
+from efface.api.limits import JOB_INPUT_BYTES
 from efface.api.vectors import units
 from efface.errors import Overloaded, Refused, Unavailable
 from efface.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
@@ -113,6 +114,7 @@ class Writing(Front):
         artifacts = request.artifacts
         if not artifacts:
             return s.WriteResults([])
+        self._check_job_sizes(tenant, artifacts)
         key, vectors = await self._prepare(tenant, [each.vector for each in artifacts if each.vector is not None])
         known = self.state.tenants[key]
         if known.gone:
@@ -120,6 +122,14 @@ class Writing(Front):
         drafts = [self._artifact_draft(key, artifact, vectors) async for [artifact] in paced(artifacts, 1)]
         outcomes = await ask_primary(self.mirror, known.shards[0], calls.WriteArtifacts, key, drafts)
         return s.WriteResults([s.WriteResult(a.id, *outcome) for a, outcome in zip(artifacts, outcomes, strict=True)])
+
+    def _check_job_sizes(self, tenant: str, artifacts: list[s.Artifact]) -> None:
+        known = self.living(self.tenant_key(tenant))
+        if known and known.dim:
+            most = JOB_INPUT_BYTES // (4 * known.dim)
+            if any(artifact.recipe and len(artifact.parents) > most for artifact in artifacts):
+                problem = f"at {known.dim} dimensions, an artifact with a recipe may have at most {most} parents"
+                raise Refused(400, "too_many_parents", problem)
 
     def _artifact_draft(self, tenant: bytes, artifact: s.Artifact, vectors: Iterator[bytes]) -> calls.ArtifactDraft:
         digest, parents = self.digests.of, artifact.parents

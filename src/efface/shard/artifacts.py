@@ -15,6 +15,7 @@ from efface.errors import Refused
 from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
 from efface.lineage.encoding import decode, encode
 from efface.shard import calls
+from efface.shard.door import covers
 from efface.shard.primary import Primary
 from efface.shard.records import as_source, united
 from efface.shard.routing import ask_primary
@@ -24,10 +25,13 @@ from efface.tasks import attempt_all, paced
 DESCRIBE_KEYS = 512
 
 
-async def add_sources(primary: Primary, call: calls.AddSources) -> None:
+async def add_sources(primary: Primary, call: calls.AddSources) -> int:
     await primary.writable()
-    merge_sources(primary, primary.slice(call.tenant), call.sources)
+    held, position = primary.slice(call.tenant), primary.state.position
+    erased = held.fittings.door.tombstones(call.tenant, [source.head for source in call.sources])
+    merge_sources(primary, held, [source for source in call.sources if not covers(erased, source.head)])
     await primary.committed()
+    return position
 
 
 def merge_sources(primary: Primary, held: Slice, sources: Iterable[Item]) -> None:
@@ -69,8 +73,9 @@ class Abroad:
 
         async def ask_shard(shard: int, keys: list[bytes]) -> None:
             self.unreachable.update(keys)
-            async for some in paced(keys, DESCRIBE_KEYS):
+            while some := keys[:DESCRIBE_KEYS]:
                 found = await ask_primary(primary.mirror, shard, calls.Describe, tenant, some, with_content)
+                some, keys = keys[: len(found)], keys[len(found) :]
                 async for alive in paced((item for item in found if item and not item.head.buried), STEP_ITEMS):
                     merge_sources(primary, primary.slice(tenant), map(as_source, alive))
                 self.items.update(zip(some, found, strict=True))

@@ -91,14 +91,20 @@ class WriteArtifacts(ToPrimary[list[Outcome]]):
 
 
 class Describe(ToPrimary[list[Item | None]]):
-    """These records as committed: None if unknown, and buried if erased."""
+    """The first of these records, as many as fit in one batch, as committed: None if unknown, buried if erased."""
 
     keys: list[bytes]
     with_content: bool
 
 
-class AddSources(ToPrimary[None]):
+class AddSources(ToPrimary[int]):
+    """Leaves out those that are erased. The reply is the position by which that was judged."""
+
     sources: list[Item]
+
+
+class Flush(ToPrimary[int]):
+    """Returns the primary's position, once every member has all that was admitted before the call's. Any tenant."""
 
 
 # To any replica that may answer

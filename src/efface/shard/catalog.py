@@ -23,6 +23,15 @@ def bucket_of(key: bytes) -> int:
     return key[2]  # the first two bytes choose the shard
 
 
+def mark_of(head: Head, dead: bool) -> int:
+    """Replicas bury at different times, so one may keep an artifact for a rebuild that another has given up."""
+    return head.stamp << 2 | (head.buried and head.kind is Kind.ARTIFACT and not head.job) << 1 | dead
+
+
+def stamp_in(mark: int) -> int:
+    return mark >> 2
+
+
 class Catalog:
     def __init__(self) -> None:
         self.heads: dict[bytes, Head] = {}  # without `sources`, which `ancestry` holds more compactly
@@ -54,7 +63,7 @@ class Catalog:
 
     def mark(self, head: Head) -> int:
         """Replicas that have the same mark for a key hold the same item."""
-        return head.stamp << 1 | self.is_dead(head)
+        return mark_of(head, self.is_dead(head))
 
     def fingerprint(self) -> int:
         return sum(self.fingerprints) & _WORD
@@ -97,9 +106,13 @@ class Catalog:
         """Adds an item in place of any other with its key."""
         head = item.head
         key = head.key
-        if key in self.heads:
-            self.remove(key)
+        old = self.heads.get(key)
+        same_lineage = old is not None and old.stamp == head.stamp and old.number == len(head.sources)
+        if old:
+            self.remove(key, keep_lineage=same_lineage)
         if head.kind is Kind.ARTIFACT:
+            if head.sources and not same_lineage:
+                self.ancestry.set(key, head.sources)
             self._enter_artifact(item)
             head = replace(head, sources=b"", number=len(head.sources))  # artifacts have no number of their own
             self.lineage_disk_bytes += head.number
@@ -126,8 +139,6 @@ class Catalog:
 
     def _enter_artifact(self, item: Item) -> None:
         key = item.head.key
-        if item.head.sources:
-            self.ancestry.set(key, item.head.sources)
         if item.body:
             detail = artifact_detail(item.body.detail)
             if detail.recipe:
@@ -137,13 +148,13 @@ class Catalog:
                 for parent in self.parents[key]:
                     self.children.setdefault(parent, {})[key] = None
 
-    def remove(self, key: bytes) -> None:
+    def remove(self, key: bytes, keep_lineage: bool = False) -> None:
         head = self.heads.pop(key)
         self._count(head, self.is_dead(head), -1)
         self.doomed.pop(key, None)
         self.waiting.pop(key, None)
         if head.kind is Kind.ARTIFACT:
-            if head.number:
+            if head.number and not keep_lineage:
                 self.ancestry.remove(key)
             self.lineage_disk_bytes -= head.number
             self.recipes.pop(key, None)
@@ -175,7 +186,7 @@ class Catalog:
 
     def _count(self, head: Head, dead: bool, sign: int) -> None:
         key = head.key
-        term = (int.from_bytes(key[8:]) | 1) * (head.stamp << 1 | dead)
+        term = (int.from_bytes(key[8:]) | 1) * mark_of(head, dead)
         self.fingerprints[key[2]] = (self.fingerprints[key[2]] + sign * term) & _WORD
         if not dead:
             if head.kind is Kind.RECORD:

@@ -14,7 +14,7 @@ from efface.errors import Unavailable
 from efface.items import Item
 from efface.net.rpc import Call
 from efface.shard import calls
-from efface.shard.catalog import BUCKETS
+from efface.shard.catalog import BUCKETS, stamp_in
 from efface.shard.replica import BATCH_BYTES, Replica, export_batch
 from efface.tasks import Signal, now_s
 
@@ -110,7 +110,8 @@ class Link:
         """Takes every item of which the member has a later stamp. Any of them may have been acknowledged."""
         async for tenant, ours, theirs in self._differences():
             newer = sorted(
-                (key for key, mark in theirs.items() if mark >> 1 > ours.get(key, 0) >> 1), key=theirs.__getitem__
+                (key for key, mark in theirs.items() if stamp_in(mark) > stamp_in(ours.get(key, 0))),
+                key=theirs.__getitem__,
             )
             while newer and not self._replica.state.tenants[tenant].gone:
                 items = await self._call(calls.Fetch, tenant, newer[:512])

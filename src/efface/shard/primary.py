@@ -16,8 +16,8 @@ from efface.items import Item
 from efface.shard import calls
 from efface.shard.catalog import TERM_SHIFT
 from efface.shard.link import Link
-from efface.shard.replica import Replica, size_of
-from efface.shard.slice import Slice
+from efface.shard.replica import Replica
+from efface.shard.slice import Slice, size_of
 from efface.shard.steering import steer
 from efface.tasks import Signal, attempt, attempt_all, every, insist, together
 

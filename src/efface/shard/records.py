@@ -10,35 +10,44 @@ from efface.items import Body, Head, Item, Kind, encode_detail, record_detail
 from efface.shard import calls
 from efface.shard.door import covers
 from efface.shard.primary import Primary
+from efface.shard.replica import export_batch
 from efface.shard.routing import ask_primary
-from efface.shard.slice import STEP_ITEMS, Slice
+from efface.shard.slice import Slice, steps
 
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> list[calls.Outcome]:
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
     outcomes: list[calls.Outcome] = []
-    for at in range(0, len(call.drafts), STEP_ITEMS):
+    for step in steps(call.drafts):
+        if step.start:
+            await asyncio.sleep(0)
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
-        drafts = list(zip(call.drafts[at : at + STEP_ITEMS], call.if_versions[at : at + STEP_ITEMS], strict=True))
+        drafts = list(zip(call.drafts[step], call.if_versions[step], strict=True))
         async with primary.slice(call.tenant).writing:
             plan = _Plan(primary, call.tenant, drafts)
-            if plan.grown and tenant.shards[0] != primary.replica.number:
+            told: list[Item] = []
+            while plan.grown not in ([], told) and tenant.shards[0] != primary.replica.number:
                 # Before the record changes: erasing the new subject must reach what was derived from it earlier.
-                await _tell_ledger(primary.mirror, call.tenant, plan.grown)
+                await _tell_ledger(primary.mirror, call.tenant, told := plan.grown)
                 plan = _Plan(primary, call.tenant, drafts)
             primary.put(plan.held, list(plan.changed.values()), plan.repeated)
         outcomes += plan.outcomes
-        if at + STEP_ITEMS < len(call.drafts):
-            await asyncio.sleep(0)
     await primary.committed()
     return outcomes
 
 
 async def _tell_ledger(mirror: Mirror, tenant: bytes, records: list[Item]) -> None:
     sources = [as_source(record) for record in records]
-    await ask_primary(mirror, mirror.state.tenants[tenant].shards[0], calls.AddSources, tenant, sources)
+    first = mirror.state.tenants[tenant].shards[0]
+    await mirror.reach(await ask_primary(mirror, first, calls.AddSources, tenant, sources))
+
+
+async def flush(primary: Primary, _: calls.Flush) -> int:
+    await primary.writable()
+    await primary.committed()
+    return primary.state.position
 
 
 def as_source(record: Item) -> Item:
@@ -125,8 +134,8 @@ def _same_content(old: Item, new: Item) -> bool:
 async def describe(primary: Primary, call: calls.Describe) -> list[Item | None]:
     await primary.writable()
     held = primary.slice(call.tenant)
-    keys = [key for key in call.keys if key in held.catalog.heads]
     with primary.replica.guard(call.tenant):
-        found = {item.head.key: item if call.with_content else as_source(item) for item in held.export(keys)}
+        items, used = export_batch(held, call.keys)
+    found = {item.head.key: item if call.with_content else as_source(item) for item in items}
     await primary.committed()
-    return [found.get(key) for key in call.keys]
+    return [found.get(key) for key in call.keys[:used]]

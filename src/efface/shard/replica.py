@@ -16,9 +16,9 @@ from efface.control.model import Shard
 from efface.errors import Unavailable
 from efface.items import Item
 from efface.shard import calls
-from efface.shard.catalog import BUCKETS, bucket_of
+from efface.shard.catalog import BUCKETS, bucket_of, mark_of
 from efface.shard.purge import purge
-from efface.shard.slice import STEP_ITEMS, Fittings, Slice
+from efface.shard.slice import STEP_ITEMS, Fittings, Slice, size_of, steps
 from efface.storage.errors import Corrupt
 from efface.storage.shelf import Shelf
 from efface.tasks import Signal, insist, paced
@@ -29,19 +29,11 @@ BATCH_BYTES = 1 << 20
 FAILED_DISK_PAUSE_S = 2.0
 
 
-def size_of(item: Item) -> int:
-    """About how many bytes the item takes on the wire."""
-    body = item.body
-    if body is None:
-        return 64
-    return 64 + len(item.head.sources) + len(body.detail) + sum(len(c.text) + len(c.vector or b"") for c in body.chunks)
-
-
 def export_batch(held: Slice, keys: list[bytes]) -> tuple[list[Item], int]:
     """The items of as many of the first keys as make a batch, and how many keys that used."""
     items: list[Item] = []
     size = used = 0
-    while used < len(keys) and size < BATCH_BYTES and used < 4 * STEP_ITEMS:
+    while used < len(keys) and size < BATCH_BYTES and used < 8 * STEP_ITEMS:
         more = held.export([key for key in keys[used : used + 16] if key in held.catalog.heads])
         items += more
         size += sum(map(size_of, more))
@@ -60,8 +52,7 @@ class Replica:
         self.changed = Signal()  # its members, or whether it is open
         self.heard = 0  # calls from its primary
         self.withdrawn_until_s = 0.0  # it is being filled from a snapshot, and must not join its shard
-        self._broken: dict[bytes, None] = {}
-        self._disk_failed = False
+        self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
         self._seen = (0, 0, 0)
 
     @property
@@ -105,11 +96,12 @@ class Replica:
         wanted = list(self._broken) or [
             bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)
         ]
-        suspect = bool(self._broken)
-        if suspect:
-            await self._declare_suspect()
-            await asyncio.sleep(FAILED_DISK_PAUSE_S if self._disk_failed else 0)
-        self._broken, self._disk_failed = {}, False
+        suspect = any(self._broken.values())
+        if self._broken:
+            await self._declare_suspect(synced=suspect)
+            await asyncio.sleep(0 if all(self._broken.values()) else FAILED_DISK_PAUSE_S)
+        # What was condemned meanwhile waits for the next load.
+        self._broken = {t: lost for t, lost in self._broken.items() if t not in wanted or (lost and not suspect)}
         damaged = False
         for tenant in wanted:
             if old := self.slices.pop(tenant, None):
@@ -126,17 +118,17 @@ class Replica:
             damaged |= held.shelf.damaged
         if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
-            await self._declare_suspect()
+            await self._declare_suspect(synced=True)
         self.open = not self._broken
         self.publish()
 
-    async def _declare_suspect(self) -> None:
+    async def _declare_suspect(self, synced: bool) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
-        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node)))
+        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced)))
 
-    def condemn(self, tenant: bytes) -> None:
+    def condemn(self, tenant: bytes, lost: bool = True) -> None:
         """Closes the replica until this slice has been loaded afresh."""
-        self._broken[tenant] = None
+        self._broken[tenant] = lost or self._broken.get(tenant, False)
         self.open = False
         self.publish()
 
@@ -146,11 +138,10 @@ class Replica:
         try:
             yield
         except (OSError, Corrupt) as failure:
-            self._disk_failed |= isinstance(failure, OSError)
             self.env.metrics[
                 "efface_disk_errors_total" if isinstance(failure, OSError) else "efface_corruption_total"
             ] += 1
-            self.condemn(tenant)
+            self.condemn(tenant, lost=isinstance(failure, Corrupt))
             raise Unavailable(f"the disk of {self.env.node} failed for shard {self.number}") from failure
 
     async def destroy(self) -> None:
@@ -194,36 +185,33 @@ class Replica:
         order = (call.term, call.link, call.batch)
         touched: dict[Slice, bool] = {}
         for change in call.changes:
-            for at in range(0, max(len(change.items), 1), STEP_ITEMS):
+            for step in steps(change.items):
+                if touched:
+                    await asyncio.sleep(0)
                 # A copy of this batch that comes late must not write over a later one.
                 self._check_link(call)
                 if order < self._seen:
                     raise Unavailable("a later batch has come")
                 if not self.state.tenants[change.tenant].gone:
                     held = self.slice(change.tenant)
-                    refused = self._overwrite(held, change.items[at : at + STEP_ITEMS], [] if at else change.drops)
-                    touched[held] = touched.get(held, False) or refused
-                if at + STEP_ITEMS < len(change.items):
-                    await asyncio.sleep(0)
+                    self._overwrite(held, change.items[step], [] if step.start else change.drops)
+                    touched[held] = touched.get(held, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 
-    def _overwrite(self, held: Slice, items: list[Item], drops: list[bytes]) -> bool:
-        """Returns whether something must leave the disk before the primary hears back."""
+    def _overwrite(self, held: Slice, items: list[Item], drops: list[bytes]) -> None:
         catalog = held.catalog
         items = list({item.head.key: item for item in items}.values())
         fresh = [
             item
             for item in items
             if (head := catalog.heads.get(item.head.key)) is None
-            or catalog.mark(head) != (item.head.stamp << 1 | item.head.buried)
+            or catalog.mark(head) != mark_of(item.head, item.head.buried)
         ]
         with self.guard(held.tenant):
             if drops:
                 held.drop(drops)
-            kept = held.admit(fresh)
-        # This replica may already have signed for the erasure that refused an item, whose old version is still here.
-        return bool(drops) or any(now is not sent for now, sent in zip(kept, fresh, strict=True))
+            held.admit(fresh)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""

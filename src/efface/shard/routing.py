@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 from efface.control.mirror import Mirror
 from efface.errors import Overloaded, Unavailable
 from efface.net.rpc import Call
+from efface.shard.calls import Flush
 from efface.tasks import now_s
 
 T = TypeVar("T")
@@ -47,6 +48,14 @@ async def ask_primary(
             reply.cancel()
         if on_retry:
             on_retry()
+
+
+async def flush(mirror: Mirror, shard: int) -> None:
+    """Afterwards a replica in sync knows all that the erasures so far reach.
+
+    A write that the primary admitted just before a tombstone may give an old record the erased subject.
+    """
+    await mirror.reach(await ask_primary(mirror, shard, Flush, b""))
 
 
 class Readers:

@@ -4,7 +4,7 @@
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from efface.control.environment import Environment
@@ -19,7 +19,30 @@ from efface.storage.cipher import Cipher
 from efface.storage.shelf import Shelf
 from efface.tasks import paced
 
-STEP_ITEMS = 128  # how much is done between turns of the event loop, which tombstones wait for
+# How much is done between turns of the event loop, which tombstones wait for.
+STEP_ITEMS = 64
+STEP_BYTES = 256 << 10
+
+
+def size_of(item: Item) -> int:
+    """About how many bytes the item takes on the wire."""
+    size, body = 64 + len(item.head.sources), item.body
+    if body:
+        size += len(body.detail)
+        for chunk in body.chunks:
+            size += len(chunk.text) + len(chunk.vector or b"")
+    return size
+
+
+def steps(items: Sequence[Item]) -> Iterator[slice]:
+    """Cuts the items into parts that are each one step's work. There is always one."""
+    first = size = 0
+    for at, item in enumerate(items):
+        if at - first == STEP_ITEMS or size >= STEP_BYTES:
+            yield slice(first, at)
+            first, size = at, 0
+        size += size_of(item)
+    yield slice(first, len(items))
 
 
 @dataclass
@@ -70,7 +93,7 @@ class Slice:
         return screened
 
     def _enter(self, stored: Sequence[tuple[Item, Sequence[int]]], refused: dict[bytes, None]) -> None:
-        catalog, hidden, died = self.catalog, [], []
+        catalog, hidden, died, killed = self.catalog, [], [], False
         searchable: dict[bytes, tuple[Item, Sequence[int]]] = {}
         for entry in stored:
             head, body = entry[0].head, entry[0].body
@@ -80,6 +103,7 @@ class Slice:
                 self.lost_with.pop(key, None)
                 searchable.pop(key, None)
                 hidden.append(key)
+                killed |= head.buried and not catalog.is_dead(catalog.heads[key])
             if head.buried and head.kind is not Kind.ARTIFACT and head.number not in catalog.dead_numbers:
                 died.append(head.number)
             catalog.enter(entry[0])
@@ -95,6 +119,8 @@ class Slice:
         self.index.hide([key for key in hidden if key not in searchable])
         self.index.add(list(searchable.values()))
         self._doom(list(refused), died)
+        if killed:  # by a write that came after its tombstone, so results cached since the tombstone may hold it
+            self.fittings.env.board.unsettle(self.shard)
 
     def drop(self, keys: Iterable[bytes]) -> None:
         """Forgets items that the shard as a whole does not have. Durable after the next purge."""

@@ -59,6 +59,7 @@ class Store:
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
         net.handle(calls.Probe, self._probe)
         self.as_primary(calls.WriteRecords, records.write_records)
+        self.as_primary(calls.Flush, records.flush)
         self.as_primary(calls.Describe, records.describe)
         self.as_primary(calls.WriteArtifacts, artifacts.write_artifacts)
         self.as_primary(calls.AddSources, artifacts.add_sources)
