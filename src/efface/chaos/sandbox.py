@@ -5,6 +5,7 @@ kernel removes them, with their links and mounts, when the run's last process en
 """
 
 import ctypes
+import itertools
 import os
 import subprocess
 from collections.abc import Iterable
@@ -44,6 +45,7 @@ class Sandbox:
         if ctypes.CDLL(None, use_errno=True).unshare(_NEW_MOUNTS | _NEW_NETWORK):
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         run("mount", "--make-rprivate", "/")
+        self._priorities = itertools.cycle(range(1, 30_000))
         self._folder = folder / "networks"
         self._folder.mkdir()
         run("mount", "-t", "tmpfs", "tmpfs", self._folder)
@@ -76,7 +78,11 @@ class Sandbox:
     def cut(self, links: Iterable[tuple[int, int]], ports: str | None = None) -> list[str]:
         """Silently drops what the first of each pair sends to the second. Clients still reach every node."""
         kinds = [f"ipproto tcp {side} {ports}" for side in ("sport", "dport")] if ports else [""]
-        rules = [f"from {host(a)} to {host(b)} {kind} blackhole" for a, b in links for kind in kinds]
+        # Without a priority of its own, deleting a rule could take a narrower one of another cut.
+        priority = next(self._priorities)
+        rules = [
+            f"priority {priority} from {host(a)} to {host(b)} {kind} blackhole" for a, b in links for kind in kinds
+        ]
         _ip([], *(f"rule add {rule}" for rule in rules))
         return rules
 
