@@ -11,9 +11,11 @@ import msgspec
 from msgspec import Struct
 
 from efface.config.settings import Member
+from efface.control.model import Move
 from efface.proof.receipt import Receipt
 
 FORMAT = 1
+BY_PROBE = "probe"  # in place of a token: the erasure of a canary, which has no status and no certificate
 
 TARGET_KINDS: tuple[Literal["subject", "record", "everything"], ...] = ("subject", "record", "everything")
 
@@ -39,6 +41,43 @@ class PutTenant(Base):
     sealed_name: bytes
     shards: int
     dim: int  # 0 leaves it open
+
+
+class Spread(Base):
+    """Adds shards to the tenant until it has this many, the preferred ones first. Its ranges then move to them."""
+
+    tenant: bytes
+    shards: int
+    preferred: tuple[int, ...]
+
+
+class BeginMove(Base):
+    """Freezes a range, if the tenant's `shaped_at` is still this one."""
+
+    tenant: bytes
+    shaped_at: int
+    move: Move
+
+
+class FlipMove(Base):
+    """The target has committed every record of the range, and is its owner from now on."""
+
+    tenant: bytes
+    move: Move
+    flipped_at: int  # the tenant's, when the copy began
+
+
+class EndMove(Base):
+    """The source has committed the stand-ins for its copies, so the range may be written again."""
+
+    tenant: bytes
+    flipped_at: int
+
+
+class AvoidShards(Base):
+    """These shards are loaded more than the rest, and new tenants pass them over."""
+
+    shards: tuple[int, ...]
 
 
 class Erase(Base):
@@ -82,6 +121,7 @@ class Suspect(Base):
 
     shard: int
     node: str
+    synced: bool = True  # false: only items that it had not synced, as when its disk is full
 
 
 class Want(Base):
@@ -106,6 +146,13 @@ class Restarted(Base):
     node: str
     boot: int
     old_disk: bool
+
+
+class Stopping(Base):
+    """The node is about to stop, and leaves each shard that can do without it."""
+
+    node: str
+    boot: int
 
 
 class AddNode(Base):
@@ -268,6 +315,11 @@ SnapshotCommand = (
 Command = (
     Found
     | PutTenant
+    | Spread
+    | BeginMove
+    | FlipMove
+    | EndMove
+    | AvoidShards
     | Erase
     | Progress
     | Receipted
@@ -276,6 +328,7 @@ Command = (
     | Want
     | Release
     | Restarted
+    | Stopping
     | AddNode
     | Retire
     | Revoke

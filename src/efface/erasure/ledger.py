@@ -77,6 +77,8 @@ class Ledger:
 
     def apply(self, entry: c.Entry, command: c.Command) -> None:
         """The cluster state has already applied the command."""
+        if isinstance(command, c.Erase) and command.by == c.BY_PROBE:
+            return
         tally = self.tally
         self.book.audit(entry, command)
         match command:

@@ -30,6 +30,7 @@ from efface.node.calls import Usage
 from efface.oversight.health import Health
 from efface.oversight.overseer import Overseer
 from efface.proof.receipt import Signer
+from efface.serving.probe import Probe
 from efface.serving.service import NodeService
 from efface.shard import upkeep
 from efface.shard.store import Store
@@ -138,7 +139,8 @@ async def run_serve(
     async def fetch_key() -> None:
         chunks.reader = ChunkReader(env.disk, Cipher((await _data_key(env)).key))
 
-    following = asyncio.ensure_future(together(mirror.run(), service.run(), fetch_key()))
+    probing = [Probe(service).run()] if env.me.slot == 0 else []
+    following = asyncio.ensure_future(together(mirror.run(), service.run(), fetch_key(), *probing))
     try:
         async with listen(service) as gauges:
             _report(env, service.gauges, gauges)

@@ -1,0 +1,125 @@
+"""Verification can fail: what a purge leaves behind holds up completion, is counted, and is repaired."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.index.writer import SliceIndex
+from efface.serving.cache import ResultCache
+from efface.serving.probe import Probe
+from efface.shard.phrases import Phrases
+from efface.shard.slice import Slice
+from efface.storage.shelf import Shelf
+from tests.simulation import inspection
+from tests.simulation.clients import Clients, vector_of
+from tests.simulation.loop import current
+from tests.simulation.schedule import simulate
+from tests.simulation.world import Shape, World
+
+SHAPE = Shape(shards=1, encrypt=False, audit_pause_s=3600)
+SECRET, KEPT = "c1x", "c2x"
+
+
+def run(script, shape=SHAPE):
+    assert simulate(1, script, shape).failure is None
+
+
+def record(name, text):
+    return s.Record(name, [f"person-{name}"], [s.Chunk(text, vector_of(text))], [text])
+
+
+async def counted(world: World, node: str, series: str) -> float:
+    _, service = world.machines[node].services[0]
+    text = await world.loop.start(world.machines[node].services[0][0], service.metrics())
+    return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith(series))
+
+
+def sabotage(owner, method, broken):
+    """On n2 alone, and only until the returned function is called."""
+    sound = getattr(owner, method)
+    setattr(owner, method, lambda *given: (broken if current().name.startswith("n2/") else sound)(*given))
+    return lambda: setattr(owner, method, sound)
+
+
+async def shred_nothing(shelf):
+    await shelf.sync()
+    shelf.shredded = shelf._extent()
+    return 0
+
+
+PLANTED = {
+    "row": (Shelf, "shred", shred_nothing),
+    "vector": (SliceIndex, "hide", lambda index, keys: None),
+    "suggest": (Phrases, "remove", lambda phrases, key: None),
+    "cache": (ResultCache, "drop", lambda cache, key: None),
+}
+
+
+@pytest.mark.parametrize("kind", PLANTED)
+def test_a_leftover_holds_up_completion_until_it_is_repaired(kind):
+    async def script(clients: Clients) -> None:
+        world, series = clients.world, f'efface_leftovers_found_total{{kind="{kind}"}}'
+        await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET), record("kept", KEPT)]))
+        assert (await world.ask("search", "t", s.Search(text=SECRET), node="n2")).hits
+        mend = sabotage(*PLANTED[kind])
+        [erasure] = (await world.ask("erase", "t", s.Erase([s.Target(subject="person-gone")]))).erasures
+        while not await counted(world, "n2", series):
+            assert world.loop.now_s < 60
+            await asyncio.sleep(0.02)
+        status = await world.ask("get_erasure", id=erasure.id)
+        assert status.state != "complete"
+        assert "n2" in [waiting.name for waiting in status.waiting_on]
+
+        mend()
+        while (await world.ask("get_erasure", id=erasure.id)).state != "complete":
+            assert world.loop.now_s < 120
+            await asyncio.sleep(0.2)
+        assert not await counted(world, "n1", series)
+        assert not any(
+            SECRET.encode() in machine.disk.read_file(p)
+            for machine in world.machines.values()
+            for p in machine.disk.paths()
+        )
+        for text, hits in (SECRET, 0), (KEPT, 1):
+            assert len((await world.ask("search", "t", s.Search(text=text), node="n2")).hits) == hits
+            assert len((await world.ask("suggest", "t", s.Suggest(text), node="n2")).suggestions) == hits
+
+    run(script)
+
+
+def test_the_audit_finds_rot_that_nothing_reads_and_a_peer_repairs_it():
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await world.ask("write_records", "t", s.WriteRecords([record("kept", KEPT)]))
+        disk = world.machines["n2"].disk
+        [path] = [path for path in disk.paths() if KEPT.encode() in disk.read_file(path)]
+        disk.write(path, disk.read_file(path).index(KEPT.encode()), b"?")
+        await asyncio.sleep(15)
+        assert await counted(world, "n2", 'efface_leftovers_found_total{kind="corruption"}') == 1
+        assert await counted(world, "n2", "efface_audited_slices_total") > 1
+        tenant = world.digests.tenant("t")
+        assert inspection.items_on(world.machines["n2"], 0, tenant) == inspection.items_on(
+            world.machines["n1"], 0, tenant
+        )
+
+    run(script, Shape(shards=1, encrypt=False, audit_pause_s=3))
+
+
+@pytest.mark.parametrize("leaky", [False, True])
+def test_the_probe_counts_erased_canaries_that_it_can_read(leaky):
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        if leaky:
+            sabotage(Slice, "erase", lambda held, targets: None)
+        process, service = world.machines["n1"].services[0]
+        planter = Probe(service)
+        for _ in range(2):
+            await world.loop.start(process, planter.replace(await world.loop.start(process, planter.ask())))
+            await asyncio.sleep(16)
+        for node in world.machines:
+            assert await counted(world, node, "efface_probe_living_total") >= 2
+            assert bool(await counted(world, node, "efface_probe_leaks_total")) == (leaky and node == "n2")
+        assert (await world.ask("list_erasures", request=s.ErasureQuery())).total == 0
+
+    run(script)
