@@ -1,0 +1,15 @@
+from collections import Counter
+
+import pytest
+
+from efface.config.settings import Member
+from efface.control.placement import first_placement
+
+
+@pytest.mark.parametrize(("nodes", "shards"), [(6, 16), (12, 32), (45, 120), (48, 120)])
+@pytest.mark.parametrize("stores", [2, 3, 4])
+def test_a_nodes_replicas_are_spread_over_its_stores(nodes, shards, stores):
+    members = [Member(f"n{n}", "host", 1000 + n, "abc"[3 * n // nodes]) for n in range(nodes)]
+    placement = first_placement(members, shards)
+    held = Counter((node, number % stores) for number, names in enumerate(placement) for node in names)
+    assert max(held.values()) <= -(-8 // stores) + 1
