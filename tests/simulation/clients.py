@@ -14,6 +14,7 @@ from efface.errors import Refused, Unavailable
 from efface.proof import check
 from efface.proof.documents import Certificate
 from tests.simulation import inspection
+from tests.simulation.archive import words_in_snapshots
 from tests.simulation.history import NEVER, Erasure, History, Post
 from tests.simulation.loop import Violation
 from tests.simulation.words import words_in
@@ -158,7 +159,7 @@ class Clients:
         erasure, began = history.erasures.setdefault(name, Erasure(tenant, target)), history.tick()
         [accepted] = (await self._ask("erase", tenant, s.Erase([target]), node=node)).erasures
         erasure.id = accepted.id
-        self._saw_state(erasure, accepted.state, began)
+        await self._saw_state(erasure, accepted.state, began)
         return erasure
 
     async def follow(self, erasure: Erasure, node: str = "") -> s.Erasure:
@@ -166,7 +167,7 @@ class Clients:
         found = await self._ask("get_erasure", id=erasure.id, node=node)
         if found is None:
             raise Violation(f"status: the erasure of {erasure.target.name or erasure.tenant} is unknown again")
-        self._saw_state(erasure, found.state, began)
+        await self._saw_state(erasure, found.state, began)
         if found.state == "complete":
             await self._check_certificate(erasure, node)
         elif not found.waiting_on:
@@ -177,19 +178,21 @@ class Clients:
         while (await self.follow(erasure)).state != "complete":
             await asyncio.sleep(0.2)
 
-    def _saw_state(self, erasure: Erasure, state: str, began: int) -> None:
+    async def _saw_state(self, erasure: Erasure, state: str, began: int) -> None:
         known = erasure.completed
         self.history.saw_state(erasure, state, began)
         if erasure.completed != known:
             self.counts["completed"] += 1
-            if found := self.remains(self.damaged, self._looked_for):
+            if found := await self.remains(self.damaged, self._looked_for):
                 raise Violation(f"remains: {found}, after its erasure is complete")
 
-    def remains(self, excused: Container[str] = (), skipped: Container[str] = ()) -> str | None:
+    async def remains(self, excused: Container[str] = (), skipped: Container[str] = ()) -> str | None:
         """Anything of a complete erasure on a machine that is not revoked. An old disk is excused until repaired."""
         history, state = self.history, self.world.etcd.state
         erased = [word for word in history.origins if word not in skipped and history.completed(word) != NEVER]
         self._looked_for.update(erased)
+        if kept := sorted((await words_in_snapshots(self.world)).intersection(erased)):
+            return f"{kept[0]} is in a snapshot"
         sound = [machine for name, machine in self.world.machines.items() if name not in excused]
         for machine in sound:
             node = state.nodes.get(machine.name)

@@ -10,6 +10,7 @@ import random
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
+from efface.control.model import majority
 from efface.net.rpc import Address, Call
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
@@ -19,6 +20,7 @@ from tests.simulation.storage import Databases, Drive
 STEPS = (
     *("KeepShare", "GetShare", "Propose", "Forward", "Purge", "Verify", "VerifyCache", "DropReplica", "GetStates"),
     *("WriteRecords", "WriteArtifacts", "CompleteJobs", "AddSources", "Describe", "Marks", "Fetch", "Fingerprints"),
+    *("Flush", "Export", "ListBuried", "Withdraw", "Load"),
 )
 
 
@@ -34,7 +36,7 @@ class Faults:
             *(self.pause, self.pause_process, self.isolate, self.partition, self.cut_one_link, self.cut_off_log),
             *(self.flaky_network, self.flaky_etcd, self.skew_clock, self.strike_at_a_step, self.delay_a_step),
             *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
-            *(self.wipe_keeper, self.stay_away, self.leave_for_good),
+            *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
@@ -66,7 +68,11 @@ class Faults:
         await asyncio.sleep(self._random.choice((0.1, 1.0, 4.0, 9.0)) * self._random.uniform(0.3, 1.3))
 
     def _may_damage(self, machine: Machine) -> bool:
-        spare_disks = min(self._world.etcd.state.min_disks - 1, (len(self._present()) - 1) // 2)
+        """A revoked node is a lost disk too, until it has been dealt its shares again."""
+        state = self._world.etcd.state
+        keeping = min((len(dealing.keepers) for dealing in state.dealings.values() if dealing.keepers), default=0)
+        keeping = min(keeping, len(state.keepers)) if self._world.shape.encrypt else len(state.control)
+        spare_disks = min(state.min_disks - 1, (len(self._present()) - 1) // 2, keeping - majority(len(state.control)))
         if machine.name in self._damaged or len(self._damaged) < spare_disks:
             self._damaged[machine.name] = None
             self._world.note(f"{machine.name} is damaged")
@@ -169,6 +175,12 @@ class Faults:
         self._world.etcd.trouble = self._random.choice((0.1, 0.5))
         await asyncio.sleep(6)
         self._world.etcd.trouble = 0.0
+
+    async def flaky_archive(self, _: Machine) -> None:
+        store = self._random.choice(list(self._world.stores.values()))
+        store.trouble = self._random.choice((0.03, 0.3))
+        await asyncio.sleep(6)
+        store.trouble = 0.0
 
     async def strike_at_a_step(self, _: Machine) -> None:
         steps, struck = self._random.sample(STEPS, 3), self._world.loop.create_future()

@@ -147,7 +147,7 @@ class Machine:
             case "log":
                 await roles.run_log(env, self.world.etcd.client(self.name), self.disk_is_current, lambda _: None)
             case "steward":
-                await roles.run_steward(env)
+                await roles.run_steward(env, self.world.stores.__getitem__)
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher)
             case "serve":

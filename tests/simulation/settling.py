@@ -11,7 +11,7 @@ from tests.simulation.history import NEVER
 from tests.simulation.loop import Violation
 from tests.simulation.world import World
 
-PATIENCE_S = 150.0
+PATIENCE_S = 400.0  # replicas that are level are compared again only every five minutes
 
 
 async def settle(clients: Clients, recipes: list[str]) -> None:
@@ -27,7 +27,7 @@ async def settle(clients: Clients, recipes: list[str]) -> None:
                 unwhole(world)
                 or await _open_erasure(clients)
                 or _disagreement(world)
-                or clients.remains()
+                or await clients.remains()
                 or await _missing(clients)
             )
         except Unavailable as failure:
@@ -59,6 +59,8 @@ def unwhole(world: World) -> str | None:
             return f"shard {number} is {shard}"
     if state.former_control or state.obsolete or len(state.keepers) < min(len(state.control), len(present)):
         return f"the control nodes are {state.control}, after {state.former_control}, with {state.obsolete} to destroy"
+    if state.snapshots.taking or state.snapshots.rebuilding or state.snapshots.trouble:
+        return f"the snapshots are {state.snapshots}"
     held = {share.hash for name in present for share in inspection.shares_on(world.machines[name])}
     for name, dealing in state.dealings.items():
         if dealing.keepers and (dealing.keepers != state.keepers or not held.issuperset(dealing.share_hashes)):
@@ -102,6 +104,9 @@ async def _missing(clients: Clients) -> str | None:
     for name, record in history.records.items():
         if record.acknowledged and history.blocked(name) == NEVER and await clients.get_record(name):
             wanted.setdefault(record.tenant, set()).add(name)
+    for tenant, records in wanted.items():
+        if (status := await clients.post(history.word("a", tenant), sorted(records))) != "stored":
+            return f"a summary of all living records of {tenant} is {status}"
     for name in history.posts:
         if await clients.get_artifact(name):
             wanted.setdefault(history.tenants[name], set()).add(name)

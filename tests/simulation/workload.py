@@ -43,6 +43,8 @@ class Workload:
             self._condense: 0.5,
             self._replace_tenant: 0.3,
         }
+        if self._random.random() < 0.4:
+            weights[self._use_snapshots] = 2.5
         self._weights = {action: weight * self._random.choice((0.3, 1, 1, 2)) for action, weight in weights.items()}
 
     async def add_tenant(self) -> None:
@@ -156,6 +158,14 @@ class Workload:
         if known := [erasure for erasure in self._history.erasures.values() if erasure.id]:
             erasure = self._random.choice(known[-4:])
             await self._clients.follow(erasure)
+
+    async def _use_snapshots(self, _: Tenant) -> None:
+        taken = (await self._clients.read("list_snapshots")).snapshots
+        action = self._random.choice(("create_snapshot", "rebuild", "rebuild", "delete_snapshot"))
+        if not taken or action == "create_snapshot":
+            await self._clients.read("create_snapshot")
+        else:
+            await self._clients.read(action, id=self._random.choice(taken).id)
 
     async def _replace_tenant(self, tenant: Tenant) -> None:
         await self.add_tenant()

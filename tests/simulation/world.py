@@ -16,6 +16,7 @@ from efface.config.settings import Member, NodeConfig, Settings
 from efface.digests import Digests
 from efface.errors import Refused, Unavailable
 from efface.serving.service import NodeService
+from tests.simulation.archive import SlowStore, watch_dealings
 from tests.simulation.etcd import Etcd
 from tests.simulation.loop import Violation, VirtualLoop
 from tests.simulation.machine import Machine
@@ -50,6 +51,10 @@ class World:
         self._kept: list[object] = []
         self.config = self._found()
         self.digests = Digests(self.config.audit_key)
+        places = self.config.settings.snapshot_dir, self.config.settings.bundle_path
+        self.stores = {place: SlowStore(place, self.random) for place in places}
+        self.secrets: dict[str, bytes] = {}
+        watch_dealings(self)
         self.etcd = Etcd(self, self.config.control)
         self.machines: dict[str, Machine] = {}
         for member in self.config.founders:

@@ -1,0 +1,96 @@
+"""The two stores that hold a simulated cluster's snapshots, and what an operator could read back from them."""
+
+import asyncio
+import hashlib
+import random
+from collections.abc import Callable
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+
+from efface.config.layout import Credentials
+from efface.keys import vault
+from efface.snapshots import slices
+from efface.snapshots.archive import Archive, Site
+from efface.snapshots.objects import ArchiveError, Stored
+from tests.fakes.objects import MemoryStore
+from tests.simulation.words import words_in
+
+if TYPE_CHECKING:
+    from tests.simulation.world import World
+
+T = TypeVar("T")
+
+
+class SlowStore(MemoryStore):
+    """Each call takes time. With `trouble`, that share of them fail, some after they have taken effect."""
+
+    def __init__(self, place: str, rng: random.Random) -> None:
+        super().__init__(place=place)
+        self._random, self.trouble = rng, 0.0
+
+    async def _travel(self) -> None:
+        await asyncio.sleep(self._random.uniform(0, 0.01))
+        if self._random.random() < self.trouble:
+            raise ArchiveError(f"{self.place} does not answer")
+
+    async def get(self, name: str) -> Stored | None:
+        await self._travel()
+        return await super().get(name)
+
+    async def replace(self, name: str, data: bytes, tag: str | None) -> str:
+        tag = await super().replace(name, data, tag)
+        await self._travel()
+        return tag
+
+    async def names(self, folder: str) -> list[str]:
+        await self._travel()
+        names = await super().names(folder)
+        await self._travel()
+        return names
+
+    async def delete(self, names: list[str]) -> None:
+        await self._travel()
+        await super().delete(names)
+
+
+async def words_in_snapshots(world: "World") -> set[str]:
+    """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes."""
+    config, state = world.config, world.etcd.state
+    content, bundle = (
+        world.stores[place].copy() for place in (config.settings.snapshot_dir, config.settings.bundle_path)
+    )
+    found = set(words_in(b"\0".join([*content.objects.values(), *bundle.objects.values()])))
+    if not state.snapshots.marker:
+        return found
+    credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
+    site = Site(content, bundle, config.cluster_id, credentials, config.recovery_public_key, False, _at_once)
+    archive = await Archive.open(site, _secret(world), create=False)
+    for name in archive.catalog.slices:
+        for number in {view.since for view in (await archive.key_file(name)).views}:
+            async for items in slices.read(archive, number, name):
+                found.update(words_in(msgspec.msgpack.encode(items)))
+    return found
+
+
+async def _at_once(work: Callable[[], T]) -> T:
+    return work()
+
+
+def _secret(world: "World") -> bytes:
+    name = "archive/0"
+    return (
+        world.secrets.get(name)
+        or hashlib.blake2b(name.encode(), key=world.config.cluster_secret, digest_size=32).digest()
+    )
+
+
+def watch_dealings(world: "World") -> None:
+    """Notes the archive's secret as it is dealt."""
+    gather = vault.Vault.key
+
+    async def key(self: vault.Vault, name: str) -> bytes:
+        world.secrets[name] = await gather(self, name)
+        return world.secrets[name]
+
+    vault.Vault.key = key
