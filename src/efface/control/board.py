@@ -6,6 +6,7 @@ _LEARNT_HEAD = 0
 _ANNOUNCED = 8  # one for each serving process
 _APPLIED = 1024  # one for each store process
 _SERVING = 2048  # one for each shard
+_FLIPPED = 3072  # one for each shard
 
 
 class Board:
@@ -36,6 +37,17 @@ class Board:
     def serving(self, shard: int) -> int:
         """Odd while the shard's index may be read. It rises with each change, so a reader can tell that none came."""
         return self._cells[_SERVING + shard]
+
+    def unsettle(self, shard: int) -> None:
+        """What has been read from the shard's index must not be shown again."""
+        self._cells[_SERVING + shard] += 2
+
+    def flipped(self, shard: int) -> int:
+        """A reader whose state is older than this position may look in the shard for records that have left it."""
+        return self._cells[_FLIPPED + shard]
+
+    def set_flipped(self, shard: int, position: int) -> None:
+        self._cells[_FLIPPED + shard] = position
 
     def set_serving(self, shard: int, serving: bool) -> None:
         if self._cells[_SERVING + shard] % 2 != serving:

@@ -5,6 +5,7 @@ from msgspec import Struct
 from efface.control import commands as c
 from efface.control.environment import Reboot
 from efface.control.mirror import Mirror
+from efface.errors import Unavailable
 from efface.keys.vault import Vault
 from efface.net.rpc import Call
 from efface.tasks import attempt, insist
@@ -45,7 +46,13 @@ class DataKeyHolder:
         async def fetch() -> bytes | None:
             if revoked():
                 raise Reboot("this node has been revoked")
-            return await self._vault.key(node.secret) if env.settings.encrypt else None
+            try:
+                return await self._vault.key(node.secret) if env.settings.encrypt else None
+            except Unavailable:
+                # Its replicas can never be read again. Once others have every shard, it starts again as new.
+                if mirror.state.can_revoke(env.node) and await self._vault.is_beyond_recall(node.secret):
+                    await mirror.propose(c.Revoke(env.node, incarnation))
+                raise
 
         key = DataKey(await insist(fetch), f"{FOLDER}/{incarnation}")
         env.net.handle(GetDataKey, lambda _: key)

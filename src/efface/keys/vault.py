@@ -6,7 +6,7 @@ crash at any point leaves one whole dealing.
 
 import asyncio
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from Crypto.Protocol.SecretSharing import Shamir
 
@@ -37,7 +37,8 @@ def combine(shares: Sequence[Share]) -> bytes:
 
 
 class Vault:
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: Mirror, is_lost: Callable[[str], bool]) -> None:
+        self._is_lost = is_lost
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
         self.incomplete: list[str] = []  # keepers that lacked a share at the last look
@@ -49,6 +50,20 @@ class Vault:
                 await self._deal(name, os.urandom(KEY_BYTES), replaces=0)
             self._own[name] = await self._gather(self._state.dealings[name])
         return self._own[name]
+
+    async def is_beyond_recall(self, name: str) -> bool:
+        """Whether so many keepers say that they lack their share that the rest can never give the key back."""
+        if (dealing := self._state.dealings.get(name)) is None:
+            return False
+        answers = await attempt_all(
+            self._env.net.call(Address(keeper, "steward"), MissingShares([wanted]), KEEPER_S)
+            for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
+        )
+        # Shares are also missing once they have been replaced, and the log would say so.
+        if sum(not missing for missing in answers) < dealing.threshold:
+            await self._mirror.propose()
+            return self._state.dealings[name] is dealing
+        return False
 
     async def adopt(self, name: str, key: bytes) -> None:
         """Deals a key that comes from outside, as in a restore."""
@@ -71,6 +86,9 @@ class Vault:
     async def _deal(self, name: str, key: bytes, replaces: int) -> None:
         state = self._state
         keepers, threshold = state.keepers, majority(len(state.control))
+        # A lost keeper may be revoked only once this node has copied its shards, for which this node needs a key.
+        if not replaces and len(present := tuple(k for k in keepers if not self._is_lost(k))) >= threshold:
+            keepers = present
         values = split(key, threshold, len(keepers))
         shares = [Share(FORMAT, name, replaces, index, value) for index, value in enumerate(values, 1)]
         # Asking first keeps a keeper's absence from piling up unused shares at the others.

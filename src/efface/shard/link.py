@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Callable
 from typing import Any, NoReturn, TypeVar
 
 from efface.errors import Unavailable
-from efface.items import Item
+from efface.items import Item, Kind
 from efface.net.rpc import Call
 from efface.shard import calls
 from efface.shard.catalog import BUCKETS, stamp_in
@@ -132,13 +132,19 @@ class Link:
                 self.push(calls.Change(tenant, [], extra), 16 * len(extra))
             lacking = sorted((key for key, mark in ours.items() if theirs.get(key) != mark), key=ours.__getitem__)
             differed += len(extra) + len(lacking)
-            at = 0
-            while at < len(lacking) and not replica.state.tenants[tenant].gone:
-                with replica.guard(tenant):
-                    items, used = export_batch(replica.slice(tenant), lacking[at : at + 512])
-                self.push(calls.Change(tenant, items, []), BATCH_BYTES // 2)
-                at += used
-                await self.drain()
+            # The member's door judges an artifact by its sources, so those must be right first.
+            artifacts = {key: None for key in lacking if key in heads and heads[key].kind is Kind.ARTIFACT}
+            await self._send(tenant, [key for key in lacking if key not in artifacts])
+            await self._send(tenant, list(artifacts))
         await self.drain()
         self.level = True
         return differed
+
+    async def _send(self, tenant: bytes, keys: list[bytes]) -> None:
+        replica, at = self._replica, 0
+        while at < len(keys) and not replica.state.tenants[tenant].gone:
+            with replica.guard(tenant):
+                items, used = export_batch(replica.slice(tenant), keys[at : at + 512])
+            self.push(calls.Change(tenant, items, []), BATCH_BYTES // 2)
+            at += used
+            await self.drain()
