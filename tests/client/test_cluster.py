@@ -1,6 +1,7 @@
 """The client and the worker helper against real nodes."""
 
 import logging
+import signal
 import time
 import uuid
 
@@ -141,3 +142,27 @@ def test_embedding_over_tls_goes_on_past_a_failing_job_and_logs_no_content(tmp_p
             doubter.cluster()
     assert "ValueError" in caplog.text
     assert secret not in caplog.text
+
+
+def test_calls_go_on_while_a_node_is_frozen_or_dead(tmp_path, connect):
+    with LocalCluster(tmp_path, shards=3, workers=1, stores=1, purge_interval_s=0.2) as nodes:
+        nodes.wait_healthy()
+        client = connect(nodes.client_toml)
+        client.put_tenant("t", shards=3)
+
+        def write_and_find(word):
+            records = [Record(f"{word}{number}", [word], [Chunk(word, [1, number])]) for number in range(30)]
+            assert {result.status for result in client.put_records("t", records)} == {"stored"}
+            assert all(client.get_record("t", record.id) for record in records)
+
+        write_and_find("calm")
+        nodes.signal(0, signal.SIGSTOP)
+        assert all(client.search("t", "calm").hits for _ in range(6))
+        nodes.kill(0)
+        write_and_find("storm")
+        erasing = client.erase("t", "calm")
+        assert client.search("t", "calm").hits == []
+        with pytest.raises(TimeoutError, match="1 of 1 erasures are blocked but not complete"):
+            erasing.wait(timeout_s=0.5)
+        nodes.start(0)
+        assert erasing.wait()[0].state == "complete"

@@ -186,7 +186,7 @@ async def test_a_cancelled_call_cannot_answer_the_next(node):
     [
         ({}, "give the path"),
         ({"config": "absent.toml"}, "cannot read absent.toml"),
-        ({"urls": ["node1:7400"], "token": "t"}, "not a node's URL"),
+        ({"urls": ["host:7700"], "token": "t"}, "not a node's URL"),
         ({"urls": ["http://127.0.0.1:1"], "token": "t\r\nx: y"}, "line break"),
         ({"urls": ["https://127.0.0.1:1"], "token": "t", "ca": "absent.pem"}, "cannot load the CA"),
     ],

@@ -73,7 +73,7 @@ def _trust(ca: StrPath | None) -> ssl.SSLContext:
 def _node(url: str, token: str, tls: ssl.SSLContext | None) -> Node:
     parts = urlsplit(url)
     if parts.scheme not in ("http", "https") or not parts.hostname or parts.username or parts.query or " " in url:
-        raise ValueError(f"{url!r} is not a node's URL, such as https://10.0.0.1:7400")
+        raise ValueError(f"{url!r} is not a node's URL, such as https://10.0.0.1:7700")
     secure = parts.scheme == "https"
     headers = f"host: {parts.netloc}\r\nauthorization: Bearer {token}\r\ncontent-type: application/json\r\n"
     port = parts.port or (443 if secure else 80)

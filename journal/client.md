@@ -1,0 +1,58 @@
+# The Python client
+
+## The HTTP layer
+
+A search costs the server a few hundred microseconds at most, so an ordinary HTTP library could cost the caller more than
+the cluster. `experiments/client_transports.py` measures the client's CPU for a 400-byte POST with a 2 KB reply, one at a
+time, against a canned server (two runs, AMD EPYC virtual machine):
+
+| Library | µs a call | Sync and async |
+| --- | --- | --- |
+| httpx | 709, 756; async 1,284, 2,028 | both |
+| urllib3 | 313, 313 | sync |
+| aiohttp | 273, 277 | async |
+| http.client | 178, 180 | sync |
+| a socket and httptools | 51, 56 | both |
+
+httpx was the obvious choice, being the only library with both interfaces, and cost 13 to 40 times the cheapest. We took
+sockets with httptools, which the server needs anyway. The library parses; our own part is a request line and a pool of
+connections. The price is no proxy support and no redirects, neither of which a client that talks to its own replicas needs.
+A whole `search` call, with encoding, routing and decoding ten hits, measured 43 to 158 µs against real nodes.
+
+## One implementation
+
+Every call is an `async def` that awaits only a transport. The blocking transport never suspends, so `Client` finishes a
+coroutine with one `send(None)`, with no event loop and no thread. `ParamSpec` carries the signatures over; mypy, run on
+a script outside the repository, saw the reply types and caught a mistyped keyword. Not built: generating the sync source
+from the async one (two copies to keep in step), and a loop in a background thread (two thread switches a call).
+
+## Routing
+
+The client follows a tenant's route only to URLs that it was configured with. Following whatever the cluster names would
+find new nodes unasked, but behind a load balancer those addresses are unreachable, and each would cost a time-out. A route
+is fetched after a tenant's eighth call, because for a rarely used tenant the look-up costs more than the hop it saves.
+
+## Retrying a batch
+
+Sending again only the `unavailable` items has a trap: if a batch writes one id twice and only the first write is
+repeated, the old content wins. So a batch ends where an id repeats.
+
+## Waiting for many erasures
+
+Asking for each of 100,000 erasures on every poll would load the node that is trying to finish them. The count of open
+erasures is cheap, but other callers' erasures are in it too. So a poll asks only for the oldest open one, and when that
+is complete, reads the list of complete ones in pages of up to 5,000. An erasure counts only when its own id was seen
+complete. Previewing, erasing and awaiting 100,000 people took 4.5 to 8.9 s of client CPU in all.
+
+## Large inputs
+
+The figures are in [the client's page](../docs/client.md#speed). The importer's reading and encoding alone take 13 µs a
+row for JSON Lines and 18 µs for CSV, and a profile shows no function above 12%. With four batches in flight a first
+import of a million rows waits for the one store process that holds the tenant (45 s, against 22 to 25 s of client CPU),
+so the parser was left as it is. Completing the 100,000 erasures took 53 to 199 s in three runs, nearly all of it in that
+store process. In a sample of it, the largest single cost was verification's walk over the tenant's index.
+
+## The example's model
+
+The example runs all-MiniLM-L6-v2 through ONNX Runtime. That extra is about 93 MB installed and needs no PyTorch. The
+first draft used the `tokenizers` calls from before its version 1.0 and failed at once, which is why a test runs the example.

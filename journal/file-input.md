@@ -1,0 +1,47 @@
+# Reading users' files
+
+An erasure cannot be undone, and a person who is skipped gets no second chance to be noticed. Lists come from spreadsheets,
+which change separators, add titles and rewrite anything that looks like a number. Tickets have the mirror problem: a
+subject that is misread on import puts the record beyond that person's erasure.
+
+## Finding the table
+
+`csv.Sniffer` (not tried) guesses the separator from the data, and a one-column list of `Doe, Jo` or a title with a comma gives it
+nothing sound to go on. We know the heading that we need, so the header is the first row that has it, and the separator
+is the one that makes it so. With no such row the command stops and lists the headings that it saw. Decoding is one call:
+UTF-8, or what `--encoding` says.
+
+The importer's default column is `subjects`, not `subject`. In a helpdesk export `Subject` is the ticket's title, and taking
+it would import every ticket without error and attach it to nobody.
+
+## Doubts that only the cluster can settle
+
+Text above the header is usually a title, but sorting a sheet with its header selected puts people there. Spaces around
+an id are usually noise, but ids are compared byte for byte. A quoted cell of several lines is usually a note, but two stray
+quotes make a valid cell of the rows between them. Refusing all three would turn away ordinary files, and accepting them
+would skip people. So the other reading is looked up with the preview call, and the file is refused only if that reading
+names someone too.
+
+## Ids that match nothing
+
+The API blocks them, since data may be on its way. For a typed or listed id, that default is wrong twice over: the real
+person stays, and whoever gets that id later is blocked for ever. A warning does not help a script. So `--yes` stops,
+with nothing erased, unless `--allow-unmatched` is given, and even then a cell that looks like two ids, a remark or a
+reformatted number stops it.
+
+## Trial with re-saved files
+
+Four samples were rewritten in 180 ways, as spreadsheets, Windows and people save and type them, and put through the readers.
+
+| Sample | Variants | As the clean file | The rest |
+| --- | --- | --- | --- |
+| list of addresses | 52 | 49 | 3 stopped with the cause |
+| list of numeric ids, one column | 32 | 18 | 13 stopped with the line or the cause; 1 below |
+| tickets, CSV | 53 | 39 | 4 stopped; 10 had other text or no rows, and were read as written |
+| tickets, JSON Lines | 43 | 25 | 5 stopped; 13 had other text or no rows, and were read as written |
+
+It found two faults, both fixed. A failure to *print* non-ASCII text was reported as the file's encoding being wrong. A
+JSON array was refused with a parser's words, where it now names the command that converts it.
+
+Two cases cannot be seen in a file. In a one-column list, a cell that was emptied is a blank row. And `00123` saved as
+`123` is caught only because it matches nothing; if both people exist, the wrong one is previewed.
