@@ -15,7 +15,7 @@ PORT = 29000
 ETCD_PORTS = f"{PORT + 1}-{PORT + 2}"
 PEER_PORTS = f"{PORT + 3}-{PORT + 49}"
 _NEW_MOUNTS, _NEW_NETWORK = 0x00020000, 0x40000000
-_ROUTER = "10.77.0.254"
+_ROUTER = "192.0.2.254"
 
 
 def run(*command: object, stdin: str = "") -> None:
@@ -35,7 +35,7 @@ def obstacle() -> str | None:
 
 
 def host(node: int) -> str:
-    return f"10.77.0.{node + 1}"
+    return f"192.0.2.{node + 1}"
 
 
 class Sandbox:
