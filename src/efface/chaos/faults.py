@@ -285,7 +285,7 @@ FAULTS = {
         Fault(power_loss_all, 3, "all", "file system"),
         Fault(pause, 10),
         Fault(pause_child, 8),
-        Fault(pause_etcd_leader, 5, needs="leader"),
+        Fault(pause_etcd_leader, 5),
         Fault(partition, 8, needs="network"),
         Fault(partition_one_way, 6, needs="network"),
         Fault(partition_one_link, 5, needs="network"),

@@ -1,9 +1,11 @@
 """A throw-away cluster whose nodes can be harmed, started only through `efface init` and `efface node`."""
 
 import contextlib
+import http.client
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import tempfile
 import time
@@ -46,8 +48,8 @@ class Lab:
             (self.folder / "clocks" / "sitecustomize.py").write_text(_SLEEP)
             if not self._faketime:
                 self.lacks["clock"] = "needs libfaketime"
-            self.addresses = self._wire()
-            options = [f"--node={address}" for address in self.addresses]
+            self._addresses = self._wire()
+            options = [f"--node={address}" for address in self._addresses]
             options += [f"--set={key}={value}" for key, value in self._asked_settings.items()]
             sandbox.run(*self._efface, "init", self.client_toml.parent, *options)
             written = tomllib.loads((self._node_folder(0) / "node.toml").read_text())
@@ -136,6 +138,19 @@ class Lab:
             return psutil.Process(self._processes[node].pid).children(recursive=True)
         except psutil.NoSuchProcess:
             return []
+
+    def etcd_leader(self, nodes: list[int]) -> int | None:
+        """Asks each node's etcd, with the certificate that `efface init` made for that node."""
+        for node in nodes:
+            folder, (host, _, port) = self._node_folder(node), self._addresses[node].rpartition(":")
+            context = ssl.create_default_context(cafile=folder / "ca.pem")
+            context.load_cert_chain(folder / "node.pem", folder / "node.key")
+            connection = http.client.HTTPSConnection(host, int(port) + 1, timeout=1, context=context)
+            with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+                connection.request("GET", "/metrics")
+                if b"\netcd_server_is_leader 1" in connection.getresponse().read():
+                    return node
+        return None
 
     def exit_code(self, node: int) -> int | None:
         """Not None if a node that should be running has ended."""

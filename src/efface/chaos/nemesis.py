@@ -5,10 +5,8 @@ healthy cluster, and the next round waits until it is healthy again.
 """
 
 import asyncio
-import contextlib
 import random
 import time
-import urllib.request
 from collections.abc import Callable
 
 from efface.chaos.faults import FAULTS, Scene
@@ -27,8 +25,6 @@ def left_out(lab: Lab, wanted: list[str]) -> dict[str, str]:
     lacks = dict(lab.lacks)
     if len(lab.nodes) < 5 or not lab.settings["encrypt"]:
         lacks["spare node"] = "needs five nodes, and encryption"
-    if lab.settings["tls"]:
-        lacks["leader"] = "needs tls=false to ask etcd who leads"
     return {name: lacks[FAULTS[name].needs] for name in wanted if FAULTS[name].needs in lacks}
 
 
@@ -39,6 +35,7 @@ class Nemesis:
         self.up = list(lab.nodes)
         self._lab, self._load, self._nodes, self._recorder, self._say = lab, load, nodes, recorder, say
         self._rng = random.Random(seed)
+        self._drawn: set[str] = set()
         self._scanned_at = time.monotonic()
 
     async def run(self, names: list[str], seconds: float) -> None:
@@ -53,14 +50,17 @@ class Nemesis:
 
     def _draw(self, names: list[str]) -> list[str]:
         room = (len(self._lab.nodes) - 1) // 2 - (len(self._lab.nodes) - len(self.up))
+        # Kinds that have yet to come are favoured, so that a run of a few minutes has nearly all of them.
+        weights = [FAULTS[name].weight + 10 * (name not in self._drawn) for name in names]
         drawn: list[str] = []
-        for name in self._rng.choices(names, [FAULTS[name].weight for name in names], k=4) if names else []:
+        for name in self._rng.choices(names, weights, k=4) if names else []:
             harms = FAULTS[name].harms
             cost = {"none": 0, "one": 1, "all": max(1, room)}[harms]
             is_first = all(FAULTS[earlier].harms == "none" for earlier in drawn)
             if cost <= room and (harms != "all" or is_first) and (name not in drawn or _can_repeat(name)):
                 drawn.append(name)
                 room -= cost
+        self._drawn.update(drawn)
         return drawn
 
     async def _round(self, names: list[str]) -> bool:
@@ -71,7 +71,10 @@ class Nemesis:
             await self.scan()
         free = self._rng.sample(self.up, len(self.up))
         victims = {}
-        if "pause_etcd_leader" in names and (leader := await asyncio.to_thread(self._etcd_leader)) is not None:
+        if (
+            "pause_etcd_leader" in names
+            and (leader := await asyncio.to_thread(self._lab.etcd_leader, self.up)) is not None
+        ):
             victims["pause_etcd_leader"] = free.pop(free.index(leader))
         scenes = [
             Scene(
@@ -117,18 +120,6 @@ class Nemesis:
         found = await asyncio.to_thread(self._lab.scan, self.up)
         self._scanned_at = time.monotonic()
         self._recorder.note(Event("scan", "", start, self._scanned_at, self.up, found=found))
-
-    def _etcd_leader(self) -> int | None:
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for node in self.up:
-            host, _, port = self._lab.addresses[node].rpartition(":")
-            with (
-                contextlib.suppress(OSError),
-                direct.open(f"http://{host}:{int(port) + 1}/metrics", timeout=1) as reply,
-            ):
-                if b"\netcd_server_is_leader 1" in reply.read():
-                    return node
-        return None
 
     async def _watch_for_exits(self) -> None:
         while True:
