@@ -32,7 +32,7 @@ LOOKS_A_CALL = 256
 @dataclass
 class Lease:
     job: JobId
-    stamp: int  # of the item that waits
+    stamp: int  # of the item that waits, and then of the result
     expires_s: float = 0.0
     draft: ArtifactDraft | None = None  # None for an embedding
     versions: dict[bytes, int] = field(default_factory=dict)  # of parent records
@@ -187,6 +187,12 @@ class Jobs:
         abroad = Abroad()
         if lease.draft and not lease.outcome and not just_leased:
             await abroad.ask(primary, ticket.tenant, lease.draft.records)
+        if lease.outcome == "stored":  # a repeat, which must not call stored what has gone since
+            catalog = primary.slice(ticket.tenant).catalog
+            head = catalog.heads.get(lease.job[1])
+            if head and catalog.is_dead(head):
+                return "erased"
+            return "stored" if head and head.stamp == lease.stamp else "expired"
         if lease.outcome:
             return lease.outcome
         if abroad.unreachable:
@@ -199,11 +205,12 @@ class Jobs:
             return outcome
         try:
             with primary.replica.guard(ticket.tenant):
-                primary.put(held, [self._result(held, lease, outputs)])
+                result = self._result(held, lease, outputs)
+                primary.put(held, [result])
         except Unavailable:
             lease.outcome = "expired"
             raise
-        lease.draft, lease.versions, lease.stamps = None, {}, {}
+        lease.stamp, lease.draft, lease.versions, lease.stamps = result.head.stamp, None, {}, {}
         return outcome
 
     def _judge(self, held: Slice, lease: Lease, abroad: Abroad) -> JobStatus:

@@ -1,0 +1,61 @@
+"""The rules that make a late or repeated command harmless."""
+
+import pytest
+
+from efface.config.settings import Member
+from efface.control import commands as c
+from efface.control.state import ClusterState
+
+NODES = ("n1", "n2", "n3")
+
+
+def apply(state, *commands):
+    for command in commands:
+        state.position += 1
+        state.apply(command)
+    return state
+
+
+@pytest.fixture
+def state():
+    found = c.Found([Member(name, "127.0.0.1", 7000) for name in NODES], list(NODES), 1, b"admin")
+    deals = [c.Deal(f"node/{name}/1", 0, NODES, 2, (b"1", b"2", b"3")) for name in NODES]
+    return apply(ClusterState(), found, *(c.Restarted(name, 1, False) for name in NODES), *deals)
+
+
+def test_a_state_survives_its_encoding(state):
+    apply(state, c.PutTenant(b"t", b"sealed", 1, 8), c.Revoke("n3", 1))
+    assert ClusterState.decode(state.encode()) == state
+
+
+def test_a_change_of_members_from_an_old_view_does_nothing(state):
+    first, late = c.Configure(0, 0, "n2", ("n2", "n3"), (), ()), c.Configure(0, 0, "n1", ("n1", "n2"), (), ())
+    shard = apply(state, first, late).shards[0]
+    assert (shard.primary, shard.in_sync, shard.term) == ("n2", ("n2", "n3"), 1)
+    assert shard.holders == NODES
+
+
+def test_an_old_disk_neither_leads_nor_answers(state):
+    shard = apply(state, c.Restarted("n1", 2, True)).shards[0]
+    assert (shard.primary, shard.trusted, shard.term) == ("n2", ("n2", "n3"), 1)
+
+
+def test_a_revoked_node_is_a_custodian_until_a_majority_has_destroyed_its_key(state):
+    apply(state, c.Revoke("n3", 1))
+    apply(state, c.Swept("n1", state.position), c.Swept("n2", state.position - 1), c.Rejoin("n3", 1))
+    assert "n3" in state.shards[0].holders and state.nodes["n3"].state == "revoked"
+    apply(state, c.Swept("n2", state.position))
+    assert state.shards[0].holders == ("n1", "n2")
+    apply(state, c.Deal("node/n3/1", state.dealings["node/n3/1"].position, NODES, 2, (b"", b"", b"")))
+    assert not state.dealings["node/n3/1"].keepers
+
+
+def test_no_key_is_destroyed_while_it_guards_one_of_the_last_two_copies(state):
+    apply(state, c.Configure(0, 0, "n1", ("n1", "n3"), (), ()), c.Revoke("n3", 1))
+    assert state.nodes["n3"].state == "active"
+
+
+def test_a_removed_token_stays_removed_and_the_last_admin_stays(state):
+    add = c.AddToken("reader", b"hash", "read", None, "admin")
+    apply(state, add, c.RemoveToken("reader", "admin"), add, c.RemoveToken("admin", "admin"))
+    assert [token.id for token in state.tokens.values()] == ["admin"]

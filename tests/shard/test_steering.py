@@ -1,0 +1,37 @@
+import pytest
+
+from efface.control.model import Shard
+from efface.shard.steering import heirs, steer
+
+
+def shard(in_sync, joining="", suspect="", wanted="abc"):
+    members = tuple(in_sync + joining)
+    return Shard(7, 1, "a", tuple(in_sync), tuple(joining), tuple(suspect), members, tuple(wanted))
+
+
+@pytest.mark.parametrize(
+    ("before", "min_disks", "silent", "level", "available", "after"),
+    [
+        pytest.param(shard("abc"), 2, "", "abc", "", None, id="calm"),
+        pytest.param(shard("abc"), 2, "c", "abc", "", "a ab  ", id="a silent backup is dropped"),
+        pytest.param(shard("ab"), 2, "b", "ab", "", None, id="the second whole copy is never dropped"),
+        pytest.param(shard("ab"), 2, "b", "ab", "c", "a ab c ", id="until another has joined"),
+        pytest.param(shard("ab", "c"), 2, "b", "abc", "", "a ac  ", id="and caught up"),
+        pytest.param(shard("abc"), 3, "c", "abc", "de", "a ab d ", id="one spare takes new writes at once"),
+        pytest.param(shard("abd", "c"), 3, "", "abcd", "", "a abc  ", id="and goes when the wanted one is back"),
+        pytest.param(shard("abc", suspect="b"), 2, "", "ac", "", None, id="a suspect stays one until it is level"),
+        pytest.param(shard("abc", suspect="b"), 2, "", "abc", "", "a abc  ", id="and is then trusted"),
+        pytest.param(shard("abc", suspect="abc"), 2, "c", "", "", None, id="with none trusted, all are needed"),
+        pytest.param(shard("abc", wanted="bac"), 2, "", "abc", "", "b abc  ", id="the wanted primary takes over"),
+    ],
+)
+def test_steering(before, min_disks, silent, level, available, after):
+    change = steer(0, before, "a", min_disks, silent, level, available)
+    parts = change and (change.primary, change.in_sync, change.joining, change.suspect)
+    assert (parts and " ".join("".join(sorted(part)) for part in parts)) == after
+    assert change is None or change.epoch == before.epoch
+
+
+def test_only_a_trusted_replica_may_take_over():
+    assert heirs(shard("abc", "d", suspect="b")) == ["c"]
+    assert heirs(shard("abc", suspect="abc")) == ["b", "c"]
