@@ -1,6 +1,6 @@
 """Times every call other than search, on a small cluster and on one with ten times the data. Answers are checked.
 
-    python benchmarks/calls.py [--chunks 200000] [--dim 64]
+    python benchmarks/calls.py [--chunks 100000] [--dim 64]
 
 The data is the reference workload, and the calls go to its largest tenant, one at a time.
 """
@@ -174,7 +174,7 @@ async def time_all(cluster: LocalCluster, workload: Workload) -> dict[str, str]:
 
 
 @click.command(help=__doc__)
-@click.option("--chunks", type=click.IntRange(40_000), default=200_000, help="Of the small cluster.")
+@click.option("--chunks", type=click.IntRange(40_000), default=100_000, help="Of the small cluster.")
 @click.option("--dim", default=64)
 def main(chunks: int, dim: int) -> None:
     columns = []
