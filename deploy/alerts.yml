@@ -1,0 +1,56 @@
+# Example Prometheus rules. Scrape /metrics of every node, with a token of the role `audit`.
+groups:
+  - name: efface
+    rules:
+      - alert: EffaceLeak
+        expr: increase(efface_probe_leaks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The probe read an erased canary on {{ $labels.instance }}."}
+      - alert: EffaceErasureAtRisk
+        expr: max(efface_erasures_at_risk) > 0
+        labels: {severity: critical}
+        annotations: {summary: "An erasure has been open for 6 of its 24 hours."}
+      - alert: EffaceNoMajority
+        expr: rate(efface_freshness_failures_total[2m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot reach a majority of the control nodes."}
+      - alert: EffaceErasureSlow
+        expr: max(efface_oldest_open_erasure_seconds) > 5400
+        labels: {severity: warning}
+        annotations: {summary: "An erasure is still open after the time in which an absent node is revoked."}
+      - alert: EffaceUnhealthy
+        expr: min(efface_cluster_healthy) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A shard lacks a replica in sync, or a keeper its shares."}
+      - alert: EffaceLeftovers
+        expr: increase(efface_leftovers_found_total[1h]) > 0 or increase(efface_corruption_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found and repaired bytes that should not be there."}
+      - alert: EffaceDiskErrors
+        expr: increase(efface_disk_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full or failing."}
+      - alert: EffacePartialSearches
+        expr: rate(efface_omitted_shards_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Searches on {{ $labels.instance }} are leaving out shards."}
+      - alert: EffaceGateLag
+        expr: min_over_time(efface_gate_lag_entries[2m]) > 10
+        labels: {severity: warning}
+        annotations: {summary: "A store process on {{ $labels.instance }} is behind the erasure log."}
+      - alert: EffaceBacklog
+        expr: efface_oldest_job_seconds > 3600
+        labels: {severity: warning}
+        annotations: {summary: "A job has waited an hour for a worker."}
+      - alert: EffaceProbeBlind
+        expr: increase(efface_probe_living_total[30m]) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The probe on {{ $labels.instance }} finds no living canary, so it could miss a leak."}
+      - alert: EffaceSnapshotOld
+        expr: max(efface_snapshot_age_seconds) > 2 * 86400 or increase(efface_snapshots_failed_total[1d]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Snapshots are failing or overdue."}
