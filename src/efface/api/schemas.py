@@ -103,11 +103,14 @@ class TenantSettings(Request):
 
 
 class TenantInfo(Reply):
-    """`urls` are the nodes best asked for this tenant. `dim` is null until its first vector."""
+    """`urls` are the nodes best asked for this tenant. `dim` is null until its first vector.
+
+    `spreading`: its records are still being moved to shards that it has been given."""
 
     shards: int
     dim: int | None
     urls: list[str]
+    spreading: bool = False
 
 
 class Chunk(Request):
@@ -575,10 +578,13 @@ class Tokens(Reply):
 
 
 class NewNode(Request):
+    """The node that it `replaces` is removed once this one has started."""
+
     name: Annotated[str, Meta(pattern=r"^[a-z][a-z0-9-]*$", max_length=63)]
     host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*$", max_length=253)]
     port: Annotated[int, Meta(ge=1, le=65535 - 49)]
     zone: Annotated[str, Meta(max_length=63)] = ""
+    replaces: Annotated[str, Meta(max_length=63)] = ""
 
 
 class Node(Reply):
@@ -587,12 +593,17 @@ class Node(Reply):
     url: str
     zone: str
     control: bool
+    replicas: int = 0  # in sync
+    wanted: int = 0
 
 
 class Cluster(Reply):
-    """`healthy`: every shard has all its replicas in sync. `problems` says in words what is amiss."""
+    """`healthy`: every shard has all its replicas in sync. `problems` says in words what is amiss.
+
+    `changes` says what is being moved; the cluster can be healthy meanwhile."""
 
     nodes: list[Node]
     shards: int
     healthy: bool
     problems: list[str] = []
+    changes: list[str] = []

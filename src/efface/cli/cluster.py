@@ -11,7 +11,7 @@ from efface.config.settings import ConfigError, load, parse_settings
 DEFAULT_NODES = 3
 DEFAULT_PORT = 7700
 
-_folder = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+folder_argument = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
 _shards = click.option("--shards", type=int, help=f"Shards in the cluster.  [default: {layout.DEFAULT_SHARDS}]")
 _settings = click.option(
     "--set", "pairs", metavar="KEY=VALUE", multiple=True, help="A setting; see docs/configuration.md. Repeatable."
@@ -19,7 +19,7 @@ _settings = click.option(
 
 
 @click.command()
-@_folder
+@folder_argument
 @click.option(
     "--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, required=True, help="Once for each node."
 )
@@ -34,7 +34,7 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
 
 
 @click.command()
-@_folder
+@folder_argument
 @click.option("--data", type=click.Path(file_okay=False, path_type=Path), help="Its state.  [default: DIR/data]")
 @click.option(
     "--trust-disk",
@@ -53,7 +53,7 @@ def node(folder: Path, data: Path | None, trust_disk: bool, parent: int | None) 
 
 
 @click.command()
-@_folder
+@folder_argument
 @click.option("--nodes", type=click.IntRange(1, 99), help=f"Nodes in a new cluster.  [default: {DEFAULT_NODES}]")
 @click.option(
     "--port", type=int, help=f"The first node's port; the others follow at 50 apart.  [default: {DEFAULT_PORT}]"
@@ -84,7 +84,7 @@ def cluster() -> None:
 
 
 @cluster.command("rotate-certs")
-@_folder
+@folder_argument
 def rotate_certs(folder: Path) -> None:
     """Give every node in DIR a new TLS key and certificate."""
     for config in layout.load_nodes(folder):

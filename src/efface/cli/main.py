@@ -16,7 +16,7 @@ COMMANDS = {
     "up": "efface.cli.cluster:up",
     "restore": "efface.cli.restore:restore",
     "verify": "efface.cli.verify:verify",
-    "cluster": "efface.cli.cluster:cluster",
+    "cluster": "efface.cli.membership:cluster",
     "demo": "efface.cli.demo:demo",
     "import": "efface.cli.importing:import_file",
     "search": "efface.cli.search:search",

@@ -22,10 +22,12 @@ def status(client: Client, as_json: bool) -> None:
     """Show the nodes, their health and the open erasures. Exits with 5 unless the cluster is healthy."""
     cluster = client.cluster()
     if not as_json:
-        rows = [(n.name, n.state, n.url, n.zone or None, "yes" if n.control else "no") for n in cluster.nodes]
-        click.echo(table(["NODE", "STATE", "URL", "ZONE", "CONTROL"], rows))
+        rows = [
+            (n.name, n.state, n.url, n.zone or None, "yes" if n.control else "no", n.replicas) for n in cluster.nodes
+        ]
+        click.echo(table(["NODE", "STATE", "URL", "ZONE", "CONTROL", "REPLICAS"], rows))
         say(f"{counted(cluster.shards, 'shard')}, {'healthy' if cluster.healthy else 'not healthy'}.")
-        for problem in cluster.problems:
+        for problem in cluster.problems + cluster.changes:
             say(f"  {problem}")
     open_erasures = None
     try:

@@ -2,7 +2,8 @@
 
 import functools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,24 @@ encoding_option = click.option(
 )
 
 
+@contextmanager
+def connected(config: Path, retry_s: float = RETRY_S) -> Iterator[Client]:
+    """A client, whose failures end the command with the right exit code."""
+    try:
+        client = Client(config, token=os.environ.get(TOKEN_VARIABLE), retry_s=retry_s)
+    except ValueError as error:
+        raise Stop(Exit.BAD_INPUT, str(error), "Name the cluster with --config or EFFACE_CONFIG.") from error
+    try:
+        with client:
+            yield client
+    except Refused as refusal:
+        raise Stop(Exit.FAILED, f"{refusal.message} ({refusal.status} {refusal.code})") from refusal
+    except Unavailable as error:
+        raise Stop(Exit.UNAVAILABLE, str(error), "It is safe to run the command again.") from error
+    except UnicodeEncodeError as error:
+        raise Stop(Exit.BAD_INPUT, f"some text cannot be written as {error.encoding}: {error.reason}") from error
+
+
 def with_client(command: Callable[..., None]) -> Callable[..., None]:
     """Adds --config and --retry, and calls the command with a client as its first argument."""
 
@@ -73,19 +92,8 @@ def with_client(command: Callable[..., None]) -> Callable[..., None]:
     )
     @functools.wraps(command)
     def run(config: Path, retry_s: float, **arguments: Any) -> None:
-        try:
-            client = Client(config, token=os.environ.get(TOKEN_VARIABLE), retry_s=retry_s)
-        except ValueError as error:
-            raise Stop(Exit.BAD_INPUT, str(error), "Name the cluster with --config or EFFACE_CONFIG.") from error
-        try:
-            with client:
-                command(client, **arguments)
-        except Refused as refusal:
-            raise Stop(Exit.FAILED, f"{refusal.message} ({refusal.status} {refusal.code})") from refusal
-        except Unavailable as error:
-            raise Stop(Exit.UNAVAILABLE, str(error), "It is safe to run the command again.") from error
-        except UnicodeEncodeError as error:
-            raise Stop(Exit.BAD_INPUT, f"some text cannot be written as {error.encoding}: {error.reason}") from error
+        with connected(config, retry_s) as client:
+            command(client, **arguments)
 
     return run
 

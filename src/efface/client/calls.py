@@ -246,6 +246,14 @@ class AsyncClient:
         """The nodes and their health."""
         return await self._session.call(b"GET", "/v1/cluster", schemas.Cluster, patience_s=READ_PATIENCE_S)
 
+    async def add_node(self, node: schemas.NewNode) -> None:
+        """Admits a node. `efface cluster add` also writes the folder that it needs."""
+        await self._session.call(b"POST", "/v1/cluster/nodes", dict, encode(node))
+
+    async def remove_node(self, name: str) -> None:
+        """Begins to move a node's replicas away. It is then revoked, and stops."""
+        await self._session.call(b"DELETE", f"/v1/cluster/nodes/{segment(name)}", dict)
+
     async def create_snapshot(self, *, wait: bool = True) -> schemas.Snapshot:
         """Takes a snapshot. With `wait`, the state of the one returned is `ready` or `failed`."""
         started = await self._session.call(b"POST", "/v1/snapshots", schemas.SnapshotStarted, b"{}")

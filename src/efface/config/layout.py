@@ -30,6 +30,7 @@ from efface.config.settings import (
 )
 
 CLIENT_FILE = "client.toml"
+REMOVED_FILE = "removed.txt"
 DEFAULT_SHARDS = 8
 
 
@@ -111,24 +112,46 @@ def init_cluster(
     return configs
 
 
-def add_node(root: Path, address: str) -> NodeConfig:
-    """Writes the folder of one more node, with the next name. The running cluster still has to be told of it."""
+def add_node(root: Path, address: str, control: Sequence[Member] = ()) -> NodeConfig:
+    """Writes the folder of one more node, with the next name. The running cluster still has to be told of it.
+
+    The node finds the cluster through its present `control` nodes, or else through those that founded it.
+    """
     nodes = load_nodes(root)
     template = nodes[0]
-    known = {member.name: member for member in (*template.founders, *(node.me for node in nodes))}
-    member = parse_member(f"n{max(int(name[1:]) for name in known) + 1}", address)
+    if control:
+        template = msgspec.structs.replace(template, founders=list(control), control=[one.name for one in control])
+    known = [*template.founders, *(node.me for node in nodes)]
+    names = [*(member.name for member in known), *_removed(root)]
+    member = parse_member(f"n{max(int(name[1:]) for name in names if name[1:].isdecimal()) + 1}", address)
     _check_ports([*(node.me for node in nodes), member])
-    if not template.settings.tls and not member.is_loopback and all(one.is_loopback for one in known.values()):
+    if not template.settings.tls and not member.is_loopback and all(one.is_loopback for one in known):
         raise ConfigError(f"this cluster runs on loopback without TLS, so a node at {member.host} cannot join it")
     return _write_node(template.folder.parent, template, member)
 
 
+def mark_removed(root: Path, name: str) -> None:
+    """The node's folder stays, since it may still be running from it. Its name is never used again."""
+    write_file(root / REMOVED_FILE, "".join(f"{one}\n" for one in sorted({*_removed(root), name})).encode())
+
+
+def set_urls(root: Path, urls: Sequence[str]) -> None:
+    client = msgspec.toml.decode((root / CLIENT_FILE).read_text("utf-8-sig"))
+    write_file(root / CLIENT_FILE, msgspec.toml.encode(client | {"urls": list(dict.fromkeys(urls))}), secret=True)
+
+
 def load_nodes(root: Path) -> list[NodeConfig]:
-    """Every node that has a folder under `root`, in order."""
+    """Every node that has a folder under `root` and has not been removed, in order."""
+    removed = _removed(root)
     folders = [path.parent for path in root.glob(f"n*/{NODE_FILE}") if path.parent.name[1:].isdecimal()]
+    folders = [folder for folder in folders if folder.name not in removed]
     if not folders:
         raise ConfigError(f"{root} holds no node folders: give the folder that `efface init` wrote")
     return [load(folder) for folder in sorted(folders, key=lambda folder: int(folder.name[1:]))]
+
+
+def _removed(root: Path) -> list[str]:
+    return (root / REMOVED_FILE).read_text().split() if (root / REMOVED_FILE).exists() else []
 
 
 def loopback_addresses(first_port: int, count: int) -> list[str]:

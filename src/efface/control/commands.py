@@ -158,6 +158,7 @@ class Stopping(Base):
 class AddNode(Base):
     member: Member
     by: str
+    replaces: str = ""  # a node to retire when this one first starts
 
 
 class Retire(Base):

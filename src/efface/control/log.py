@@ -165,7 +165,7 @@ class Log:
             raise Overloaded("too many changes wait for the control log")
         done: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self._queue.append((commands, done))
-        if isinstance(commands[0], c.Erase):
+        if commands and isinstance(commands[0], c.Erase):
             self._erasures_came_s.append(now_s())
         self._queued.notify()
         try:

@@ -23,8 +23,10 @@ class Node(Struct):
     incarnation: int = 1  # rises when a revoked node comes back
     boot: int = 0  # of its latest start; 0 before the first
     started: bool = True  # false for an added node until it first runs
+    replaces: str = ""
     leaving: bool = False
     revoked_at: int = 0  # a position
+    stopping: bool = False  # it has handed over its shards, until its next start
 
     @property
     def state(self) -> Literal["active", "leaving", "revoked", "removed"]:
@@ -59,18 +61,42 @@ class Shard(Struct, frozen=True):
         return tuple(node for node in self.in_sync if node not in self.suspect) if self.suspect else self.in_sync
 
 
+class Move(Struct, array_like=True, frozen=True):
+    """Some slots of a tenant on their way to another shard. No record in them is written meanwhile."""
+
+    first: int
+    end: int
+    source: int
+    target: int
+
+    def covers(self, record: bytes) -> bool:
+        return self.first <= slot_of(record) < self.end
+
+
 class Tenant(Struct, array_like=True, gc=False):
     sealed_name: bytes
     shards: tuple[int, ...] = ()  # none until its first write; the first one holds all its artifacts
     starts: tuple[int, ...] = ()  # the first slot of each range of record keys
     owners: tuple[int, ...] = ()  # the shard of each range
     dim: int = 0
-    shaped_at: int = 0  # the position at which its shards or dim last changed
+    shaped_at: int = 0  # the position at which its shards or dim last changed, or a move began or ended
     erased_at: int = 0  # the position of its latest tombstone
     gone: bool = False
+    move: Move | None = None
+    flipped_at: int = 0  # the position at which a range last changed its owner
+    least_term: int = 0  # of new versions, so that a range's new owner repeats none that its old one gave out
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
+
+    @property
+    def has_flipped(self) -> bool:
+        """Whether the range that is being moved belongs to its target already."""
+        return self.move is not None and self.owners[bisect_right(self.starts, self.move.first) - 1] == self.move.target
+
+    def writer_of(self, record: bytes) -> int | None:
+        """The shard that may change this record now: none while it is being moved."""
+        return None if self.move and self.move.covers(record) else self.shard_of(record)
 
 
 class Token(Struct, frozen=True):

@@ -60,7 +60,7 @@ def first_placement(members: Sequence[Member], shards: int) -> list[tuple[str, .
 
 
 def _numbered_across_stores(placement: list[tuple[str, ...]]) -> list[tuple[str, ...]]:
-    """A shard runs in store `number % stores`, so nodes that simply took turns could leave some of their stores idle."""
+    """A shard runs in store `number % stores`, so nodes that took turns could leave some of their stores idle."""
     crowding: Counter[tuple[str, int, int]] = Counter()
     numbered: list[tuple[str, ...]] = []
 

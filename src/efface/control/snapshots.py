@@ -16,6 +16,7 @@ class Snapshot(Struct):
     scheduled: bool
     state: Literal["running", "ready", "failed"] = "running"
     detail: str = ""
+    ranges: dict[bytes, tuple[tuple[int, ...], tuple[int, ...]]] = {}  # starts and owners of tenants moved since
 
 
 class Rebuild(Struct):
@@ -54,6 +55,10 @@ class Snapshots(Struct):
     def in_use(self, snapshot: str) -> bool:
         operation = self.rebuilding
         return snapshot == self.restoring or (operation is not None and self.rebuilds[operation].snapshot == snapshot)
+
+    def predates_move(self, tenant: bytes) -> bool:
+        """Whether a snapshot may hold one of the tenant's records under a shard that no longer owns it."""
+        return any(tenant in snapshot.ranges for snapshot in self.by_id.values())
 
     def apply(self, command: c.SnapshotCommand) -> None:
         match command:

@@ -9,7 +9,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.control import commands as c
-from efface.control.model import SLOTS, Dealing, Node, Obsolete, Shard, Tenant, Token, majority
+from efface.control import ranges
+from efface.control.model import Dealing, Node, Obsolete, Shard, Tenant, Token, majority
 from efface.control.placement import first_placement
 from efface.control.snapshots import CUSTODIAN, Snapshots
 
@@ -29,6 +30,8 @@ class ClusterState(Struct):
     last_term: int = 0
     tenants: dict[bytes, Tenant] = {}
     next_shard: int = 0
+    avoided_shards: tuple[int, ...] = ()
+    spreading: dict[bytes, None] = {}  # the tenants that have ranges to move
     tokens: dict[bytes, Token] = {}  # by the hash of their text
     removed_tokens: list[str] = []
     dealings: dict[str, Dealing] = {}
@@ -65,8 +68,9 @@ class ClusterState(Struct):
             return False
         if name in self.control and len(self.keepers) - 1 < majority(len(self.control)):
             return False
-        for dealing in self.dealings.values():
-            if sum(other != name and self.usable(other) for other in dealing.keepers) < dealing.threshold:
+        for secret, dealing in self.dealings.items():
+            left = sum(other != name and self.usable(other) for other in dealing.keepers)
+            if left < dealing.threshold and secret != self.nodes[name].secret:
                 return False
         needed = min(2, self.min_disks)
         return all(
@@ -79,7 +83,9 @@ class ClusterState(Struct):
             case c.Erase():
                 tenant = self._tenant(command.tenant, command.sealed_name)
                 tenant.erased_at = self.position
-                tenant.gone |= _EVERYTHING in command.kinds
+                if _EVERYTHING in command.kinds:
+                    tenant.gone, tenant.move = True, None
+                    self.spreading.pop(command.tenant, None)
             case c.PutTenant():
                 self._put_tenant(command)
             case c.Found() if not self.shards:
@@ -87,7 +93,9 @@ class ClusterState(Struct):
             case c.Configure():
                 self._configure(command)
             case c.Suspect():
-                self._unsettle(command.node, [command.shard], suspect=True)
+                # A replica with every acknowledged write steps aside only if two others have them too.
+                spared = len(self.shards[command.shard].trusted) > 2
+                self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release():
@@ -97,7 +105,7 @@ class ClusterState(Struct):
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
             case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
-                self.nodes[command.member.name] = Node(command.member, started=False)
+                self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
             case c.Retire() if command.node in self.nodes:
                 self.nodes[command.node].leaving = True
             case c.Revoke() if self.can_revoke(command.node):
@@ -117,6 +125,14 @@ class ClusterState(Struct):
                 self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
             case c.RemoveToken():
                 self._remove_token(command.id)
+            case c.Spread():
+                self._spread(command)
+            case c.BeginMove() | c.FlipMove() | c.EndMove():
+                self._advance_move(command)
+            case c.AvoidShards():
+                self.avoided_shards = command.shards
+            case c.Stopping() if command.node in self.nodes and self.nodes[command.node].boot == command.boot:
+                self._stopping(command.node)
             case c.Restored():
                 self._restored(command)
             case _ if isinstance(command, c.SnapshotCommand):
@@ -150,6 +166,13 @@ class ClusterState(Struct):
             for old, nodes in zip(self.shards, first_placement(command.members, len(self.shards)), strict=True)
         ]
         self.snapshots.restore(command, self.position)
+        # Each slice is loaded into the shard that it was saved from, so the ranges go back to where they were then.
+        restored = self.snapshots.by_id.get(command.snapshot)
+        earlier = dict(restored.ranges) if restored else {}
+        for key, (starts, owners) in earlier.items():
+            self._set_ranges(key, starts, owners)
+        for key in [*self.spreading, *earlier]:
+            self._reshaped(key)
 
     def _tenant(self, key: bytes, sealed_name: bytes) -> Tenant:
         if key not in self.tenants:
@@ -163,10 +186,57 @@ class ClusterState(Struct):
         tenant.shaped_at = self.position
         if not tenant.shards:
             count = min(command.shards, len(self.shards))
-            tenant.shards = tenant.owners = tuple((self.next_shard + n) % len(self.shards) for n in range(count))
-            tenant.starts = tuple(SLOTS * n // count for n in range(count))
-            self.next_shard += count
+            tenant.shards = tenant.owners = self._fill_up((), count)
+            tenant.starts = ranges.even_starts(count)
         tenant.dim = tenant.dim or command.dim
+
+    def _fill_up(self, shards: tuple[int, ...], count: int) -> tuple[int, ...]:
+        """Takes shards in turn, and an avoided one only when there is no other."""
+        chosen, total = dict.fromkeys(shards), len(self.shards)
+        for avoided in self.avoided_shards, ():
+            for _ in range(total):
+                if len(chosen) >= count:
+                    break
+                if self.next_shard % total not in avoided:
+                    chosen[self.next_shard % total] = None
+                self.next_shard += 1
+        return tuple(chosen)
+
+    def _spread(self, command: c.Spread) -> None:
+        """The new shards are custodians of the tenant from here on, and have none of its records yet."""
+        tenant = self.tenants[command.tenant]
+        if not tenant.gone and 0 < len(tenant.shards) < command.shards:
+            preferred = tuple(dict.fromkeys(tenant.shards + command.preferred))[: command.shards]
+            tenant.shards, tenant.shaped_at = self._fill_up(preferred, command.shards), self.position
+            self.spreading[command.tenant] = None
+
+    def _advance_move(self, command: c.BeginMove | c.FlipMove | c.EndMove) -> None:
+        tenant = self.tenants[command.tenant]
+        if isinstance(command, c.BeginMove):
+            # A snapshot saves a tenant's slices one after another, and would miss a range that moved between them.
+            if command.shaped_at == tenant.shaped_at and not (tenant.move or tenant.gone or self.snapshots.taking):
+                tenant.move, tenant.shaped_at = command.move, self.position
+        elif tenant.move and command.flipped_at == tenant.flipped_at:
+            if isinstance(command, c.EndMove) and tenant.has_flipped:
+                self._reshaped(command.tenant)
+            elif isinstance(command, c.FlipMove) and command.move == tenant.move and not tenant.has_flipped:
+                self._set_ranges(command.tenant, *ranges.after_move(tenant, tenant.move))
+
+    def _set_ranges(self, key: bytes, starts: tuple[int, ...], owners: tuple[int, ...]) -> None:
+        tenant = self.tenants[key]
+        for snapshot in self.snapshots.by_id.values():
+            if snapshot.state == "ready":  # one that is running has waited for this move
+                snapshot.ranges.setdefault(key, (tenant.starts, tenant.owners))
+        tenant.starts, tenant.owners = starts, owners
+        tenant.flipped_at, tenant.least_term = self.position, self.last_term
+
+    def _reshaped(self, key: bytes) -> None:
+        """Ends any move. The tenant goes last among those that have more to move."""
+        tenant = self.tenants[key]
+        tenant.move, tenant.shaped_at = None, self.position
+        self.spreading.pop(key, None)
+        if not tenant.gone and ranges.next_move(tenant):
+            self.spreading[key] = None
 
     def _next_term(self) -> int:
         self.last_term += 1
@@ -202,7 +272,19 @@ class ClusterState(Struct):
         node = self.nodes[command.node]
         if node.boot and node.boot != command.boot:
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
-        node.boot, node.started = command.boot, True
+        if not node.started and not node.leaving and node.replaces in self.nodes:
+            self.nodes[node.replaces].leaving = True
+        node.boot, node.started, node.stopping = command.boot, True, False
+
+    def _stopping(self, name: str) -> None:
+        """What a failover would do after some seconds of silence."""
+        self.nodes[name].stopping = True
+        for number, shard in enumerate(self.shards):
+            others = sorted(_without(shard.trusted, name), key=lambda node: node not in shard.wanted)
+            if name in shard.members and len(others) >= min(2, self.min_disks):
+                primary = others[0] if shard.primary == name else shard.primary
+                rest = (_without(nodes, name) for nodes in (shard.in_sync, shard.joining, shard.suspect))
+                self._configure(c.Configure(number, shard.epoch, primary, *rest))
 
     def _revoke(self, command: c.Revoke) -> None:
         name, node = command.node, self.nodes[command.node]

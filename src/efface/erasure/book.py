@@ -157,6 +157,7 @@ class Book:
                 action, detail = "revoke_token", command.id
             case c.AddNode():
                 action, detail = "add_node", command.member.name
+                detail += f", to replace {command.replaces}" if command.replaces else ""
             case c.Retire():
                 action, detail = "remove_node", command.node
             case c.TakeSnapshot() | c.DeleteSnapshot() if command.by:

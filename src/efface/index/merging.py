@@ -23,7 +23,9 @@ def merge(parts: Sequence[Gathered], query: Query) -> tuple[bytes, bool]:
 
 
 def best_first(ranking: Ranking) -> Ranking:
-    return sorted(ranking, key=_score, reverse=True)
+    """Each hit once: two slices hold the same record while it moves between them."""
+    scores = {hit: score for score, hit in ranking}
+    return sorted(zip(scores.values(), scores, strict=True), key=_score, reverse=True)
 
 
 def depth(query: Query) -> int:

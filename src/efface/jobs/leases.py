@@ -131,6 +131,10 @@ class Jobs:
             await asyncio.sleep(0)
         return None
 
+    def _is_moving(self, embedding: JobId) -> bool:
+        """The job moves with its record, and a result stored here meanwhile would be left behind."""
+        return self.primary.state.tenants[embedding[0]].writer_of(embedding[1]) != self.primary.replica.number
+
     def _ticket(self, lease: Lease, outputs: int) -> Ticket:
         self._count += 1
         primary = self.primary
@@ -141,6 +145,8 @@ class Jobs:
         item = held.shelf.get(key)
         body = body_of(item)
         if item.head.kind is Kind.RECORD:
+            if self._is_moving(lease.job):
+                return None
             chunks = [[chunk] for chunk in body.chunks if chunk.vector is None]
             return Work(self._ticket(lease, len(chunks)), EMBED, chunks, [])
 
@@ -161,7 +167,7 @@ class Jobs:
             return None
         fetched = [abroad.items.get(record) for record in records]
         heads = [far.head if far else catalog.heads[record] for record, far in zip(records, fetched, strict=True)]
-        if any(head.job for head in heads):
+        if any(head.job or head.kind is not Kind.RECORD for head in heads):  # or it has just moved away
             return None
         read = held.shelf.get_chunks
         inputs = [body_of(far).chunks if far else read(record) for record, far in zip(records, fetched, strict=True)]
@@ -222,6 +228,7 @@ class Jobs:
             return "erased"
         stands = (
             now_s() <= lease.expires_s
+            and (lease.draft is not None or not self._is_moving(lease.job))
             and heads[lease.job[1]].stamp == lease.stamp
             and all(heads[key].version == version for key, version in lease.versions.items())
             and all(heads[key].stamp == stamp for key, stamp in lease.stamps.items())

@@ -8,12 +8,12 @@ from efface.errors import Unavailable
 from efface.items import Head, Item, Kind
 from efface.jobs.recipes import SUMMARY
 from efface.shard import calls
+from efface.shard.catalog import MARK_KEY
 from efface.shard.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.tasks import attempt
 
 RECORDS_A_SUMMARY = 200
-MARK_KEY = bytes(16)
 DAY_MS = 86_400_000
 CHECK_S = 20.0
 

@@ -6,6 +6,7 @@ from efface.control import commands as c
 from efface.control.environment import Reboot
 from efface.control.mirror import Mirror
 from efface.errors import Unavailable
+from efface.keys import keeper
 from efface.keys.vault import Vault
 from efface.net.rpc import Call
 from efface.tasks import attempt, insist
@@ -27,11 +28,17 @@ class DataKeyHolder:
         self._mirror, self._env, self._vault = mirror, mirror.env, vault
 
     async def run(self) -> None:
+        """Returns only when the node has been removed, its key is destroyed, and it keeps no share of another."""
         env, mirror, disk = self._env, self._mirror, self._env.disk
         node = mirror.state.nodes[env.node]
         while node.revoked_at:
             await disk.run(lambda: disk.remove_tree(FOLDER))
-            if not node.leaving and mirror.state.is_destroyed(node.secret):
+            if node.leaving:
+                await mirror.wait_until(
+                    lambda: mirror.state.is_destroyed(node.secret) and not disk.listdir(keeper.FOLDER)
+                )
+                return
+            if mirror.state.is_destroyed(node.secret):
                 await attempt(mirror.propose(c.Rejoin(env.node, node.incarnation)))
             else:
                 await mirror.changed.wait(60)

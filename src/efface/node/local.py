@@ -146,7 +146,7 @@ class LocalCluster(NodeGroup):
     def __init__(self, folder: Path, nodes: int = 3, shards: int | None = None, **settings: Any) -> None:
         self._markers: list[socket.socket] = []
         try:
-            layout.init_cluster(Path(folder), [self._reserve() for _ in range(nodes)], shards, settings)
+            layout.init_cluster(Path(folder), [self.reserve() for _ in range(nodes)], shards, settings)
         except BaseException:
             self._release()
             raise
@@ -167,7 +167,7 @@ class LocalCluster(NodeGroup):
 
     def add(self) -> int:
         """Writes the folder of one more node and returns its number. It is not started, and not yet a member."""
-        self.configs.append(layout.add_node(self.folder, self._reserve()))
+        self.configs.append(layout.add_node(self.folder, self.reserve()))
         return len(self.configs) - 1
 
     def close(self) -> None:
@@ -178,7 +178,7 @@ class LocalCluster(NodeGroup):
             memory_path(config.cluster_id, config.me.name).unlink(missing_ok=True)
         self._release()
 
-    def _reserve(self) -> str:
+    def reserve(self) -> str:
         port, marker = ports.reserve_block()
         self._markers.append(marker)
         return f"127.0.0.1:{port}"

@@ -4,6 +4,8 @@ import contextlib
 import gc
 import logging
 import mmap
+import os
+import signal
 import time
 from collections.abc import AsyncIterator, Callable
 
@@ -68,11 +70,16 @@ async def _run_role(context: Context, env: Environment) -> None:
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)
         case "steward":
-            await roles.run_steward(env)
+            await roles.run_steward(env, on_removed=_stop_node)
         case "store":
             await roles.run_store(env, IndexHeap(context.arena_fd, slot, env.disk.run))
         case "serve":
             await roles.run_serve(env, lambda chunks: IndexReader(context.arena_fd, slot, chunks), _listen)
+
+
+def _stop_node() -> None:
+    log.warning("this node has been removed from the cluster and its key destroyed; its folder can be deleted")
+    os.kill(os.getppid(), signal.SIGTERM)
 
 
 @contextlib.asynccontextmanager

@@ -33,6 +33,7 @@ from efface.proof.receipt import Signer
 from efface.serving.probe import Probe
 from efface.serving.service import NodeService
 from efface.shard import upkeep
+from efface.shard.moving import Mover
 from efface.shard.store import Store
 from efface.snapshots import places
 from efface.snapshots.archivist import Archivist
@@ -61,7 +62,11 @@ async def run_log(
     await together(every(1.0, show_state), log.run())
 
 
-async def run_steward(env: Environment, open_store: Callable[[str], ObjectStore] = places.open_store) -> None:
+async def run_steward(
+    env: Environment,
+    open_store: Callable[[str], ObjectStore] = places.open_store,
+    on_removed: Callable[[], None] = lambda: None,
+) -> None:
     config = env.config
     await Mirror.open(env)  # the log process deals with a corrupt database before any other opens one
     erasures = book.Book(env.open_database(book.DATABASE), config.cluster_id)
@@ -88,12 +93,17 @@ async def run_steward(env: Environment, open_store: Callable[[str], ObjectStore]
             checkpointed = mirror.state.position
             erasures.checkpoint(mirror.state.encode(), msgspec.msgpack.encode(ledger.tally))
 
+    async def hold_key_until_removed() -> None:
+        await DataKeyHolder(mirror, vault).run()
+        await overseer.left_etcd()
+        on_removed()
+
     async def once_booted() -> None:
         await mirror.wait_until(lambda: mirror.booted)
         await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
         await together(
             keeper.run(),
-            DataKeyHolder(mirror, vault).run(),
+            hold_key_until_removed(),
             NodeCustodian(mirror, ledger, signer).run(),
             Archivist(mirror, ledger, vault, signer, open_store).run(),
         )
@@ -113,6 +123,7 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     custody = Custody(store)
     jobs = JobDesk(store, custody.is_purging)
     SnapshotDesk(store)
+    Mover(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     await together(mirror.run(), store.run(), custody.run(), upkeep.build_indexes(store), upkeep.sweep(store))
 
@@ -144,6 +155,10 @@ async def run_serve(
     try:
         async with listen(service) as gauges:
             _report(env, service.gauges, gauges)
-            await asyncio.shield(following)  # requests that are still being answered at a shutdown need the log
+            try:
+                await asyncio.shield(following)  # requests that are still being answered at a shutdown need the log
+            except asyncio.CancelledError:
+                await service.hand_over()
+                raise
     finally:
         following.cancel()

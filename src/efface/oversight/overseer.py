@@ -1,6 +1,8 @@
 """Carries out the plan on whichever control node leads, and keeps every node's etcd and keys in step with the log."""
 
+import asyncio
 import logging
+from collections import Counter
 
 from efface.api import schemas as s
 from efface.control import commands as c
@@ -10,13 +12,16 @@ from efface.etcd.calls import SetControl
 from efface.gate.witness import Announcer
 from efface.keys.vault import Vault
 from efface.net.rpc import Address, Call
-from efface.oversight import plan
-from efface.oversight.health import Health
-from efface.tasks import attempt, every, together
+from efface.oversight import balance, plan
+from efface.oversight.health import Health, slowdown
+from efface.oversight.load import Meter
+from efface.tasks import attempt, every, now_s, together
 
 log = logging.getLogger(__name__)
 
 STEP_S = 0.5
+BALANCE_S = 1.0
+AVOID_S = 30.0  # between changes to the shards that new tenants avoid
 LEAST_OVERDUE_S = 120.0  # a pass or a catch-up takes time, however soon absent nodes are evicted
 
 
@@ -31,35 +36,60 @@ class Overseer:
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, int, int], float] = {}
         self._etcd_in_step = False
+        self._meter = Meter(mirror, health)
+        self._weights: list[float] = []  # of the shards, at the last survey
+        self._stirred_at = self._looks = 0
+        self._avoided_s = -AVOID_S
+        mirror.on_command.append(self._on_command)
         self._env.net.handle(GetCluster, lambda _: self.describe())
 
     async def run(self) -> None:
-        await together(every(STEP_S, self._oversee), every(1.0, self._look_after_node))
+        await together(
+            every(STEP_S, self._oversee),
+            every(1.0, self._look_after_node),
+            self._meter.run(),
+            every(BALANCE_S, self._balance),
+        )
+
+    def _on_command(self, entry: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Want | c.Configure | c.Restarted | c.Retire):
+            self._stirred_at = entry.position
 
     def describe(self) -> s.Cluster:
         state, health, tls = self._state, self._health, self._env.settings.tls
+        held = Counter(name for shard in state.shards for name in shard.trusted)
+        wanted = Counter(name for shard in state.shards for name in shard.wanted)
         nodes = [
             s.Node(
                 name,
-                "away" if health.is_away(name) and not node.revoked_at else node.state,
+                plan.shown_state(node, health.is_away(name)),
                 node.member.url(tls),
                 node.member.zone,
                 name in state.control,
+                held[name],
+                wanted[name],
             )
             for name, node in state.nodes.items()
-            if node.state != "removed"
+            if node.state != "removed" or not state.is_destroyed(node.secret)
         ]
         problems = plan.problems(state, health.away_s) + health.problems
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
-        return s.Cluster(nodes, len(state.shards), not problems, problems)
+        changes = plan.changes(state) or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
+        return s.Cluster(nodes, len(state.shards), not problems, problems, changes)
+
+    async def left_etcd(self) -> None:
+        """A removed node's member of etcd may be needed for the vote that removes it."""
+        while not self._etcd_in_step:
+            await asyncio.sleep(STEP_S)
 
     async def _look_after_node(self) -> None:
         state, me = self._state, self._env.node
         if self._mirror.booted:
             wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
             self._etcd_in_step = bool(await attempt(self._env.net.call(Address(me, "supervisor"), wanted, 2.0)))
-            if self._env.settings.encrypt:
+            self._looks += 1
+            if self._env.settings.encrypt and self._looks % slowdown(state) == 0:
                 await attempt(self._vault.mend(everyones=self._health.leads))
         self._health.own_problems = [
             f"{keeper} has yet to be dealt its key shares" for keeper in self._vault.incomplete
@@ -72,8 +102,8 @@ class Overseer:
         if not self._health.leads or not self._mirror.booted:
             self._owing_s = {}
             return
-        lost = {name for name, away_s in away.items() if away_s >= settings.evict_after_s} | self._overdue()
-        commands: list[c.Command] = [*plan.replace_replicas(state, away, lost)]
+        lost = set(filter(self._health.is_lost, away)) | self._overdue()
+        commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
         for revoke in plan.revocations(state, away, lost, settings.encrypt):
             log.warning("revoking %s", revoke.node)
             commands.append(revoke)
@@ -83,6 +113,25 @@ class Overseer:
             commands.append(c.SettleControl(changed_at))
         elif change := plan.choose_control(state, away, lost):
             commands.append(change)
+        if commands:
+            await self._mirror.propose(*commands)
+
+    async def _balance(self) -> None:
+        state, health, position = self._state, self._health, self._state.position
+        busy = state.snapshots.rebuilding or state.snapshots.restoring
+        if not health.leads or not self._mirror.booted or busy or (survey := self._meter.survey()) is None:
+            return
+        self._weights = weights = balance.weights(survey)
+        present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
+        wants = balance.move_replicas(state, present, weights) or balance.even_primaries(state, set(present))
+        commands: list[c.Command] = [*wants, *balance.spread_tenants(state, survey, self._env.settings)]
+        if not commands:
+            health.balanced_at = position
+        if (
+            avoided := balance.shards_to_avoid(weights)
+        ) != state.avoided_shards and now_s() >= self._avoided_s + AVOID_S:
+            self._avoided_s = now_s()
+            commands.append(c.AvoidShards(avoided))
         if commands:
             await self._mirror.propose(*commands)
 

@@ -1,52 +1,69 @@
 """What the cluster should do about nodes that are lost, leaving or new. Pure functions of the state and of absences."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from efface.control import commands as c
-from efface.control.placement import REPLICAS, ranked
+from efface.control.model import Node
+from efface.control.placement import REPLICAS, Pool, ranked
 from efface.control.state import ClusterState
+from efface.oversight.balance import node_loads
 
 
 def staying(state: ClusterState, lost: Collection[str]) -> list[str]:
     return [name for name, node in state.nodes.items() if node.state == "active" and node.started and name not in lost]
 
 
-def replace_replicas(state: ClusterState, away: Collection[str], lost: Collection[str]) -> list[c.Want]:
+def replace_replicas(
+    state: ClusterState, away: Collection[str], lost: Collection[str], weights: Sequence[float] = ()
+) -> list[c.Want]:
     """Takes lost and leaving nodes out of each shard's wanted ones, and fills up from the rest."""
-    stay = staying(state, lost)
-    load = Counter(name for shard in state.shards for name in shard.wanted)
+    stay = {name: state.nodes[name].member for name in staying(state, lost)}
+    enough = min(REPLICAS, len(stay))
+    short = [
+        (number, shard)
+        for number, shard in enumerate(state.shards)
+        if len(shard.wanted) < enough or not all(map(stay.__contains__, shard.wanted))
+    ]
+    if not short:
+        return []
+    weights = weights or [1.0] * len(state.shards)
+    pool = Pool((member for name, member in stay.items() if name not in away), node_loads(state, weights))
     wants = []
-    for number, shard in enumerate(state.shards):
-        wanted = [name for name in shard.wanted if name in stay]
-        # A spare that already holds the shard has nothing to copy.
-        head_start = {name: load[name] - 1e9 * (name in shard.members) for name in stay}
-        while len(wanted) < REPLICAS:
-            others = [state.nodes[name].member for name in stay if name not in away and name not in wanted]
-            if not others:
-                break
-            wanted.append(ranked(others, [state.nodes[name].member for name in wanted], head_start)[0].name)
-            load[wanted[-1]] += 1
-        if wanted and tuple(wanted) != shard.wanted:
-            wants.append(c.Want(number, tuple(wanted)))
+    for number, shard in short:
+        wanted = [stay[name] for name in shard.wanted if name in stay]
+        spares = [stay[name] for name in shard.members if name in stay and name not in away]
+        while len(wanted) < enough and (lightest := pool.best(wanted)):
+            wanted.append(ranked([*spares, lightest], wanted, {})[0])  # a spare has nothing to copy
+            pool.burden(wanted[-1].name, weights[number])
+        if wanted and (names := tuple(member.name for member in wanted)) != shard.wanted:
+            wants.append(c.Want(number, names))
     return wants
 
 
+def control_size(state: ClusterState) -> int:
+    return 5 if state.size >= 5 else 3 if state.size >= 3 else 1
+
+
 def choose_control(state: ClusterState, away: Collection[str], lost: Collection[str]) -> c.ChangeControl | None:
-    """One step towards five control nodes from five nodes up, three from three, and else one, all of them staying."""
-    size = 5 if state.size >= 5 else 3 if state.size >= 3 else 1
-    stay, control = staying(state, lost), state.control
+    """One step towards the right number of control nodes, all of them staying, and evenly over the zones."""
+    size, stay, control = control_size(state), staying(state, lost), state.control
     going = [name for name in control if name not in stay]
     beside = [state.nodes[name].member for name in control if name in stay]
     others = [state.nodes[name].member for name in stay if name not in control and name not in away]
     best = tuple(member.name for member in ranked(others, beside, {})[:1])
+    zones = Counter(member.zone for member in beside)
+    crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]
+    calm = not any(name in away for name in control)
     if len(control) > size:
-        out = (going or [name for name in control if name in away] or list(control))[-1]
+        out = (going or [name for name in control if name in away] or [crowded[0].name])[-1]
         after = tuple(name for name in control if name != out)
     elif best and going:
         after = tuple(name for name in control if name != going[0]) + best
-    elif best and len(control) < size and not any(name in away for name in control):
+    elif best and calm and len(control) < size:
         after = control + best
+    elif best and calm and zones[state.nodes[best[0]].member.zone] + 1 < zones[crowded[0].zone]:
+        after = tuple(name for name in control if name != crowded[0].name) + best
     else:
         return None
     return c.ChangeControl(control, after)
@@ -67,13 +84,51 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
     return []
 
 
+def shown_state(node: Node, is_away: bool) -> str:
+    if node.revoked_at:
+        return "leaving" if node.leaving else "revoked"
+    if not node.started:
+        return "added"
+    return "away" if is_away or node.stopping else node.state
+
+
 def problems(state: ClusterState, away: Collection[str]) -> list[str]:
-    """Why the cluster is not healthy, if it is not."""
+    """Why the cluster is not healthy, if it is not. A replica on its way to another node is no reason."""
+    found: dict[str, list[int]] = {}
+    for number, shard in enumerate(state.shards):
+        whole = sum(name not in away for name in shard.trusted) >= REPLICAS
+        for name in shard.wanted:
+            if name in away or state.nodes[name].stopping:
+                found.setdefault(f"{name} is away", []).append(number)
+            elif name not in shard.trusted and (not whole or name in shard.suspect):
+                found.setdefault(f"{name} is catching up", []).append(number)
+        if len(shard.wanted) < min(REPLICAS, state.size):
+            found.setdefault("too few nodes are up for all replicas", []).append(number)
+    return _with_shards(found)
+
+
+def changes(state: ClusterState) -> list[str]:
+    """What is under way, in words."""
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         for name in shard.wanted:
-            if name in away or name not in shard.trusted:
-                found.setdefault(f"{name} is {'away' if name in away else 'catching up'}", []).append(number)
-        if len(shard.wanted) < min(REPLICAS, state.size):
-            found.setdefault("too few nodes are up for all replicas", []).append(number)
-    return [f"{problem} (shards {', '.join(map(str, shards))})" for problem, shards in found.items()]
+            if name not in shard.trusted:
+                found.setdefault(f"copying to {name}", []).append(number)
+        for name in shard.holders:
+            if name not in shard.wanted:
+                found.setdefault(f"taking off {name}", []).append(number)
+    told = _with_shards(found)
+    for name, node in state.nodes.items():
+        if not node.started and not node.leaving:
+            told.append(f"waiting for {name} to start")
+        elif node.state == "leaving" or (node.leaving and not state.is_destroyed(node.secret)):
+            told.append(f"removing {name}")
+    if state.former_control or len(state.control) != control_size(state):
+        told.append("changing the control nodes")
+    if state.spreading:
+        told.append(f"spreading tenants over more shards ({len(state.spreading)} left)")
+    return told
+
+
+def _with_shards(found: dict[str, list[int]]) -> list[str]:
+    return [f"{what} (shards {', '.join(map(str, shards))})" for what, shards in found.items()]

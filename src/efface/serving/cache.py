@@ -2,6 +2,9 @@
 
 An entry names the position of its tenant's latest tombstone when it was made, and is a hit only while that is still the
 latest. So it passes the gate on every hit, for everything that it holds. A tombstone also drops the tenant's entries.
+
+A write that adds a subject can reach a replica after that subject's tombstone, and only the replica learns what died
+of it. So an entry is made only from this node's replicas, and is void once the board says that they have changed.
 """
 
 from collections.abc import Callable
@@ -15,7 +18,8 @@ STALE_S = 0.5  # the longest that an entry hides a write
 
 class Entry(NamedTuple):
     erased_at: int
-    writes: int | None  # a number that changes with any write to the tenant; None if its shards are elsewhere
+    opened: int  # what the board said of the tenant's shards
+    writes: int  # a number that changes with any write to the tenant
     made_s: float
     hits: bytes
 
@@ -28,16 +32,14 @@ class ResultCache:
         self._old: dict[bytes, dict[bytes, Entry]] = {}
         self._young_bytes = 0
 
-    def get(self, key: bytes, tenant: Tenant, query: bytes, writes: int | None, now_s: float) -> bytes | None:
+    def get(self, key: bytes, tenant: Tenant, query: bytes, opened: int, writes: int, now_s: float) -> bytes | None:
         for generation in self._young, self._old:
             if key in generation and (entry := generation[key].get(query)):
-                recent = now_s - entry.made_s < STALE_S or (writes is not None and entry.writes == writes)
-                return entry.hits if recent and entry.erased_at == tenant.erased_at else None
+                recent = now_s - entry.made_s < STALE_S or entry.writes == writes
+                return entry.hits if recent and entry.erased_at == tenant.erased_at and entry.opened == opened else None
         return None
 
-    def put(self, key: bytes, tenant: Tenant, query: bytes, entry: Entry) -> None:
-        if entry.erased_at != tenant.erased_at:  # a tombstone came while it was being made
-            return
+    def put(self, key: bytes, query: bytes, entry: Entry) -> None:
         if key not in self._young:
             self._young[key] = {}
         self._young[key][query] = entry
@@ -49,9 +51,12 @@ class ResultCache:
         self._young.pop(key, None)
         self._old.pop(key, None)
 
-    def drop_unless(self, keep: Callable[[bytes], bool]) -> None:
-        for key in [key for key in (*self._young, *self._old) if not keep(key)]:
-            self.drop(key)
+    def drop_void(self, opened: Callable[[bytes], int]) -> None:
+        for generation in self._young, self._old:
+            for key, entries in list(generation.items()):
+                now = opened(key)
+                if any(entry.opened != now for entry in entries.values()):
+                    del generation[key]
 
     def find_stale(self, erased_at: Callable[[bytes], int]) -> list[bytes]:
         """For verification: the tenant of each entry that is older than a tombstone."""

@@ -29,6 +29,7 @@ HELP = {
     "efface_primaries": "Shards that this node leads.",
     "efface_failovers_total": "Attempts to take over from a silent primary.",
     "efface_items_levelled_total": "Items sent to or dropped from other replicas to bring them level.",
+    "efface_records_moved_total": "Records that the shards led by this node have handed to other shards.",
     "efface_disk_errors_total": "Failed reads, writes and syncs.",
     "efface_corruption_total": "Times that a checksum failed.",
     "efface_jobs_waiting": "Jobs of the shards that this node leads.",

@@ -17,6 +17,8 @@ class Operating(Front):
         member = Member(request.name, request.host, request.port, request.zone)
         if not self.env.settings.tls and not member.is_loopback and self.env.config.me.is_loopback:
             raise Refused(409, "loopback_cluster", "this cluster runs on loopback without TLS, so its nodes must too")
+        if request.replaces and member.name not in self.state.nodes:
+            self._check_replaceable(request.replaces)
         for name, node in self.state.nodes.items():
             if (
                 name != member.name
@@ -24,10 +26,17 @@ class Operating(Front):
                 and (node.member.host, node.member.port) == (member.host, member.port)
             ):
                 raise Refused(409, "address_taken", f"{name} has that address")
-        await self.decide(c.AddNode(member, grant.id))
+        await self.decide(c.AddNode(member, grant.id, request.replaces))
         if (added := self.state.nodes.get(member.name)) is None or added.member != member or added.leaving:
             raise Refused(409, "name_taken", f"the name {member.name} has been used for another node")
         return s.Empty()
+
+    def _check_replaceable(self, name: str) -> None:
+        nodes = self.state.nodes
+        if name not in nodes:
+            raise not_found("node")
+        if nodes[name].leaving or any(other.replaces == name and not other.leaving for other in nodes.values()):
+            raise Refused(409, "node_leaving", f"{name} is being removed or replaced already")
 
     async def remove_node(self, grant: s.Grant, name: str) -> s.Empty:
         if (node := self.state.nodes.get(name)) is None:

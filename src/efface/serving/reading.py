@@ -4,7 +4,7 @@ import asyncio
 import heapq
 from array import array
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import msgspec
@@ -18,6 +18,7 @@ from efface.net.rpc import Call
 from efface.serving.front import Front, bad_cursor, not_found
 from efface.shard import calls
 from efface.shard.records import body_of
+from efface.shard.routing import across_moves
 from efface.tasks import attempt_all
 
 T = TypeVar("T")
@@ -29,7 +30,11 @@ class Reading(Front):
     async def get_record(self, tenant: str, record: str) -> s.StoredRecord:
         key = self.tenant_key(tenant)
         known, digest = self.living(key), self.digests.of(key, "record", record)
-        item = await self.readers.read(known.shard_of(digest), calls.GetRecord, key, digest) if known else None
+        if known is None:
+            raise not_found("record")
+        item = await across_moves(
+            self.mirror, known, lambda: self.readers.read(known.shard_of(digest), calls.GetRecord, key, digest)
+        )
         if not item:
             raise not_found("record")
         body = body_of(item)
@@ -51,12 +56,15 @@ class Reading(Front):
         )
 
     async def suggest(self, tenant: str, request: s.Suggest) -> s.Suggestions:
-        """Across shards, asks each for more until no phrase that none has named could be among the best."""
         key = self.tenant_key(tenant)
         if (known := self.living(key)) is None:
             return s.Suggestions([], False)
+        return await across_moves(self.mirror, known, lambda: self._suggest(key, known, request))
+
+    async def _suggest(self, key: bytes, known: Tenant, request: s.Suggest) -> s.Suggestions:
+        """Across shards, asks each for more until no phrase that none has named could be among the best."""
         shards = list(known.shards)
-        depth = request.k if len(shards) == 1 else 2 * request.k
+        depth, asked = request.k if len(shards) == 1 else 2 * request.k, len(shards)
         while True:
             tops = await attempt_all(self.readers.read(n, calls.TopPhrases, key, request.prefix, depth) for n in shards)
             answered = {shard: top for shard, top in zip(shards, tops, strict=True) if top is not None}
@@ -67,7 +75,7 @@ class Reading(Front):
                 raise Unavailable("no replica of this tenant may answer now")
             # Among phrases that one record each supports, any will do.
             if len(shards) == 1 or not best or best[-1][1] >= unseen or depth >= 64 * request.k:
-                return s.Suggestions([s.Suggestion(*pair) for pair in best], len(shards) < len(known.shards))
+                return s.Suggestions([s.Suggestion(*pair) for pair in best], len(shards) < asked)
             depth *= 4
 
     async def _totals(self, key: bytes, tops: dict[int, list[tuple[str, int]]], depth: int) -> Counter[str]:
@@ -87,8 +95,10 @@ class Reading(Front):
         return +totals
 
     async def _ask_all(self, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
-        asked = (self.readers.read(shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards)
-        answers = await attempt_all(asked)
+        def ask() -> Awaitable[list[T | None]]:
+            return attempt_all(self.readers.read(shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards)
+
+        answers = await across_moves(self.mirror, tenant, ask)
         if None in answers:
             raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial")
         return [answer for answer in answers if answer is not None]

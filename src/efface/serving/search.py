@@ -1,6 +1,7 @@
 """Search. When every shard of the tenant is here and open, it is answered in one step from shared memory."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Coroutine
 from typing import Any
 
@@ -16,8 +17,10 @@ from efface.gate.gate import Gate, Verdict
 from efface.index.query import Gathered, Query
 from efface.index.reader import IndexReader, merge
 from efface.net.rpc import ANY, Address, Call
+from efface.oversight.load import CountSearches, SliceId
 from efface.serving.cache import Entry, ResultCache
 from efface.serving.front import Front
+from efface.shard.routing import across_moves, moved
 from efface.tasks import attempt_all
 
 LAG_POLL_S = 0.001
@@ -44,6 +47,8 @@ class Searcher:
         self._gate, self._board, self._metrics = Gate(front.mirror), front.env.board, front.env.metrics
         self._now_s = asyncio.get_running_loop().time
         self.cache = ResultCache()
+        self._searches: defaultdict[SliceId, int] = defaultdict(int)
+        self._env.net.handle(CountSearches, self._count_searches)
         front.mirror.on_command.append(self._on_command)
         self._env.net.handle(Gather, self._gather)
         self._env.net.handle(VerifyCache, self._verify_cache)
@@ -59,7 +64,23 @@ class Searcher:
         if narrowing := request.filter:
             query.subject = front.digests.of(key, "subject", narrowing.subject) if narrowing.subject else None
             query.meta = narrowing.meta
-        return self._search_here(key, known, query) or self._search_widely(key, known, query)
+        return self._search_here(key, known, query) or across_moves(
+            front.mirror, known, lambda: self._search_widely(key, known, query)
+        )
+
+    def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
+        counted, self._searches = self._searches, defaultdict(int)
+        return list(counted.items())
+
+    def _stood_still(self, slices: list[SliceId], opened: int) -> bool:
+        """After a search: whether no shard has closed, or given up records to one that our state does not know of."""
+        board = self._board
+        for name in slices:
+            self._searches[name] += 1
+            opened -= board.serving(name[0])
+            if board.flipped(name[0]) > self._state.position:
+                return False
+        return not opened
 
     def _open(self, tenant: Tenant, shards: tuple[int, ...]) -> int:
         """0 unless the gate is open for all these shards; else a number that changes if one of them ever closes."""
@@ -76,13 +97,14 @@ class Searcher:
             return None
         asked, now_s = _encode(query), self._now_s()
         writes = index.generation(shards[0], key) if len(shards) == 1 else sum(index.generation(n, key) for n in shards)
-        if hits := self.cache.get(key, tenant, asked, writes, now_s):
+        if hits := self.cache.get(key, tenant, asked, opened, writes, now_s):
             self._metrics["efface_cache_hits_total"] += 1
             return _CACHED % hits
-        hits, partial = index.search([(shard, key) for shard in shards], query)
-        if partial or sum(map(self._board.serving, shards)) != opened:
+        slices = [(shard, key) for shard in shards]
+        hits, partial = index.search(slices, query)
+        if partial or not self._stood_still(slices, opened):
             return None
-        self.cache.put(key, tenant, asked, Entry(tenant.erased_at, writes, now_s, hits))
+        self.cache.put(key, asked, Entry(tenant.erased_at, opened, writes, now_s, hits))
         return _REPLY % hits
 
     async def _search_widely(self, key: bytes, tenant: Tenant, query: Query) -> bytes:
@@ -91,10 +113,6 @@ class Searcher:
             return _NOTHING
         if reply := self._search_here(key, tenant, query):
             return reply
-        asked, made_s, erased_at = _encode(query), self._now_s(), tenant.erased_at
-        if hits := self.cache.get(key, tenant, asked, None, made_s):
-            self._metrics["efface_cache_hits_total"] += 1
-            return _CACHED % hits
         shards = tenant.shards
         parts = [self._gather_here(key, tenant, shard, query) for shard in shards]
         elsewhere = [shard for shard, part in zip(shards, parts, strict=True) if part is None]
@@ -103,11 +121,7 @@ class Searcher:
         if not found:
             raise Unavailable("no replica of this tenant may answer now")
         hits, partial = merge(found, query)
-        if partial or len(found) < len(shards):
-            return _PARTIAL % hits
-        if self._holds(key):
-            self.cache.put(key, tenant, asked, Entry(erased_at, None, made_s, hits))
-        return _REPLY % hits
+        return (_PARTIAL if partial or len(found) < len(shards) else _REPLY) % hits
 
     async def _outwait_lag(self, tenant: Tenant, shards: tuple[int, ...]) -> None:
         for polls in range(LAG_POLLS):
@@ -120,33 +134,32 @@ class Searcher:
         if not (opened := self._open(tenant, (shard,))):
             return None
         gathered = self._index.gather([(shard, key)], query)
-        return gathered if self._board.serving(shard) == opened and not gathered.partial else None
+        return gathered if self._stood_still([(shard, key)], opened) and not gathered.partial else None
 
     async def _ask(self, key: bytes, shard: int, query: Query) -> Gathered:
         call, net = Gather(self._state.position, key, shard, query), self._env.net
         return await self._front.readers.ask(shard, lambda node: net.call(Address(node, "serve", ANY), call, GATHER_S))
 
     def _gather(self, call: Gather) -> Gathered | Coroutine[Any, Any, Gathered]:
-        if self._state.position >= call.position and not (tenant := self._state.tenants[call.tenant]).gone:
+        tenant = self._state.tenants[call.tenant] if self._state.position >= call.position else None
+        if tenant and not tenant.gone and tenant.flipped_at <= call.position:
             return self._gather_here(call.tenant, tenant, call.shard, call.query) or self._gather_later(call)
         return self._gather_later(call)
 
     async def _gather_later(self, call: Gather) -> Gathered:
-        await self._front.mirror.reach(call.position)
+        await self._front.mirror.reach(max(call.position, self._board.flipped(call.shard)))
         tenant = self._state.tenants[call.tenant]
         for _ in range(10):
             await self._outwait_lag(tenant, (call.shard,))
         if tenant.gone:
             return Gathered([], [], False)
+        if tenant.flipped_at > call.position:
+            raise moved()
         if gathered := self._gather_here(call.tenant, tenant, call.shard, call.query):
             return gathered
         raise Unavailable(f"the replica of shard {call.shard} on {self._env.node} cannot answer now")
 
     # The cache as part of this node's custody
-
-    def _holds(self, key: bytes) -> bool:
-        """Only a node that must sign for a tenant's erasures may cache its results."""
-        return any(self._env.node in self._state.shards[shard].members for shard in self._state.tenants[key].shards)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
@@ -154,8 +167,9 @@ class Searcher:
 
     async def _verify_cache(self, call: VerifyCache) -> None:
         await self._front.mirror.reach(call.position)
-        self.cache.drop_unless(self._holds)
-        if stale := self.cache.find_stale(lambda key: self._state.tenants[key].erased_at):
+        tenants = self._state.tenants
+        self.cache.drop_void(lambda key: self._open(tenants[key], tenants[key].shards))
+        if stale := self.cache.find_stale(lambda key: tenants[key].erased_at):
             self._metrics['efface_leftovers_found_total{kind="cache"}'] += len(stale)
             for key in stale:
                 self.cache.drop(key)

@@ -7,13 +7,14 @@ import msgspec
 from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
 from efface.api.vectors import units
+from efface.control import commands as c
 from efface.errors import Overloaded, Refused, Unavailable
 from efface.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.jobs.calls import Condense
 from efface.serving.front import Front, group, not_found
 from efface.shard import calls
-from efface.shard.routing import ask_primary
-from efface.tasks import attempt, attempt_all, paced
+from efface.shard.routing import MOVED_S, ask_primary
+from efface.tasks import attempt, attempt_all, now_s, paced
 
 DRAFTS_A_STEP = 128
 
@@ -27,9 +28,11 @@ class Writing(Front):
             raise Refused(409, "too_many_shards", f"the cluster has only {len(self.state.shards)} shards")
         self._check_settings(key, request)
         try:
-            await self.ensure_tenant(key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1)
+            known = await self.ensure_tenant(key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1)
         finally:
             self._check_settings(key, request)  # another caller may have come first
+        if request.shards and request.shards > len(known.shards):
+            await self.decide(c.Spread(key, request.shards, ()))
         return self.get_tenant(tenant)
 
     def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:
@@ -38,19 +41,19 @@ class Writing(Front):
             raise Refused(409, "tenant_erased", "this tenant has been erased, and its name cannot be used again")
         if known and known.dim and request.dim not in (None, known.dim):
             raise Refused(409, "dim_fixed", f"this tenant's vectors have {known.dim} dimensions")
-        if known and known.shards and request.shards not in (None, len(known.shards)):
-            raise Refused(409, "shards_fixed", f"this tenant is on {len(known.shards)} shards")
+        if known and request.shards and request.shards < len(known.shards):
+            raise Refused(409, "fewer_shards", f"this tenant is on {len(known.shards)} shards, and can only get more")
 
     def get_tenant(self, tenant: str) -> s.TenantInfo:
-        known = self.living(self.tenant_key(tenant))
-        if known is None:
+        key = self.tenant_key(tenant)
+        if (known := self.living(key)) is None:
             raise not_found("tenant")
         held = group([node for shard in known.shards for node in self.state.shards[shard].trusted])
         most = max(map(len, held.values()), default=0)
         # A tenant on many shards is served by all of their nodes, so that no few of them do all its merging.
         best = [node for node, shards in held.items() if len(shards) == most or most < len(known.shards)]
         urls = [self.state.nodes[node].member.url(self.env.settings.tls) for node in best]
-        return s.TenantInfo(len(known.shards), known.dim or None, urls)
+        return s.TenantInfo(len(known.shards), known.dim or None, urls, spreading=key in self.state.spreading)
 
     async def _prepare(self, tenant: str, vectors: Sequence[s.Vector]) -> tuple[bytes, Iterator[bytes]]:
         key = self.tenant_key(tenant)
@@ -74,24 +77,33 @@ class Writing(Front):
             drafts += [self._draft(key, record, vectors) for record in some]
         results = [s.WriteResult(record.id, "unavailable") for record in records]
         failures: list[Unavailable] = []
+        turned_away: list[int] = []  # because their range is being moved
+        retried: set[int] = set()
 
         async def write(shard: int, places: list[int]) -> None:
-            retries: list[None] = []
             fields = key, [drafts[at] for at in places], [records[at].if_version for at in places]
             try:
                 outcomes = await ask_primary(
-                    self.mirror, shard, calls.WriteRecords, *fields, on_retry=lambda: retries.append(None)
+                    self.mirror, shard, calls.WriteRecords, *fields, on_retry=lambda: retried.update(places)
                 )
             except Unavailable as failure:
                 failures.append(failure)
                 return
-            for at, (status, version) in zip(places, outcomes, strict=True):
-                if not (retries and status == "conflict"):  # it may be in conflict with its own first try
-                    results[at] = s.WriteResult(records[at].id, status, version)
+            for at, outcome in zip(places, outcomes, strict=True):
+                if outcome is None:
+                    turned_away.append(at)
+                elif not (at in retried and outcome[0] == "conflict"):  # it may be in conflict with its own first try
+                    results[at] = s.WriteResult(records[at].id, *outcome)
 
-        by_shard = group([known.shard_of(draft.head.key) for draft in drafts])
-        await attempt_all(write(*each) for each in by_shard.items())
-        if len(failures) == len(by_shard):
+        left, deadline_s = list(range(len(drafts))), now_s() + MOVED_S
+        while left and now_s() < deadline_s:
+            seen, by_shard = known.shaped_at, group([known.writer_of(drafts[at].head.key) for at in left])
+            turned_away[:] = [left[n] for n in by_shard.pop(None, ())]
+            await attempt_all(write(shard, [left[n] for n in some]) for shard, some in by_shard.items())
+            left = sorted(turned_away)
+            while left and known.shaped_at == seen and not known.gone and now_s() < deadline_s:
+                await self.mirror.changed.wait(0.1)
+        if failures and all(result.status == "unavailable" for result in results):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
         return s.WriteResults(results)
 

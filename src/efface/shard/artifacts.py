@@ -5,7 +5,7 @@ at the versions that were read. Records of other shards take part through SOURCE
 """
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ from efface.shard import calls
 from efface.shard.door import covers
 from efface.shard.primary import Primary
 from efface.shard.records import as_source, united
-from efface.shard.routing import ask_primary
+from efface.shard.routing import MOVED, ask_primary, learn_of_move
 from efface.shard.slice import STEP_ITEMS, Slice
 from efface.tasks import attempt_all, paced
 
@@ -34,7 +34,14 @@ async def add_sources(primary: Primary, call: calls.AddSources) -> int:
     return position
 
 
-def merge_sources(primary: Primary, held: Slice, sources: Iterable[Item]) -> None:
+def merge_sources(
+    primary: Primary, held: Slice, sources: Iterable[Item], dead: Mapping[bytes, int] | None = None
+) -> None:
+    """With `dead`, the sources are a shard's answer, and these were the stamps of dead ones before it was asked.
+
+    A source outlived by its record was given an erased subject by a write that then failed. It comes back, unless
+    anything has been said of it since: the answer might lack a subject.
+    """
     catalog = held.catalog
     stamp, number = primary.last_stamp(held), primary.last_number(held)
     changed: dict[bytes, Item] = {}
@@ -44,8 +51,15 @@ def merge_sources(primary: Primary, held: Slice, sources: Iterable[Item]) -> Non
         if old is None:
             number += 1
             head = replace(head, number=number)
-        elif catalog.is_dead(old) or old.kind is not Kind.SOURCE:
+        elif old.kind is not Kind.SOURCE:
             continue
+        elif catalog.is_dead(old):
+            if dead is None:
+                head, source = old, Item(old, None)
+            elif dead.get(head.key) == old.stamp:
+                head = replace(head, number=old.number)
+            else:
+                continue
         else:
             head = replace(old, subjects=united(old.subjects, head.subjects), version=max(old.version, head.version))
             if head == old:
@@ -66,6 +80,7 @@ class Abroad:
         known, here = primary.state.tenants[tenant], primary.replica.number
         if len(known.shards) == 1:
             return self
+        flipped_at = known.flipped_at
         by_shard: dict[int, list[bytes]] = {}
         for key in dict.fromkeys(keys):
             if (shard := known.shard_of(key)) != here:
@@ -74,10 +89,19 @@ class Abroad:
         async def ask_shard(shard: int, keys: list[bytes]) -> None:
             self.unreachable.update(keys)
             while some := keys[:DESCRIBE_KEYS]:
-                found = await ask_primary(primary.mirror, shard, calls.Describe, tenant, some, with_content)
+                catalog = primary.slice(tenant).catalog
+                dead = {head.key: head.stamp for head in map(catalog.heads.get, some) if head and catalog.is_dead(head)}
+                try:
+                    found = await ask_primary(primary.mirror, shard, calls.Describe, tenant, some, with_content)
+                except Refused as refusal:
+                    if refusal.code != MOVED:
+                        raise
+                    await learn_of_move(primary.mirror, known, flipped_at)
+                    await self.ask(primary, tenant, keys, with_content)
+                    return
                 some, keys = keys[: len(found)], keys[len(found) :]
                 async for alive in paced((item for item in found if item and not item.head.buried), STEP_ITEMS):
-                    merge_sources(primary, primary.slice(tenant), map(as_source, alive))
+                    merge_sources(primary, primary.slice(tenant), map(as_source, alive), dead)
                 self.items.update(zip(some, found, strict=True))
                 self.unreachable.difference_update(some)
 
@@ -194,7 +218,7 @@ def derive(primary: Primary, held: Slice, draft: calls.ArtifactDraft) -> Item:
         draft.key,
         Kind.ARTIFACT,
         primary.last_stamp(held) + 1,
-        primary.next_version(version) if chunks else version,
+        primary.next_version(held.tenant, version) if chunks else version,
         sources=sources,
         chunks=len(chunks),
         job="" if chunks else draft.recipe,

@@ -4,6 +4,7 @@ from typing import Generic, Literal
 
 from msgspec import Struct
 
+from efface.control.model import Move
 from efface.items import Chunk, Item
 from efface.net.rpc import Call, Reply
 
@@ -60,6 +61,18 @@ class Probe(ToShard[None]):
     """Could this node join the shard now?"""
 
 
+class Weights(Struct, array_like=True):
+    shards: dict[int, int]
+    large: list[tuple[int, bytes, int]]  # the shard, the tenant and its chunks there
+
+
+class Weigh(Call[Weights]):
+    """The chunks of each replica in sync, and of each slice that has at least `large_chunks`."""
+
+    position: int
+    large_chunks: int
+
+
 # To a primary
 
 Status = Literal["stored", "erased", "conflict", "unknown_parent", "stale_parent", "cycle", "unavailable"]
@@ -71,9 +84,17 @@ class ToPrimary(ToShard[Reply], Generic[Reply]):
     tenant: bytes
 
 
-class WriteRecords(ToPrimary[list[Outcome]]):
+class WriteRecords(ToPrimary[list[Outcome | None]]):
+    """None for a record that is being moved, or belongs to another shard now."""
+
     drafts: list[Item]
     if_versions: list[int | None]
+
+
+class TakeRecords(ToPrimary[None]):
+    move: Move
+    items: list[Item]
+    summarised: list[bool]  # whether the nightly job has taken each
 
 
 class ArtifactDraft(Struct, array_like=True, gc=False):
@@ -114,7 +135,11 @@ class Read(ToShard[Reply], Generic[Reply]):
     tenant: bytes
 
 
-class GetRecord(Read[Item | None]):
+class ReadRanges(Read[Reply], Generic[Reply]):
+    """Answers for the ranges that the shard owned at the call's position, or else is refused as moved."""
+
+
+class GetRecord(ReadRanges[Item | None]):
     key: bytes
 
 
@@ -128,12 +153,12 @@ class GetArtifact(Read[ReadArtifact | None]):
     key: bytes
 
 
-class TopPhrases(Read[list[tuple[str, int]]]):
+class TopPhrases(ReadRanges[list[tuple[str, int]]]):
     prefix: str
     count: int
 
 
-class CountPhrases(Read[list[int]]):
+class CountPhrases(ReadRanges[list[int]]):
     phrases: list[str]
 
 
@@ -144,13 +169,13 @@ class Reached(Struct, array_like=True):
     subjects: set[bytes] = set()
 
 
-class Preview(Read[list[Reached]]):
+class Preview(ReadRanges[list[Reached]]):
     """What erasing each target would reach in this shard."""
 
     targets: list[bytes]
 
 
-class ListReached(Read[list[tuple[bytes, bool, str]]]):
+class ListReached(ReadRanges[list[tuple[bytes, bool, str]]]):
     """The key, whether it is an artifact, and the id of what a target reaches, in order of key."""
 
     target: bytes

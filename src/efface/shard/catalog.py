@@ -9,12 +9,15 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
+from efface.control.model import Move
 from efface.digests import DIGEST_BYTES, unpack
 from efface.items import Head, Item, Kind, artifact_detail
 from efface.lineage.ancestry import Ancestry
 
 BUCKETS = 256
 TERM_SHIFT = 32
+MARK_KEY = bytes(16)
+SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _PLACE = (1 << TERM_SHIFT) - 1
 
@@ -48,6 +51,7 @@ class Catalog:
         self.lineage_disk_bytes = 0
         self._keys_by_number: dict[int, list[bytes | None]] = {}  # by term, then by place
         self._keys_by_subject: dict[bytes, list[bytes]] = {}
+        self._keys_by_first_byte: dict[int, list[bytes]] = {}  # may repeat a key, or name one that has gone
 
     def is_dead(self, head: Head) -> bool:
         return head.buried or head.key in self.doomed
@@ -79,9 +83,19 @@ class Catalog:
 
     def numbered_after(self, number: int) -> Iterator[bytes]:
         for term in sorted(self._keys_by_number):
-            if term >= number >> TERM_SHIFT:
+            if number >> TERM_SHIFT <= term < SUMMARISED >> TERM_SHIFT:
                 first = (number & _PLACE) + 1 if term == number >> TERM_SHIFT else 0
                 yield from filter(None, self._keys_by_number[term][first:])
+
+    def last_summarised(self, term: int) -> int:
+        first = SUMMARISED + (term << TERM_SHIFT)
+        return first + len(self._keys_by_number.get(first >> TERM_SHIFT, [None])) - 1
+
+    def records_in(self, move: Move) -> list[bytes]:
+        """The keys of the range's records, dead ones too."""
+        first_bytes = range(move.first >> 8, ((move.end - 1) >> 8) + 1)
+        keys = {key: None for byte in first_bytes for key in self._keys_by_first_byte.get(byte, ()) if move.covers(key)}
+        return [key for key in keys if (head := self.heads.get(key)) and head.kind is Kind.RECORD]
 
     def covered_by(self, target: bytes) -> list[Head]:
         """The records and sources, dead ones too, of a subject or of a record's own digest."""
@@ -110,6 +124,8 @@ class Catalog:
         same_lineage = old is not None and old.stamp == head.stamp and old.number == len(head.sources)
         if old:
             self.remove(key, keep_lineage=same_lineage)
+        else:
+            self._keys_by_first_byte.setdefault(key[0], []).append(key)
         if head.kind is Kind.ARTIFACT:
             if head.sources and not same_lineage:
                 self.ancestry.set(key, head.sources)
@@ -130,7 +146,8 @@ class Catalog:
         keys, place = self._keys_by_number.setdefault(number >> TERM_SHIFT, [None]), number & _PLACE
         if place >= len(keys):
             keys += [None] * (place + 1 - len(keys))
-            self.last_number = max(self.last_number, number)
+            if self.last_number < number < SUMMARISED:
+                self.last_number = number
         keys[place] = key
         for subject in (head.subjects,) if len(head.subjects) == DIGEST_BYTES else unpack(head.subjects):
             self._keys_by_subject.setdefault(subject, []).append(key)

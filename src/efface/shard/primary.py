@@ -137,7 +137,8 @@ class Primary:
     async def _available(self, answering: int) -> list[str]:
         """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
         shard, nodes = self.replica.shard, self.state.nodes
-        outside = [name for name in nodes if name not in shard.members and self.state.usable(name)]
+        considered = nodes if answering < self.state.min_disks else shard.wanted
+        outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
         candidates = [name for name in shard.wanted if name in outside]
         if answering < self.state.min_disks:
             # Former holders have the least to copy. Other shards start elsewhere in the list, which spreads the spares.
@@ -186,9 +187,9 @@ class Primary:
         held.on_job = self.on_job
         return held
 
-    def next_version(self, version: int) -> int:
+    def next_version(self, tenant: bytes, version: int) -> int:
         """Each term has its own range, so a version that an earlier primary gave out and lost is never given again."""
-        return max(version, self.term * VERSIONS_A_TERM) + 1
+        return max(version, max(self.term, self.state.tenants[tenant].least_term) * VERSIONS_A_TERM) + 1
 
     def last_stamp(self, held: Slice) -> int:
         return max(held.catalog.last_stamp, self.term << TERM_SHIFT)

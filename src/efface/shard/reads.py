@@ -1,6 +1,7 @@
 """What a replica answers from its rows. The caller has passed the gate, and each read here skips what is dead."""
 
 import heapq
+from collections import Counter
 
 from efface.digests import unpack
 from efface.items import Item, Kind
@@ -30,11 +31,20 @@ def _ids(held: Slice, keys: list[bytes]) -> list[str]:
 
 
 def top_phrases(held: Slice, call: calls.TopPhrases) -> list[tuple[str, int]]:
-    return held.phrases.top(call.prefix, call.count)
+    if not (theirs := _guest_phrases(held)):
+        return held.phrases.top(call.prefix, call.count)
+    deeper = sum(phrase.casefold().startswith(call.prefix.casefold()) for phrase in theirs)
+    ours = [(phrase, count - theirs[phrase]) for phrase, count in held.phrases.top(call.prefix, call.count + deeper)]
+    return sorted((each for each in ours if each[1]), key=lambda each: (-each[1], each[0].casefold()))[: call.count]
+
+
+def _guest_phrases(held: Slice) -> Counter[str]:
+    return Counter(phrase for key in held.guests() for phrase in held.phrases.by_record.get(key, ()))
 
 
 def count_phrases(held: Slice, call: calls.CountPhrases) -> list[int]:
-    return [held.phrases.counts.get(phrase, 0) for phrase in call.phrases]
+    theirs = _guest_phrases(held)
+    return [held.phrases.counts.get(phrase, 0) - theirs[phrase] for phrase in call.phrases]
 
 
 def _reach(held: Slice, target: bytes) -> tuple[list[bytes], list[bytes]]:
@@ -45,7 +55,8 @@ def _reach(held: Slice, target: bytes) -> tuple[list[bytes], list[bytes]]:
         reached = list(catalog.descendants(target))
     else:
         reached = list(catalog.ancestry.reached([head.number for head in heads])) if heads else []
-    records = [head.key for head in heads if head.kind is Kind.RECORD]
+    tenant = held.fittings.state.tenants[held.tenant]
+    records = [head.key for head in heads if head.kind is Kind.RECORD and tenant.shard_of(head.key) == held.shard]
     return records, [key for key in reached if not catalog.is_dead(catalog.heads[key])]
 
 
@@ -55,7 +66,10 @@ async def preview(held: Slice, call: calls.Preview) -> list[calls.Reached]:
     async for targets in paced(call.targets, 8):
         for target in targets:
             if target == everything:
-                answers.append(calls.Reached(catalog.records, catalog.chunks, catalog.artifacts, set()))
+                guests = [head.chunks for head in map(catalog.readable, held.guests()) if head]
+                answers.append(
+                    calls.Reached(catalog.records - len(guests), catalog.chunks - sum(guests), catalog.artifacts)
+                )
                 continue
             records, artifacts = _reach(held, target)
             heads = [catalog.heads[key] for key in records]

@@ -11,14 +11,14 @@ from efface.shard import calls
 from efface.shard.door import covers
 from efface.shard.primary import Primary
 from efface.shard.replica import export_batch
-from efface.shard.routing import ask_primary
+from efface.shard.routing import ask_primary, moved
 from efface.shard.slice import Slice, steps
 
 
-async def write_records(primary: Primary, call: calls.WriteRecords) -> list[calls.Outcome]:
+async def write_records(primary: Primary, call: calls.WriteRecords) -> list[calls.Outcome | None]:
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
-    outcomes: list[calls.Outcome] = []
+    outcomes: list[calls.Outcome | None] = []
     for step in steps(call.drafts):
         if step.start:
             await asyncio.sleep(0)
@@ -61,7 +61,7 @@ class _Plan:
     """What some drafts would do to a slice as it is now."""
 
     def __init__(self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, int | None]]) -> None:
-        self._primary = primary
+        self._primary, self._tenant = primary, primary.state.tenants[tenant]
         self.held: Slice = primary.slice(tenant)
         self.changed: dict[bytes, Item] = {}
         self.repeated: list[Item] = []
@@ -71,8 +71,10 @@ class _Plan:
         with primary.replica.guard(tenant):
             self.outcomes = [self._decide(draft, if_version) for draft, if_version in drafts]
 
-    def _decide(self, draft: Item, if_version: int | None) -> calls.Outcome:
+    def _decide(self, draft: Item, if_version: int | None) -> calls.Outcome | None:
         head, catalog = draft.head, self.held.catalog
+        if self._tenant.writer_of(head.key) != self.held.shard:
+            return None
         known = catalog.heads.get(head.key)
         if (self._erased and covers(self._erased, head)) or (known and catalog.is_dead(known)):
             return "erased", None
@@ -92,7 +94,7 @@ class _Plan:
         else:
             number = self._number = self._number + 1
         self._stamp += 1
-        version = self._primary.next_version(version)
+        version = self._primary.next_version(self.held.tenant, version)
         head = Head(head.key, Kind.RECORD, self._stamp, version, number, head.subjects, b"", head.chunks, head.job)
         self.changed[head.key] = Item(head, draft.body)
         return "stored", version
@@ -133,9 +135,12 @@ def _same_content(old: Item, new: Item) -> bool:
 
 async def describe(primary: Primary, call: calls.Describe) -> list[Item | None]:
     await primary.writable()
-    held = primary.slice(call.tenant)
-    with primary.replica.guard(call.tenant):
-        items, used = export_batch(held, call.keys)
+    held, tenant = primary.slice(call.tenant), primary.state.tenants[call.tenant]
+    async with held.writing:  # a subject that the first shard has been told of is on its record by now
+        if tenant.flipped_at and any(tenant.shard_of(key) != held.shard for key in call.keys):
+            raise moved()
+        with primary.replica.guard(call.tenant):
+            items, used = export_batch(primary.slice(call.tenant), call.keys)
     found = {item.head.key: item if call.with_content else as_source(item) for item in items}
     await primary.committed()
     return [found.get(key) for key in call.keys[:used]]

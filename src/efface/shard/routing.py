@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 from efface.control.mirror import Mirror
-from efface.errors import Overloaded, Unavailable
+from efface.control.model import Tenant
+from efface.errors import Overloaded, Refused, Unavailable
 from efface.net.rpc import Call
 from efface.shard.calls import Flush
 from efface.tasks import now_s
@@ -16,6 +17,8 @@ PRIMARY_S = 12.0
 NEW_PRIMARY_S = 5.0
 HEDGE_S = 0.15
 SHUN_S = 3.0
+MOVED = "moved"
+MOVED_S = 8.0
 
 
 async def ask_primary(
@@ -56,6 +59,34 @@ async def flush(mirror: Mirror, shard: int) -> None:
     A write that the primary admitted just before a tombstone may give an old record the erased subject.
     """
     await mirror.reach(await ask_primary(mirror, shard, Flush, b""))
+
+
+def moved() -> Refused:
+    """For a caller whose view of a tenant's ranges is out of date. No other replica would answer it either."""
+    return Refused(503, MOVED, "some of the tenant's records have just moved to another shard")
+
+
+async def across_moves(mirror: Mirror, tenant: Tenant, read: Callable[[], Awaitable[T]]) -> T:
+    """Repeats a read of a tenant's shards until no range has changed its owner meanwhile."""
+    deadline_s = now_s() + MOVED_S
+    while now_s() < deadline_s:
+        seen = tenant.flipped_at
+        try:
+            answer = await read()
+            if tenant.flipped_at == seen:
+                return answer
+        except Refused as refusal:
+            if refusal.code != MOVED:
+                raise
+            await learn_of_move(mirror, tenant, seen)
+    raise Unavailable("the tenant's records are being moved between its shards")
+
+
+async def learn_of_move(mirror: Mirror, tenant: Tenant, flipped_at: int) -> None:
+    """Waits for a change of owner that another process has seen."""
+    if tenant.flipped_at == flipped_at:
+        mirror.chase(mirror.state.position + 1)
+        await mirror.changed.until(lambda: tenant.flipped_at > flipped_at, MOVED_S, "this node lags the control log")
 
 
 class Readers:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from efface.control.environment import Environment
+from efface.control.state import ClusterState
 from efface.errors import Unavailable
 from efface.index.writer import IndexHeap
 from efface.items import Item, Kind, record_detail
@@ -50,6 +51,7 @@ class Fittings:
     """What the slices of a store process share."""
 
     env: Environment
+    state: ClusterState
     door: Door
     cipher: Cipher
     heap: IndexHeap
@@ -93,7 +95,7 @@ class Slice:
         return screened
 
     def _enter(self, stored: Sequence[tuple[Item, Sequence[int]]], refused: dict[bytes, None]) -> None:
-        catalog, hidden, died, killed = self.catalog, [], [], False
+        catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
         searchable: dict[bytes, tuple[Item, Sequence[int]]] = {}
         for entry in stored:
             head, body = entry[0].head, entry[0].body
@@ -114,8 +116,12 @@ class Slice:
                     self.phrases.add(key, phrases)
             if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
                 self.on_job(self, key)
-            if head.kind is Kind.ARTIFACT and not body:  # its children may have no parent left now
-                refused |= {child: None for child in catalog.children.get(key, ()) if catalog.heads[child].buried}
+            if head.kind is Kind.ARTIFACT and not body:
+                gone.append(key)
+        # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
+        refused |= {
+            child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].buried
+        }
         self.index.hide([key for key in hidden if key not in searchable])
         self.index.add(list(searchable.values()))
         self._doom(list(refused), died)
@@ -170,6 +176,13 @@ class Slice:
             bury_artifact(self, item) if item.head.kind is Kind.ARTIFACT and item.head.key in catalog.doomed else item
             for item in items
         ]
+
+    def guests(self) -> set[bytes]:
+        """The records that are here only for a move: their owner answers for them."""
+        tenant = self.fittings.state.tenants[self.tenant]
+        move = tenant.move
+        is_host = move and self.shard == (move.source if tenant.has_flipped else move.target)
+        return set(self.catalog.records_in(move)) if move and is_host else set()
 
     async def doom_orphans(self) -> None:
         """Kills artifacts whose lineage names a source that every replica has lost."""

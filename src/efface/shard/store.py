@@ -19,6 +19,7 @@ from efface.shard.door import Door
 from efface.shard.link import SILENT_S
 from efface.shard.primary import TICK_S, WRITABLE_S, Primary
 from efface.shard.replica import Replica
+from efface.shard.routing import moved
 from efface.shard.slice import Fittings, Slice
 from efface.shard.steering import heirs, steer
 from efface.storage.cipher import Cipher
@@ -36,7 +37,7 @@ class Store:
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
         door = Door(self.state, archive.Tombstones(env.open_database(archive.DATABASE)))
-        self.fittings = Fittings(env, door, cipher, heap, folder, self._slice_changed)
+        self.fittings = Fittings(env, self.state, door, cipher, heap, folder, self._slice_changed)
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
         self.replicas = {number: Replica(mirror, self.fittings, number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
@@ -48,6 +49,9 @@ class Store:
         self._announcer, self._gate = Announcer(env, self.state), Gate(mirror)
         mirror.on_command.append(self._apply)
         mirror.on_entry.append(self._publish)
+        flipped_at = max((tenant.flipped_at for tenant in self.state.tenants.values()), default=0)
+        for number in numbers:
+            env.board.set_flipped(number, flipped_at)
         self._publish()
 
     async def run(self) -> None:
@@ -58,6 +62,7 @@ class Store:
         net.handle(calls.Marks, lambda call: self.replicas[call.shard].marks(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
         net.handle(calls.Probe, self._probe)
+        net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, records.write_records)
         self.as_primary(calls.Flush, records.flush)
         self.as_primary(calls.Describe, records.describe)
@@ -86,6 +91,8 @@ class Store:
                     replica.depart(command.tenant)
                 elif held := replica.slices.get(command.tenant):
                     held.erase(unpack(command.digests))
+        elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
+            self.env.board.set_flipped(command.move.source, self.state.position)
 
     def _publish(self) -> None:
         for number, replica in self.replicas.items():
@@ -152,6 +159,16 @@ class Store:
         if now_s() < self.replicas[call.shard].withdrawn_until_s:
             raise Unavailable(f"shard {call.shard} is being rebuilt on {self.env.node}")
 
+    async def _weigh(self, call: calls.Weigh) -> calls.Weights:
+        await self.mirror.reach(call.position)
+        weights = calls.Weights({}, [])
+        for number, replica in self.replicas.items():
+            if replica.open and self.env.node in replica.shard.trusted:
+                sizes = [(number, tenant, held.catalog.chunks) for tenant, held in replica.slices.items()]
+                weights.shards[number] = sum(chunks for _, _, chunks in sizes)
+                weights.large += [size for size in sizes if size[2] >= call.large_chunks]
+        return weights
+
     async def primary(self, shard: int, term: int, position: int) -> Primary:
         await self.mirror.reach(position)
         replica = self.replicas[shard]
@@ -176,10 +193,11 @@ class Store:
             if self._gate.check(self.state.tenants[call.tenant], call.shard) is not Verdict.OPEN:
                 raise Unavailable(f"the replica of shard {call.shard} on {self.env.node} is not in sync")
             replica = self.replicas[call.shard]
-            if (held := replica.slices.get(call.tenant)) is None:
-                return empty(call)
             with replica.guard(call.tenant):
-                answer = read(held, call)
-                return await answer if inspect.isawaitable(answer) else answer
+                answer = read(held, call) if (held := replica.slices.get(call.tenant)) else empty(call)
+                answer = await answer if inspect.isawaitable(answer) else answer
+            if isinstance(call, calls.ReadRanges) and self.state.tenants[call.tenant].flipped_at > call.position:
+                raise moved()
+            return answer
 
         self.env.net.handle(kind, handle)

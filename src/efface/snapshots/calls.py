@@ -28,6 +28,12 @@ class Export(Read[tuple[list[Item], int]]):
     keys: list[bytes]
 
 
+class ListErasedRecords(Read[list[Head]]):
+    """The records that these tombstones reached."""
+
+    tombstones: bytes
+
+
 class ListBuried(Read[list[Head]]):
     """The records and sources that these tombstones reached, and every artifact that is gone for good."""
 

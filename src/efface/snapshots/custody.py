@@ -7,6 +7,8 @@ reached, by any subject, and the nodes' batching is the archive's too.
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from efface.control import calls as control_calls
 from efface.control import commands as c
 from efface.control.mirror import Mirror
@@ -14,6 +16,8 @@ from efface.control.snapshots import CUSTODIAN
 from efface.digests import unpack
 from efface.erasure.custodian import ERASURES_A_PASS
 from efface.erasure.ledger import Ledger
+from efface.errors import Unavailable
+from efface.items import Head
 from efface.net.rpc import Address
 from efface.proof.receipt import Receipt, Signer
 from efface.shard.calls import REMOVED
@@ -26,6 +30,7 @@ from efface.tasks import attempt_all, now_s
 
 BURIED_S = 20.0
 COPY_LOG_S = 1.0
+RETRY_S = 1.0
 
 
 @dataclass
@@ -43,7 +48,13 @@ class ArchiveCustodian:
     def __init__(self, mirror: Mirror, ledger: Ledger, signer: Signer) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._signer = ledger, signer
-        self._copied_s = -COPY_LOG_S
+        self._copied_s = self._settled_s = float("-inf")
+        self._receipt_came = False
+        self.damage = ""  # what the last pass could not read
+        mirror.on_command.append(self._on_command)
+
+    def _on_command(self, _: c.Entry, command: c.Command) -> None:
+        self._receipt_came |= isinstance(command, c.Receipted)
 
     def owes(self, shard: int, through: int) -> bool:
         """Whether an erasure up to this position has yet to be purged from the shard's snapshots."""
@@ -54,16 +65,23 @@ class ArchiveCustodian:
         )
 
     async def settle(self, archive: Archive) -> None:
-        """One pass. A shard that does not answer is left for the next."""
+        """One pass, if one is due. A shard that does not answer, or has a damaged file, is left for the next."""
+        if not self._receipt_came and now_s() < self._settled_s + RETRY_S:
+            return
+        self._receipt_came, self.damage = False, ""
         debts = self._debts()
-        asked = await attempt_all(self._ask_replica(archive, debt) for debt in debts.values()) if debts else []
-        paid = [debt for debt, found in zip(debts.values(), asked, strict=True) if found is not None]
+        asked = await attempt_all(self._ask_replica(archive, debt) for debt in debts.values())
+        paid = {debt.shard for debt, found in zip(debts.values(), asked, strict=True) if found is not None}
         erased = {name: what for found in asked for name, what in (found or {}).items()}
 
         async def purge_slice(name: SliceName) -> None:
             removed = debts[name.shard].removed
             if (what := erased[name]) is not None:
-                removed.update(await purge(archive, name, what))
+                try:
+                    removed.update(await purge(archive, name, what))
+                except ArchiveError as failure:
+                    paid.discard(name.shard)
+                    self.damage = f"{failure}; bring it back, or take a new snapshot and delete the older ones"
             elif ref := archive.catalog.slices.get(name):
                 removed[self._env.digests.of(name.tenant, "everything")] += ref.items
                 await archive.drop_slice(name)
@@ -71,8 +89,9 @@ class ArchiveCustodian:
         if erased:
             await for_each(erased, purge_slice)
             await archive.commit()
-            await self._verify(archive, erased)
-        await attempt_all(self._mirror.propose(self._receipted(debt)) for debt in paid)
+            await self._verify(archive, {name: what for name, what in erased.items() if name.shard in paid})
+        await attempt_all(self._mirror.propose(self._receipted(debts[shard])) for shard in sorted(paid))
+        self._settled_s = now_s()
 
     async def close(self, archive: Archive) -> None:
         """Gives up custody, once no snapshot is left and the archive has been emptied."""
@@ -128,10 +147,32 @@ class ArchiveCustodian:
             elif name in archive.catalog.slices:
                 call = calls.ListBuried(debt.shard, self._state.position, tenant, tombstones)
                 buried = await self._env.net.call(self._env.store_of(debt.witness, debt.shard), call, BURIED_S)
+                if self._state.snapshots.predates_move(tenant):
+                    buried += await self._erased_elsewhere(debt, tenant, tombstones)
                 found[name] = Erased(frozenset(unpack(tombstones)), buried)
             elif archive.site.plain:  # verification then looks for the files of a writer that crashed
                 found[name] = Erased(frozenset(), [])
         return found
+
+    async def _erased_elsewhere(self, debt: _Debt, tenant: bytes, tombstones: bytes) -> list[Head]:
+        """A record that has moved since the snapshot may have gained the erased subject on its new shard."""
+        known, ledger = self._state.tenants[tenant], self._ledger
+        through = max(batch.position for batch in ledger.tally.open.get(tenant, ()) if batch.position <= debt.position)
+        flipped_at = known.flipped_at
+
+        async def ask(shard: int) -> list[Head]:
+            for node in self._state.shards[shard].trusted:
+                if ledger.signed_through(node, shard) >= through:
+                    call = calls.ListErasedRecords(shard, self._state.position, tenant, tombstones)
+                    return await self._env.net.call(self._env.store_of(node, shard), call, BURIED_S)
+            raise Unavailable(f"shard {shard} has yet to sign")
+
+        answers = await attempt_all(map(ask, known.shards))
+        await self._mirror.propose()  # to learn of any move that came between the answers
+        if None in answers or known.flipped_at != flipped_at:
+            raise Unavailable("not all of the tenant's shards have said which records were erased")
+        # Numbers mean nothing outside their own shard.
+        return [replace(head, number=0) for heads in answers for head in heads or ()]
 
     async def _verify(self, archive: Archive, erased: dict[SliceName, Erased | None]) -> None:
         """Failing makes the archivist open the archive afresh, which sweeps it, and purge again."""

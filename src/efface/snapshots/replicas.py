@@ -28,6 +28,7 @@ class SnapshotDesk:
         store.as_reader(calls.ListStamps, _list_stamps, lambda _: calls.Stamps({}, 0))
         store.as_reader(calls.Export, lambda held, call: export_batch(held, call.keys), lambda c: ([], len(c.keys)))
         store.as_reader(calls.ListBuried, _list_buried, lambda _: [])
+        store.as_reader(calls.ListErasedRecords, _list_erased_records, lambda _: [])
         self._env.net.handle(calls.Withdraw, self._withdraw)
         self._env.net.handle(calls.Load, self._load)
         self._env.net.handle(calls.Readmit, self._readmit)
@@ -83,6 +84,11 @@ async def _list_stamps(held: Slice, call: calls.ListStamps) -> calls.Stamps:
     async for some in paced(heads, SCAN_HEADS):
         stamps |= {head.key: head.stamp for head in some if call.first_bucket <= bucket_of(head.key) < end}
     return calls.Stamps(stamps, end % BUCKETS)
+
+
+def _list_erased_records(held: Slice, call: calls.ListErasedRecords) -> list[Head]:
+    covered = (head for target in unpack(call.tombstones) for head in held.catalog.covered_by(target))
+    return [head for head in covered if head.kind is Kind.RECORD]
 
 
 async def _list_buried(held: Slice, call: calls.ListBuried) -> list[Head]:

@@ -48,6 +48,8 @@ class Taking:
 
         async def save(name: SliceName) -> None:
             try:
+                if self._state.tenants[name.tenant].move:  # no other begins until the snapshot has ended
+                    raise Unavailable("some records are being moved between shards")
                 if not self._state.tenants[name.tenant].gone:
                     stamps = await self._stamps(name)
                     await slices.save(archive, self.number, name, stamps, lambda keys: self._items(name, keys))

@@ -1,0 +1,150 @@
+"""`efface cluster add`, `remove` and `replace`. Each changes the running cluster and keeps DIR in step with it."""
+
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import click
+
+from efface.api import schemas as s
+from efface.cli.cluster import cluster, folder_argument
+from efface.cli.options import confirm, connected, yes_option
+from efface.cli.output import remark, say
+from efface.client import Client
+from efface.client.access import read_config
+from efface.config import layout
+from efface.config.settings import ConfigError, Member, parse_member
+from efface.errors import Refused
+
+POLL_S = 0.5
+
+address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
+wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
+
+
+@cluster.command()
+@folder_argument
+@address_argument
+@wait_option
+def add(folder: Path, address: str, wait: bool) -> None:
+    """Admit one more node, and write its folder in DIR. It gets its share once it is started."""
+    with _client(folder) as client:
+        name = _admit(client, folder, address, replaces="")
+    if wait:
+        _follow(folder, lambda nodes: name in nodes and nodes[name].state == "active")
+        say(f"{name} has its share.")
+
+
+@cluster.command()
+@folder_argument
+@click.argument("name", metavar="NODE")
+@yes_option
+@wait_option
+def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
+    """Move a node's replicas to the others, then destroy its key. The node stops by itself."""
+    with _client(folder) as client:
+        node = _find(client.cluster(), folder, name)
+        if not yes:
+            confirm(f"Remove {name} at {node.url} for good?")
+        client.remove_node(name)
+    _forget(folder, node)
+    say(f"{name} is being removed. If it is running, leave it until it stops by itself.")
+    if wait:
+        _follow_removal(folder, name)
+
+
+@cluster.command()
+@folder_argument
+@click.argument("name", metavar="NODE")
+@address_argument
+@yes_option
+@wait_option
+def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> None:
+    """Add a node, in NODE's zone unless another is given, and remove NODE once it has started. NODE may be dead."""
+    with _client(folder) as client:
+        node = _find(client.cluster(), folder, name)
+        if not yes:
+            confirm(f"Replace {name} at {node.url} for good?")
+        _admit(client, folder, f"{address}@{node.zone}" if node.zone and "@" not in address else address, name)
+        # The cluster is reached only through the old node until the new one runs, if it has no other.
+        alone = len(client.cluster().nodes) == 2
+    _forget(folder, node, keep_url=alone)
+    say(f"{name} will then be removed. If it is running, leave it until it stops by itself.")
+    if wait:
+        _follow_removal(folder, name)
+        _forget(folder, node)
+
+
+@contextmanager
+def _client(folder: Path) -> Iterator[Client]:
+    layout.load_nodes(folder)
+    with connected(folder) as client:
+        yield client
+
+
+def _find(known: s.Cluster, folder: Path, name: str) -> s.Node:
+    for node in known.nodes:
+        if node.name == name:
+            return node
+    names = ", ".join(node.name for node in known.nodes)
+    raise ConfigError(f"the cluster in {folder} has no node {name!r}; its nodes are {names}")
+
+
+def _member(node: s.Node) -> Member:
+    return parse_member(node.name, urlsplit(node.url).netloc + (f"@{node.zone}" if node.zone else ""))
+
+
+def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
+    """Running it again after a failure finds the folder that it wrote, and asks for the same node."""
+    known, asked = client.cluster().nodes, parse_member("", address)
+    running = {node.name for node in known if node.state != "added"}
+    written = [
+        config
+        for config in layout.load_nodes(folder)
+        if config.me == Member(config.me.name, asked.host, asked.port, asked.zone) and config.me.name not in running
+    ]
+    config = written[0] if written else layout.add_node(folder, address, [_member(n) for n in known if n.control])
+    me = config.me
+    try:
+        client.add_node(s.NewNode(me.name, me.host, me.port, me.zone, replaces))
+    except Refused:
+        if not written:
+            shutil.rmtree(config.folder)
+        raise
+    layout.set_urls(folder, [*_urls(folder), me.url(config.settings.tls)])
+    say(f"Added {me.name}. Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}")
+    return me.name
+
+
+def _urls(folder: Path) -> list[str]:
+    return read_config(folder / layout.CLIENT_FILE).urls
+
+
+def _forget(folder: Path, node: s.Node, keep_url: bool = False) -> None:
+    layout.mark_removed(folder, node.name)
+    if not keep_url and (others := [url for url in _urls(folder) if url != node.url]):
+        layout.set_urls(folder, others)
+
+
+def _follow_removal(folder: Path, name: str) -> None:
+    _follow(folder, lambda nodes: name not in nodes)
+    say(f"{name} is removed, and its key is destroyed.")
+
+
+def _follow(folder: Path, is_done: Callable[[dict[str, s.Node]], bool]) -> None:
+    """Tells each new thing that is waited for. Interrupting it stops nothing in the cluster."""
+    told = ""
+    with _client(folder) as client:
+        while True:
+            now = client.cluster()
+            waiting = now.changes + now.problems
+            if not waiting and is_done({node.name: node for node in now.nodes}):
+                return
+            placed = sum(min(node.replicas, node.wanted) for node in now.nodes)
+            line = f"{placed} of {sum(node.wanted for node in now.nodes)} replicas in place: {'; '.join(waiting)}"
+            if waiting and line != told:
+                remark(told := line)
+            time.sleep(POLL_S)
