@@ -31,6 +31,7 @@ class Workload:
         self._numbers = count()
         self._pending: dict[asyncio.Task[object], None] = {}
         self.tenants: list[Tenant] = []
+        self.most_shards = self._world.shape.shards  # of a new tenant
         self.recipes = [OUTSIDE_RECIPE] if self._world.shape.builtin_workers else [OUTSIDE_RECIPE, "embed", "summary"]
         weights = {
             self._write: 20,
@@ -49,7 +50,7 @@ class Workload:
 
     async def add_tenant(self) -> None:
         tenant = Tenant(f"tenant{next(self._numbers)}")
-        await self._clients.put_tenant(tenant.name, self._random.randint(1, self._world.shape.shards))
+        await self._clients.put_tenant(tenant.name, self._random.randint(1, self.most_shards))
         for _ in range(3):
             self._add_ids(tenant)
         self.tenants.append(tenant)
