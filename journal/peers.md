@@ -36,7 +36,7 @@ badly on large tenants. Backend microseconds a search at recall 0.95, 64 dimensi
 
 | Design | 534k rows | 31k rows | 768 rows |
 | --- | --- | --- | --- |
-| Exact scan | 232,000 | | |
+| Exact scan | 232,000 | not tried | 223 |
 | IVFFlat, 2 lists a square root | 5,455 | 691 | 114 |
 | IVFFlat, 4 lists a square root | 4,034 | 493 | 117 |
 | HNSW, 8 links | 2,260 | 466 | 147 |

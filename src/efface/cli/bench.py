@@ -19,7 +19,7 @@ from efface.bench.plan import Plan
 from efface.bench.results import Result
 from efface.bench.victims import Victims
 from efface.bench.workload import Workload
-from efface.cli.cluster import split_settings as split_settings
+from efface.cli.cluster import split_settings
 from efface.client.access import find_nodes
 from efface.node.local import LocalCluster
 
