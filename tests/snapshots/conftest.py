@@ -34,7 +34,7 @@ def s3_environment(tmp_path_factory):
     services = [f"{service}.port{kind}" for service in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
     command = [find_weed(), f"-logdir={folder}", "server", "-s3", "-s3.config=users.json", "-dir=.", "-ip=127.0.0.1"]
     command += ["-master.telemetry=false", "-s3.port.iceberg=0", "-master.volumeSizeLimitMB=64", "-volume.max=100"]
-    command += ["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-master.electionTimeout=1s"]
+    command += ["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-master.peers=none"]
     command += [f"-{service}={port + offset}" for offset, service in enumerate(services)]
     environment = {
         "AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}",
@@ -50,6 +50,9 @@ def s3_environment(tmp_path_factory):
             server.kill()
             server.wait()
     shutil.rmtree(folder)
+    for offset in range(len(services)):  # the server has no flag that moves these
+        for socket in Path("/tmp").glob(f"seaweedfs-*-grpc-{port + offset}.sock"):
+            socket.unlink()
 
 
 async def first_write(environment, server):

@@ -119,6 +119,21 @@ def test_the_schedule_and_its_retention_in_a_bucket(tmp_path, s3_environment, mo
             client.rebuild(asked.id)
 
 
+def test_a_lost_file_holds_up_only_its_shard_and_a_new_snapshot_replaces_it(tmp_path):
+    with LocalCluster(tmp_path, nodes=1, **QUICK) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("damaged", [ticket("a", "a"), ticket("b", "b")])
+        first = client.create_snapshot()
+        for path in tmp_path.glob("snapshots/content-*/*/*"):
+            path.unlink()
+        client.put_records("other", [ticket("a", "a")])
+        erasing = client.erase("damaged", "a")
+        until(lambda: any("take a new snapshot" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
+        assert client.create_snapshot().state == "ready"
+        assert erase(client, tmp_path, "other", "a")[0]["removed"]["snapshot_items"] == 1
+        client.delete_snapshot(first.id)
+        erasing.wait(90)
+
+
 def test_deleting_every_snapshot_frees_erasures_from_an_archive_that_is_destroyed(tmp_path):
     with LocalCluster(tmp_path, nodes=1, **QUICK) as cluster, Client(cluster.client_toml) as client:
         client.put_records("acme", [ticket("a", "a")])

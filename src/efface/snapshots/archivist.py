@@ -129,8 +129,8 @@ class Archivist:
         await self._custodian.keep_bundle_current(archive)
         await self._take(archive)
         self._troubled_s = None
-        if snapshots.trouble and not snapshots.restoring:
-            await self._mirror.propose(c.ArchiveTrouble(""))
+        if not snapshots.restoring:
+            await self._publish(self._custodian.damage)
 
     async def _register(self) -> None:
         """The archive becomes a custodian before its first item, and only if it can be purged from any majority."""
@@ -180,14 +180,19 @@ class Archivist:
         self._env.metrics["efface_snapshots_failed_total"] += 1
         await self._mirror.propose(c.EndSnapshot(snapshot, reason))
 
+    async def _publish(self, trouble: str) -> None:
+        """Puts the reason where every node can show it to whoever waits. Changing reasons do not flood the log."""
+        known = self._snapshots.trouble
+        if trouble != known and (not trouble or not known or now_s() > self._reported_s + REPORT_S):
+            self._reported_s = now_s()
+            if trouble:
+                log.error("the snapshot archive is in trouble: %s", trouble)
+            await self._mirror.propose(c.ArchiveTrouble(trouble))
+
     async def _report(self, trouble: str) -> None:
-        """Puts the reason where every node can show it to whoever waits."""
         now = now_s()
         self._troubled_s = now if self._troubled_s is None else self._troubled_s
-        if trouble != self._snapshots.trouble and (not self._snapshots.trouble or now > self._reported_s + REPORT_S):
-            self._reported_s = now
-            log.error("the snapshot archive is in trouble: %s", trouble)
-            await self._mirror.propose(c.ArchiveTrouble(trouble))
+        await self._publish(trouble)
         if now > self._troubled_s + GIVE_UP_S:
             if snapshot := self._snapshots.taking:
                 await self._fail_snapshot(snapshot, trouble)
@@ -220,4 +225,4 @@ class Archivist:
             if operation:
                 await self._mirror.propose(c.EndRebuild(operation, str(failure)))
             else:
-                await self._report(str(failure))
+                await self._publish(str(failure))

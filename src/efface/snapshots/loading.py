@@ -7,6 +7,7 @@ import asyncio
 
 from efface.control import commands as c
 from efface.control.mirror import Mirror
+from efface.control.placement import REPLICAS
 from efface.errors import Unavailable
 from efface.items import Item
 from efface.snapshots import calls, slices
@@ -52,7 +53,7 @@ class Loader:
             except ArchiveError:
                 raise
             except Unavailable as failure:
-                if now_s() > deadline_s:
+                if now_s() > deadline_s or len(self._state.shards[shard].wanted) < REPLICAS:
                     raise ArchiveError(f"{node} could not be rebuilt: {failure}") from failure
                 await asyncio.sleep(PAUSE_S)
         await self._mirror.wait_until(
