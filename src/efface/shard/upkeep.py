@@ -39,7 +39,11 @@ async def sweep(store: Store) -> NoReturn:
     async def step() -> None:
         for replica, held in store.slices():
             erased_since = store.state.tenants[held.tenant].erased_at > positions[0]  # then its erasure will ask
-            if replica.open and not erased_since and (held.catalog.doomed or held.shelf.dirty):
+            if (
+                replica.open
+                and not erased_since
+                and (held.catalog.doomed or held.shelf.dirty or held.shelf.sparse_keys(1))
+            ):
                 await attempt(sweep_slice(held))
         for replica in store.replicas.values():
             for tenant in list(replica.departed):
