@@ -28,6 +28,20 @@ def left_out(lab: Lab, wanted: list[str]) -> dict[str, str]:
     return {name: lacks[FAULTS[name].needs] for name in wanted if FAULTS[name].needs in lacks}
 
 
+def draw(rng: random.Random, weights: dict[str, float], room: int) -> list[str]:
+    """The faults of one round, which may harm `room` nodes."""
+    drawn: list[str] = []
+    for name in rng.choices(list(weights), list(weights.values()), k=4) if weights else []:
+        harms = FAULTS[name].harms
+        cost = {"none": 0, "one": 1, "all": max(1, room)}[harms]
+        is_first = all(FAULTS[earlier].harms == "none" for earlier in drawn)
+        can_repeat = harms == "one" and name not in ("gone", "pause_etcd_leader")
+        if cost <= room and (harms != "all" or is_first) and (name not in drawn or can_repeat):
+            drawn.append(name)
+            room -= cost
+    return drawn
+
+
 class Nemesis:
     def __init__(
         self, lab: Lab, load: Load, nodes: Nodes, recorder: Recorder, seed: int, say: Callable[[str], None]
@@ -51,15 +65,8 @@ class Nemesis:
     def _draw(self, names: list[str]) -> list[str]:
         room = (len(self._lab.nodes) - 1) // 2 - (len(self._lab.nodes) - len(self.up))
         # Kinds that have yet to come are favoured, so that a run of a few minutes has nearly all of them.
-        weights = [FAULTS[name].weight + 10 * (name not in self._drawn) for name in names]
-        drawn: list[str] = []
-        for name in self._rng.choices(names, weights, k=4) if names else []:
-            harms = FAULTS[name].harms
-            cost = {"none": 0, "one": 1, "all": max(1, room)}[harms]
-            is_first = all(FAULTS[earlier].harms == "none" for earlier in drawn)
-            if cost <= room and (harms != "all" or is_first) and (name not in drawn or _can_repeat(name)):
-                drawn.append(name)
-                room -= cost
+        weights = {name: FAULTS[name].weight + 10 * (name not in self._drawn) for name in names}
+        drawn = draw(self._rng, weights, room)
         self._drawn.update(drawn)
         return drawn
 
@@ -94,7 +101,8 @@ class Nemesis:
             for name in names
             if name != "pause_etcd_leader" or victims
         ]
-        self._say(f"{time.monotonic():.1f} " + ", ".join(f"{scene.name} n{scene.victim + 1}" for scene in scenes))
+        if scenes:
+            self._say(f"{time.monotonic():.1f} " + ", ".join(f"{scene.name} n{scene.victim + 1}" for scene in scenes))
         await asyncio.gather(*map(self._inject, scenes))
         await asyncio.sleep(self._rng.uniform(0.1, 0.6))
         if loses_disk:
@@ -134,7 +142,3 @@ class Nemesis:
                 self._recorder.note_now("exit", "", [node], f"exit code {code}; its log ends: {ending}")
                 self._lab.kill(node)
                 self._lab.start(node)
-
-
-def _can_repeat(name: str) -> bool:
-    return FAULTS[name].harms == "one" and name not in ("gone", "pause_etcd_leader")

@@ -1,0 +1,75 @@
+"""The faults really happen, and stay inside the failure model."""
+
+import itertools
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from efface.chaos import sandbox
+from efface.chaos.faults import FAULTS
+from efface.chaos.nemesis import draw
+
+needs_sandbox = pytest.mark.skipif(sandbox.obstacle() is not None, reason="no namespaces can be made here")
+
+
+def in_sandbox(folder: Path, script: str) -> list[str]:
+    """In a process of its own, since there is no way out of a sandbox."""
+    start = "import os, sys, pathlib\nfrom efface.chaos import disks, sandbox\n"
+    start += "folder = pathlib.Path(sys.argv[1])\nbox = sandbox.Sandbox(folder, 2)\n"
+    done = subprocess.run([sys.executable, "-c", start + script, folder], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.split()
+
+
+@needs_sandbox
+@pytest.mark.skipif(not Path("/dev/loop-control").exists(), reason="no loop devices")
+def test_a_disk_loses_only_unsynced_writes_and_fills_up(tmp_path):
+    script = """
+disk = disks.Disk(folder / "disk")
+disk.format(folder / "image")
+with open(disk.folder / "file", "wb", buffering=0) as file:
+    file.write(b"synced")
+    os.fsync(file.fileno())
+    os.pwrite(file.fileno(), b"LOST..", 0)
+disk.lose_power()
+print((disk.folder / "file").read_text())
+disk.fill()
+try:
+    (disk.folder / "more").write_bytes(bytes(100_000))
+except OSError as error:
+    print(error.errno)
+disk.make_room()
+print((disk.folder / "more").write_bytes(bytes(100_000)))
+"""
+    assert in_sandbox(tmp_path, script) == ["synced", "28", "100000"]
+
+
+@needs_sandbox
+def test_a_cut_drops_one_direction_until_it_is_mended(tmp_path):
+    script = """
+def passes(a, b):
+    try:
+        sandbox.run("ip", "route", "get", sandbox.host(b), "from", sandbox.host(a), "iif", f"node{a}")
+    except OSError:
+        return False
+    return True
+
+rules = box.cut([(0, 1)])
+print(passes(0, 1), passes(1, 0))
+box.mend(rules)
+print(passes(0, 1))
+"""
+    assert in_sandbox(tmp_path, script) == ["False", "True", "True"]
+
+
+@pytest.mark.parametrize("room", [1, 2])
+def test_a_round_harms_no_more_nodes_than_it_may(room):
+    rng = random.Random(1)
+    rounds = [draw(rng, dict.fromkeys(FAULTS, 1.0), room) for _ in range(2000)]
+    harms = [[FAULTS[name].harms for name in names if FAULTS[name].harms != "none"] for names in rounds]
+    assert max(map(len, harms)) == room
+    assert all(harm == ["all"] for harm in harms if "all" in harm)
+    assert set(itertools.chain(*rounds)) == set(FAULTS)
