@@ -68,6 +68,8 @@ class Loader:
             # door cannot see that, so the snapshot must have been purged of all such erasures first.
             signed_at_most = await self._mirror.propose()
             while self._custodian.owes(shard, signed_at_most):
+                if self._custodian.damage:  # its remedy is to delete snapshots, which this rebuild would forbid
+                    raise ArchiveError(self._custodian.damage)
                 await self._send(shard, node, ticket, b"", [])
                 await asyncio.sleep(PAUSE_S)
             await self._fill(shard, (node,), ticket)
