@@ -78,8 +78,14 @@ class Clients:
         tenant = history.tenants[records[0].id]
         for record in records:
             history.records[record.id].perhaps_subjects |= dict.fromkeys(record.subjects)
-        disks = self.world.etcd.state.min_disks
+        disks, machines = self.world.etcd.state.min_disks, list(self.world.machines.values())
+        removals = [machine.disk.slices_destroyed for machine in machines]
         reply = await self._ask("write_records", tenant, s.WriteRecords(list(records)), node=node)
+        # While the reply travels, a replica that two others make needless may be emptied on purpose.
+        emptied = sum(
+            machine.disk.slices_destroyed != before for machine, before in zip(machines, removals, strict=True)
+        )
+        disks = max(disks - emptied, min(disks, 2))
         for record, result in zip(records, reply.results, strict=True):
             history.wrote(record, result, began)
             if result.status == "stored":

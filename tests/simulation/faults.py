@@ -36,7 +36,7 @@ class Faults:
             *(self.pause, self.pause_process, self.isolate, self.partition, self.cut_one_link, self.cut_off_log),
             *(self.flaky_network, self.flaky_etcd, self.skew_clock, self.strike_at_a_step, self.delay_a_step),
             *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
-            *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive),
+            *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
@@ -47,15 +47,15 @@ class Faults:
         self._favourite = rng.choice(self._present())
         while world.loop.now_s < end_s:
             machine = self._victim()
-            if self.old_disk in self._kinds:
-                for each in self._present():
-                    self.take_image(each)
+            for each in self._present():
+                self.take_image(each)
             await asyncio.sleep(min(rng.expovariate(1 / gap_s), 2 * gap_s))
             fault = rng.choice(self._kinds)
             world.note(f"FAULT {fault.__name__} {machine.name}")
             self._counts["faults"] += 1
             self._pending.append(world.spawn(fault(machine)))
-        await asyncio.gather(*self._pending)
+        while self._pending:
+            await self._pending.pop()
         world.note("HEALED")
 
     def _present(self) -> list[Machine]:
@@ -248,13 +248,24 @@ class Faults:
             images.append((machine.disk.image(), machine.databases.after_kill()))
 
     async def old_disk(self, machine: Machine) -> None:
-        if self._may_damage(machine):
+        if machine.name in self._images and self._may_damage(machine):
             disk, databases = self._random.choice(self._images[machine.name])
             async with self.down(machine):
                 machine.disk, machine.databases, machine.disk_is_current = disk.image(), databases.after_kill(), False
                 machine.disk.capacity_bytes = None
                 machine.kill(power=True)
                 await self._a_while()
+
+    async def lose_the_last_trusted(self, machine: Machine) -> None:
+        """Waits for the worst moment: a shard is down to two whole replicas."""
+        self._pending.append(self._world.spawn(self.isolate(machine)))
+        for _ in range(100):
+            await asyncio.sleep(0.05)
+            if weak := [shard for shard in self._world.etcd.state.shards if len(shard.trusted) == 2]:
+                losses = (self.empty_disk, self.old_disk, self.flip_bits)
+                victims = [self._world.machines[name] for name in self._random.choice(weak).trusted]
+                await asyncio.gather(*(self._random.choice(losses)(victim) for victim in victims))
+                return
 
     # Absence
 

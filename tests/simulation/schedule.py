@@ -22,6 +22,7 @@ from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.settling import settle, unwhole
+from tests.simulation.shrinking import TINY, shrink
 from tests.simulation.workload import Workload
 from tests.simulation.world import Shape, World
 
@@ -56,6 +57,8 @@ def shape_of(seed: int) -> Shape:
         audit_pause_s=choose((3.0, 10.0)),
         latency_s=choose((0.0005, 0.002, 0.02)),
         disk_s=choose((0.0005, 0.005, 0.04)),
+        index_memory_mb=choose((1, 64)),
+        shrunk=tuple(name for name in choose(((), TINY, TINY)) if choose((True, False))),
     )
 
 
@@ -100,6 +103,7 @@ def simulate(
 def run_here(seed: int, script: Script, shape: Shape, tell: bool) -> Outcome:
     gc.disable()
     os.urandom = random._urandom = SecretSharing.rng = random.Random(seed).randbytes
+    shrink(shape.shrunk)
     loop = VirtualLoop()
     world = World(loop, seed, shape)
     clients, failure = Clients(world), None

@@ -7,6 +7,7 @@ from typing import Any
 
 import apsw
 
+from efface.keys import data_key
 from tests.fakes.disk import MemoryDisk, PowerCut
 
 
@@ -14,6 +15,7 @@ class Drive(MemoryDisk):
     """A disk that can end its machine between any two changes."""
 
     on_cut: Callable[[], None] | None = None
+    slices_destroyed = 0
 
     def _count_change(self) -> None:
         try:
@@ -24,10 +26,14 @@ class Drive(MemoryDisk):
                 on_cut()
             raise
 
+    def shred_file(self, path: str) -> None:
+        self.slices_destroyed += path.startswith(data_key.FOLDER)
+        super().shred_file(path)
+
     def image(self) -> "Drive":
         """A copy with the same unsynced writes, and none of the faults that were to come."""
         image = Drive(self.random.getrandbits(32), max_delay_s=self.max_delay_s)
-        image.capacity_bytes = self.capacity_bytes
+        image.capacity_bytes, image.slices_destroyed = self.capacity_bytes, self.slices_destroyed
         image._files, image._durable = pickle.loads(pickle.dumps((self._files, self._durable)))
         return image
 

@@ -39,8 +39,10 @@ class Shape:
     purge_interval_s: float = 0.2
     audit_pause_s: float = 20.0
     index_memory_mb: int = 64
+    spread_at_chunks: int = 8_000_000
     latency_s: float = 0.001
     disk_s: float = 0.002
+    shrunk: tuple[str, ...] = ()  # see shrinking.py
 
 
 class World:

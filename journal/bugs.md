@@ -1,0 +1,16 @@
+# Bugs found by testing
+
+| How it was found | Cause | Fix | Regression test |
+| --- | --- | --- | --- |
+| Simulation: a search showed an old version of a record after its new subject was erased | A write that adds a subject reached a backup after that subject's tombstone, and a result cached in between stayed a hit | Such a burial changes the board's count, which every cache entry carries; results from other nodes are no longer cached | `test_a_cached_result_dies_with_a_subject_that_reaches_the_backup_after_its_tombstone` |
+| Simulation: a record was on a disk after `complete` | In the same race the backup signed first, and was dropped before the write reached it | Every replica has its primary flush before it purges | `test_a_backup_does_not_sign_before_it_has_the_subjects_added_before_the_tombstone` |
+| Reading the code after that, then a scenario | The tenant's first shard took an erased subject from a primary that lagged the log, after it had signed | It leaves erased drafts out, and makes the asker catch up | `test_an_erased_subject_is_not_added_by_a_primary_that_lags_the_log` |
+| Reading the code after that, then a scenario | A failed write left its subject at the first shard. Erasing that subject made a living record unusable as a parent for good | The source comes back when its own shard says that the record lives | `test_a_record_stays_a_parent_when_the_write_that_added_an_erased_subject_failed` |
+| Simulation: an acknowledged summary vanished from all replicas | In one batch of a catch-up, a parent's grave doomed its child's id, whose new version came later in the batch. The replica then became primary | Children are judged after the whole batch | `test_catching_up_does_not_kill_the_new_version_of_a_summary_whose_old_parent_has_gone` |
+| Simulation: replicas never agreed | One gave a summary up and another kept its job, and both had the same mark | The mark tells them apart | `test_replicas_agree_on_a_summary_whose_parent_came_back_between_their_purges` |
+| Simulation: a shard never recovered | A full disk made one of two trusted replicas suspect, though it had lost nothing, and the other node never came back | A failed write makes a replica suspect only while two others are trusted | `test_a_full_disk_does_not_leave_one_trusted_replica` |
+| Simulation: a dead node was never revoked | A rejoined node's first key waited for the dead keeper, whose revocation waited for that node's copy | A first dealing leaves out keepers that are past `evict_after_s` | `test_a_node_that_rejoins_gets_a_key_while_another_keeper_is_gone` |
+| The scenario for the line above | A node that rejoined was revoked again at once, for the absence that was still on record | Rejoining clears the absence | the same |
+| Simulation: a node never rejoined | Its key was dealt two of two while another node was revoked, and it then lost its disk. It waited for its own share for ever | It revokes itself once others have every shard | `test_a_node_whose_key_is_beyond_recall_starts_again_as_new` |
+| Simulation: a rebuild stayed `running` | With a node gone it waited ten minutes for a third replica | It fails at once | `test_a_rebuild_fails_at_once_when_too_few_nodes_are_left` |
+| Working out the simulation's failure model, then a scenario | On five nodes, the two replicas in sync lost their disks while a third caught up. They were merged only with each other, and the surviving copies were levelled down to nothing | With too few in sync, every holder is merged first | `test_two_of_five_disks_may_be_lost_while_a_third_replica_catches_up` |

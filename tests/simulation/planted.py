@@ -1,0 +1,100 @@
+"""Bugs to plant in the product, each with the checks that should catch it. They are patched into a forked process."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from efface.erasure import custody
+from efface.erasure.inquiries import Inquiries
+from efface.gate.rounds import Rounds
+from efface.keys.keeper import Keeper
+from efface.serving.cache import ResultCache
+from efface.serving.erasing import Erasing
+from efface.shard import artifacts
+from efface.shard.door import Door
+from efface.shard.replica import Replica
+from efface.storage.segment import Segment
+
+
+class Bug(NamedTuple):
+    plant: Callable[[], None]
+    checks: tuple[str, ...]
+
+
+def _stale_gate() -> None:
+    when_fresh = Rounds.when_fresh
+
+    def at_once(self: Rounds, callback: Callable[[bool], None], urgent: bool = False) -> None:
+        when_fresh(self, callback if self.succeeded_s is None else lambda _: None, urgent)
+        if self.succeeded_s is not None:
+            callback(True)
+
+    Rounds.when_fresh = at_once
+
+
+def _ungated_cache() -> None:
+    def get(self: ResultCache, key: bytes, _: object, query: bytes, *rest: Any) -> bytes | None:
+        entry = self._young.get(key, {}).get(query)
+        return entry.hits if entry and rest[-1] - entry.made_s < 2 else None
+
+    ResultCache.get, ResultCache.drop, ResultCache.find_stale = get, lambda *_: None, lambda *_: []
+
+
+def _skipped_door() -> None:
+    Door.tombstones = lambda *_: set()
+
+
+def _missed_nested_summary() -> None:
+    artifacts._inherited = lambda _: artifacts.decode(b"")
+
+
+def _acknowledgement_before_fsync() -> None:
+    sync = Replica.sync
+
+    async def only_on_the_primary(self: Replica, touched: Any) -> None:
+        if self.shard.primary == self.env.node:
+            await sync(self, touched)
+
+    Replica.sync = only_on_the_primary
+
+
+def _status_that_goes_back() -> None:
+    """Each node answers from however much of the log it has."""
+    answer = Inquiries._answer
+
+    def unannounced(self: Inquiries, kind: Any, read: Any) -> None:
+        answer(self, kind, read)
+        self._env.net.handle(kind, read)
+
+    Inquiries._answer = unannounced
+    Erasing._asker = lambda self, grant, tenant=None: (0, None)
+
+
+def _unshredded_frames() -> None:
+    """Verification is blinded too, or it would hold completion up."""
+
+    async def nothing(*_: object) -> dict[str, int]:
+        return {}
+
+    Segment.zero, custody.find_leftovers = lambda *_: 0, nothing
+
+
+def _shares_kept() -> None:
+    sweep = Keeper._sweep
+
+    async def only_say_so(self: Keeper) -> None:
+        self._shares.clear()
+        await sweep(self)
+
+    Keeper._sweep = only_say_so
+
+
+BUGS = {
+    "a stale gate": Bug(_stale_gate, ("leak", "door", "status", "lost write")),
+    "an ungated cache": Bug(_ungated_cache, ("leak",)),
+    "a skipped door": Bug(_skipped_door, ("door", "leak", "remains")),
+    "a missed nested summary": Bug(_missed_nested_summary, ("leak", "door", "remains")),
+    "an acknowledgement before fsync": Bug(_acknowledgement_before_fsync, ("durability",)),
+    "a status that goes back": Bug(_status_that_goes_back, ("status",)),
+    "frames that are not shredded": Bug(_unshredded_frames, ("remains",)),
+    "shares that are not destroyed": Bug(_shares_kept, ("revocation",)),
+}

@@ -1,0 +1,30 @@
+"""Makes the product's batches, pages and files tiny, so that a few records cross every boundary that millions would."""
+
+import sys
+from collections.abc import Iterable
+
+TINY = {
+    "STEP_ITEMS": 2,
+    "BATCH_BYTES": 300,
+    "DESCRIBE_KEYS": 1,
+    "MARKS_A_CALL": 4,
+    "ERASURES_A_RECEIPT": 1,
+    "PAGE_BYTES": 200,
+    "ENTRY_BYTES": 200,
+    "RECORDS_A_SUMMARY": 2,
+    "STAMPS_A_PAGE": 4,
+    "SEGMENT_BYTES": 1500,
+    "SWEEP_S": 2.0,
+    "RECOMPARE_S": 3.0,
+    "CHECKPOINT_S": 1.0,
+}
+
+
+def shrink(names: Iterable[str]) -> None:
+    """In every module that has imported them. Only for a process that runs one schedule."""
+    modules = [vars(module) for name, module in sys.modules.items() if name.startswith("efface.")]
+    for name in names:
+        if not (users := [module for module in modules if name in module]):
+            raise LookupError(f"the product has no constant {name}")
+        for module in users:
+            module[name] = TINY[name]

@@ -1,0 +1,211 @@
+"""One short scenario for each bug that the simulation has found. The clients' own checks judge every reply."""
+
+import asyncio
+import functools
+from collections.abc import Callable
+from typing import Any
+
+from efface.net.rpc import Address, Call
+from efface.tasks import attempt, insist
+from tests.simulation.clients import Clients
+from tests.simulation.faults import Faults
+from tests.simulation.machine import Machine
+from tests.simulation.schedule import Script, simulate
+from tests.simulation.settling import settle, unwhole
+from tests.simulation.world import Shape
+
+TENANT = "tenant"
+NEVER_S = 1e6
+
+
+def scenario(**shape: Any) -> Callable[[Script], Callable[[], None]]:
+    def make_test(script: Script) -> Callable[[], None]:
+        async def then_settle(clients: Clients) -> None:
+            await clients.put_tenant(TENANT, clients.world.shape.shards)
+            await script(clients)
+            clients.world.wires.taps.clear()
+            await settle(clients, ["summary", "embed"])
+
+        @functools.wraps(script, updated=())
+        def test() -> None:
+            outcome = simulate(0, then_settle, Shape(**{"shards": 1} | shape), tell=True)
+            assert not outcome.failure, "\n".join(line[:200] for line in [*outcome.story[-60:], outcome.failure])
+
+        del test.__wrapped__  # pytest would take the script's parameter for a fixture
+        return test
+
+    return make_test
+
+
+async def write(clients: Clients, shard: int | None = None) -> str:
+    """A new record of a new subject, in this shard if one is given."""
+    world, digest = clients.world, clients.world.digests.tenant(TENANT)
+    while True:
+        name = clients.history.word("r", TENANT)
+        if shard in (None, world.etcd.state.tenants[digest].shard_of(world.digests.of(digest, "record", name))):
+            draft = clients.draft(name, [clients.history.word("u", TENANT)])
+            await insist(functools.partial(clients.write, [draft]))
+            return name
+
+
+async def summarise(clients: Clients, records: list[str], parent: str = "", name: str = "") -> str:
+    name = name or clients.history.word("a", TENANT)
+    parents = [await clients.get_artifact(parent)] if parent else []
+    assert await insist(lambda: clients.post(name, records, parents, "summary")) == "stored"
+    return name
+
+
+def add_subject(clients: Clients, record: str, node: str = "") -> tuple[str, asyncio.Task[object]]:
+    subject = clients.history.word("u", TENANT)
+    return subject, clients.world.spawn(attempt(clients.write([clients.draft(record, [subject])], node)))
+
+
+def delay(clients: Clients, delay_s: float, matches: Callable[[Address, Address, Any], object]) -> None:
+    clients.world.wires.taps.append(lambda sender, to, call: delay_s if matches(sender, to, call) else None)
+
+
+def is_a(call: Call[Any], name: str) -> bool:
+    return type(call).__name__ == name
+
+
+def leave_for_good(clients: Clients, machine: Machine) -> None:
+    clients.damaged[machine.name] = None
+    machine.gone, machine.holds = True, 1
+    machine.kill(power=True)
+
+
+@scenario()
+async def test_a_cached_result_dies_with_a_subject_that_reaches_the_backup_after_its_tombstone(clients):
+    record = await write(clients)
+    delay(clients, 0.3, lambda _, to, call: to.node == "n3" and is_a(call, "Replicate"))
+    subject, writing = add_subject(clients, record)
+    await asyncio.sleep(0.05)
+    await clients.erase(subject)
+    assert (await clients.search(TENANT, "n3")).hits
+    assert (await writing)[0].status == "stored"
+    assert not (await clients.search(TENANT, "n3")).hits
+
+
+@scenario()
+async def test_a_backup_does_not_sign_before_it_has_the_subjects_added_before_the_tombstone(clients):
+    record = await write(clients)
+    delay(clients, NEVER_S, lambda _, to, call: to.node == "n3" and is_a(call, "Replicate"))
+    subject, writing = add_subject(clients, record)
+    await asyncio.sleep(0.05)
+    erasure = await clients.erase(subject)
+    assert (await writing)[0].status == "stored"
+    await asyncio.sleep(2)
+    assert [waiting.name for waiting in (await clients.follow(erasure)).waiting_on] == ["n3"]
+
+
+@scenario(shards=2, stores=2)
+async def test_an_erased_subject_is_not_added_by_a_primary_that_lags_the_log(clients):
+    record = await write(clients, shard=1)
+    await summarise(clients, [record])
+    lagging = Address(clients.world.etcd.state.shards[1].primary, "store", 1)
+    delay(clients, 1.5, lambda _, __, call: is_a(call, "AddSources"))
+    subject, writing = add_subject(clients, record)
+    await asyncio.sleep(0.05)
+    delay(clients, 2.5, lambda sender, _, call: sender == lagging and is_a(call, "Follow"))
+    await clients.put_tenant("another", 1)  # ends the wait that the store has already begun
+    erasure = await clients.erase(subject)
+    await writing
+    clients.world.wires.taps.clear()
+    await clients.wait_complete(erasure)
+
+
+@scenario(shards=2)
+async def test_a_record_stays_a_parent_when_the_write_that_added_an_erased_subject_failed(clients):
+    record = await write(clients, shard=1)
+    await summarise(clients, [record])
+    machine = clients.world.machines[clients.world.etcd.state.shards[1].primary]
+    world = clients.world
+    world.wires.taps.append(lambda _, __, call: world.later(0, machine.kill) if is_a(call, "AddSources") else None)
+    subject, writing = add_subject(clients, record, machine.name)
+    assert await writing is None
+    machine.start()
+    await clients.wait_complete(await clients.erase(subject))
+    assert await clients.get_record(record)
+    await summarise(clients, [record])
+
+
+@scenario(builtin_workers=False)
+async def test_catching_up_does_not_kill_the_new_version_of_a_summary_whose_old_parent_has_gone(clients):
+    first, second, third = [await write(clients) for _ in range(3)]
+    child = await summarise(clients, [], parent=await summarise(clients, [first, second]))
+    await clients.wait_complete(await clients.erase(first))
+    async with Faults(clients).down(clients.world.machines["n3"]):
+        await insist(lambda: clients.erase(second))
+        await asyncio.sleep(8)
+        await summarise(clients, [third], name=child)
+    await clients.world.until(lambda: unwhole(clients.world), 30)
+    assert await clients.get_artifact(child, "n3")
+
+
+@scenario(builtin_workers=False)
+async def test_replicas_agree_on_a_summary_whose_parent_came_back_between_their_purges(clients):
+    first, second = await write(clients), await write(clients)
+    parent = await summarise(clients, [first])
+    await summarise(clients, [], parent=parent)
+    async with Faults(clients).down(clients.world.machines["n3"]):
+        await insist(lambda: clients.erase(first))
+        await asyncio.sleep(8)
+        await summarise(clients, [second], name=parent)
+
+
+@scenario(evict_after_s=20.0)
+async def test_a_full_disk_does_not_leave_one_trusted_replica(clients):
+    machines = clients.world.machines
+    async with Faults(clients).down(machines["n3"]):
+        record = await write(clients)
+        machines["n1"].disk.fill()
+        add_subject(clients, record)
+        await asyncio.sleep(1)
+        leave_for_good(clients, machines["n2"])
+        machines["n1"].disk.capacity_bytes = None
+
+
+@scenario(evict_after_s=5.0)
+async def test_a_node_that_rejoins_gets_a_key_while_another_keeper_is_gone(clients):
+    world = clients.world
+    await write(clients)
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "KeepShare") and call.share.secret == "node/n3/2")
+    async with Faults(clients).down(world.machines["n3"]):
+        await asyncio.sleep(12)
+    await asyncio.sleep(8)
+    assert world.etcd.state.nodes["n3"].incarnation == 2
+    leave_for_good(clients, world.machines["n1"])
+
+
+@scenario(evict_after_s=5.0)
+async def test_a_node_whose_key_is_beyond_recall_starts_again_as_new(clients):
+    world, faults = clients.world, Faults(clients)
+    await write(clients)
+    async with faults.down(world.machines["n2"]):
+        await asyncio.sleep(12)
+        assert world.etcd.state.dealings["node/n1/1"].keepers == ("n1", "n3")
+        clients.damaged["n1"] = None
+        await faults.empty_disk(world.machines["n1"])
+
+
+@scenario(evict_after_s=5.0)
+async def test_a_rebuild_fails_at_once_when_too_few_nodes_are_left(clients):
+    await write(clients)
+    snapshot = await clients.read("create_snapshot")
+    leave_for_good(clients, clients.world.machines["n3"])
+    await asyncio.sleep(15)
+    started = await clients.read("rebuild", id=snapshot.id)
+    await asyncio.sleep(5)
+    assert (await clients.read("get_operation", id=started.operation)).state == "failed"
+
+
+@scenario(nodes=5)
+async def test_two_of_five_disks_may_be_lost_while_a_third_replica_catches_up(clients):
+    world, faults = clients.world, Faults(clients)
+    await write(clients)
+    delay(clients, NEVER_S, lambda _, to, call: to.node > "n2" and is_a(call, "Fingerprints"))
+    async with faults.down(world.machines["n3"]):
+        await write(clients)
+        assert world.etcd.state.shards[0].trusted == ("n1", "n2")
+    await asyncio.gather(*(faults.empty_disk(world.machines[name]) for name in ("n1", "n2")))
+    assert list(clients.damaged) == ["n1", "n2"]
