@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from efface.control import commands as c
 from efface.control.mirror import Mirror
 from efface.control.model import majority
 from efface.control.state import ClusterState
@@ -42,6 +43,7 @@ class Health:
         self.in_touch = False
         self.balanced_at = 0  # the last position at which a leader found nothing to move
         self._env.net.handle(Heartbeat, self._heard)
+        mirror.on_command.append(self._on_command)
 
     async def run(self) -> None:
         await together(every(BEAT_S, self._count), every(BEAT_S, self._beat))
@@ -64,6 +66,11 @@ class Health:
     def leads(self) -> bool:
         """Whether this node should do the cluster's chores. Two nodes may think so at once, which does no harm."""
         return self.leader == self._env.node
+
+    def _on_command(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Rejoin):  # or the absence that it was revoked for would revoke it again
+            self._heard(Heartbeat(command.node))
+            self.away_s.pop(command.node, None)
 
     def _heard(self, call: Heartbeat) -> View:
         self._unheard_s[call.node] = 0

@@ -18,7 +18,7 @@ from efface.shard.catalog import TERM_SHIFT
 from efface.shard.link import Link
 from efface.shard.replica import Replica
 from efface.shard.slice import Slice, size_of
-from efface.shard.steering import steer
+from efface.shard.steering import merged_from, steer
 from efface.tasks import Signal, attempt, attempt_all, every, insist, together
 
 TICK_S = 0.25
@@ -89,9 +89,7 @@ class Primary:
     async def _become_whole(self) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
         if not self.replica.shard.trusted:
-            while not all(
-                n in self._links and self._links[n][0].merged for n in self._others(self.replica.shard.in_sync)
-            ):
+            while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
             for held in list(self.replica.slices.values()):
                 with self.replica.guard(held.tenant):
@@ -101,12 +99,14 @@ class Primary:
         self._whole = True
         self._progress.notify()
 
+    def _to_merge(self) -> list[str]:
+        return list(filter(self.state.usable, self._others(merged_from(self.replica.shard, self.state.min_disks))))
+
     def _others(self, nodes: Sequence[str]) -> list[str]:
         return [node for node in nodes if node != self.env.node]
 
     async def _level(self, link: Link) -> NoReturn:
-        shard = self.replica.shard
-        if link.node in (shard.trusted or shard.in_sync):
+        if link.node in self._to_merge():
             await insist(lambda: link.merge(self._adopt))
             self._progress.notify()
         while not self._whole:
@@ -137,9 +137,10 @@ class Primary:
     async def _available(self, answering: int) -> list[str]:
         """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
         shard, nodes = self.replica.shard, self.state.nodes
-        considered = nodes if answering < self.state.min_disks else shard.wanted
+        needed = dict.fromkeys([*shard.wanted, *self._to_merge()])
+        considered = nodes if answering < self.state.min_disks else needed
         outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
-        candidates = [name for name in shard.wanted if name in outside]
+        candidates = [name for name in needed if name in outside]
         if answering < self.state.min_disks:
             # Former holders have the least to copy. Other shards start elsewhere in the list, which spreads the spares.
             order = {name: (at + self.replica.number) % len(outside) for at, name in enumerate(outside)}

@@ -32,7 +32,7 @@ def steer(
         elif node in suspect and trusted:
             suspect.remove(node)
 
-    joining += [node for node in available if node in shard.wanted]
+    joining += [node for node in available if node in shard.wanted or node in merged_from(shard, min_disks)]
     for node in available:
         answering = sum(member not in silent for member in (*trusted, *suspect, *joining))
         if answering < min_disks and node not in joining:
@@ -51,6 +51,14 @@ def steer(
     if (primary, set(in_sync), set(joining), set(suspect)) == unchanged:
         return None
     return Configure(number, shard.epoch, primary, in_sync, tuple(joining), tuple(suspect))
+
+
+def merged_from(shard: Shard, min_disks: int) -> tuple[str, ...]:
+    """The nodes that between them surely have every acknowledged write.
+
+    When fewer were in sync than a write has disks, and all have lost something, its last copy may be on any holder.
+    """
+    return shard.trusted or (shard.in_sync if len(shard.in_sync) >= min_disks else shard.holders)
 
 
 def heirs(shard: Shard) -> list[str]:
