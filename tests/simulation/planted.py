@@ -34,7 +34,7 @@ def _stale_gate() -> None:
 def _ungated_cache() -> None:
     def get(self: ResultCache, key: bytes, _: object, query: bytes, *rest: Any) -> bytes | None:
         entry = self._young.get(key, {}).get(query)
-        return entry.hits if entry and rest[-1] - entry.made_s < 2 else None
+        return entry.hits if entry and self._now_s() - entry.made_s < 2 else None
 
     ResultCache.get, ResultCache.drop, ResultCache.find_stale = get, lambda *_: None, lambda *_: []
 

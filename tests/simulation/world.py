@@ -5,8 +5,8 @@ import hashlib
 import random
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from inspect import isawaitable
 from pathlib import Path
-from types import CoroutineType
 from typing import Any
 
 import msgspec
@@ -139,6 +139,6 @@ async def _serve(service: NodeService, name: str, tenant: str, id: str, request:
     if (grant := service.grant(TOKEN)) is None:
         raise Refused(401, "unauthorized", "the founding token is unknown")
     answer = route.act(service, Call(grant, tenant, id, request))
-    if type(answer) is CoroutineType:
+    if isawaitable(answer):
         answer = await answer
     return answer if type(answer) is bytes else msgspec.json.encode(answer)

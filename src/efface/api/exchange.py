@@ -8,13 +8,14 @@ import asyncio
 import logging
 import traceback
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from types import CoroutineType
 from typing import Any
 
 import msgspec
 
 from efface.api.capacity import Allowance, Capacity
+from efface.api.pacing import Pacer
 from efface.api.responses import Response, failure, head
 from efface.api.router import Match, Router
 from efface.api.routes import HTML, JSON, PROMETHEUS, Call
@@ -43,6 +44,7 @@ class Desk:
         self.service, self.router, self.capacity = service, router, capacity
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
+        self.pacer = Pacer(capacity.beat_s, capacity.crowd)
         self.backlog_bytes = 0
         self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
@@ -88,7 +90,7 @@ class Exchange(msgspec.Struct, eq=False):
             self._reserved_bytes = 0
 
     def start(self) -> None:
-        """Works out `response`, then calls `done`: perhaps before returning."""
+        """Works out `response`, then calls `done`."""
         match, allowance = self.match, self._allowance or self._choose_allowance()
         allowance.requests -= 1
         if not isinstance(match, Match):
@@ -122,23 +124,25 @@ class Exchange(msgspec.Struct, eq=False):
                 body, self.body = self.body, b""
                 answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body)))
                 if type(answer) is CoroutineType:
-                    task = asyncio.create_task(self._wait(answer, route.media))
-                    self.desk.tasks.add(task)
-                    task.add_done_callback(self.desk.tasks.discard)
+                    answer = asyncio.create_task(answer)
+                    self.desk.tasks.add(answer)
+                    answer.add_done_callback(self.desk.tasks.discard)
+                if isinstance(answer, asyncio.Future):
+                    answer.add_done_callback(self._answered)
                     return
                 response = _success(answer, route.media)
         except Exception as error:
             response = _response_to(error)
         self._finish(response)
 
-    async def _wait(self, answer: Awaitable[Any], media: str) -> None:
-        response = _BROKEN  # stands if the wait is cancelled
+    def _answered(self, answer: asyncio.Future[Any]) -> None:
         try:
-            response = _success(await answer, media)
+            response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in _run
+        except asyncio.CancelledError:
+            response = _BROKEN
         except Exception as error:
             response = _response_to(error)
-        finally:
-            self._finish(response)
+        self._finish(response)
 
     def _finish(self, response: Response) -> None:
         self.response = response
@@ -146,7 +150,7 @@ class Exchange(msgspec.Struct, eq=False):
         if self._reserved_bytes:
             self.release()
         self.desk.replies[self.match.route.name if type(self.match) is Match else "other", response.status] += 1
-        self.done()
+        self.desk.pacer.send_soon(self.done)
 
 
 def _success(answer: Any, media: str) -> Response:

@@ -5,6 +5,7 @@ Methods that take a `Grant` either record who asked, or must themselves leave ou
 and tokens when it names a tenant. All may raise `Refused`, `Unavailable` or `Overloaded`.
 """
 
+from asyncio import Future
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeAlias, TypeVar
 
@@ -15,8 +16,8 @@ __all__ = ["Answer", "Grant", "Service"]
 
 T = TypeVar("T")
 
-# The reply, or its finished JSON, now or later. One that is given now costs no Task.
-Answer: TypeAlias = T | bytes | Coroutine[Any, Any, T | bytes]
+# The reply, or its finished JSON, now or later. Only a coroutine costs a Task.
+Answer: TypeAlias = T | bytes | Coroutine[Any, Any, T | bytes] | Future[bytes]
 
 
 class Service(Protocol):

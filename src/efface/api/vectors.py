@@ -11,8 +11,10 @@ from numpy.typing import NDArray
 
 from efface.api.schemas import Vector
 from efface.errors import Refused
+from efface.index.kernel import lib
 
 _FLOAT32 = np.dtype("<f4")
+_squared_length = lib.ix_squared_length  # a quarter of what numpy takes to get started
 _UNIT_TOLERANCE = 1e-5  # of the squared length; above what rounding to float32 leaves at any allowed size
 
 
@@ -27,12 +29,11 @@ def dimensions(vector: Vector) -> int:
 def unit(vector: Vector, dim: int | None = None) -> bytes:
     """One vector, which must have `dim` dimensions if that is given."""
     if isinstance(vector, bytes) and len(vector) == 4 * (dim or len(vector) // 4):
-        values = np.frombuffer(vector, _FLOAT32)
-        squared = float(np.vdot(values, values))
+        squared = _squared_length(vector, len(vector))
         if abs(squared - 1) < _UNIT_TOLERANCE:
             return vector
         if 1e-20 < squared < 1e20:
-            return (values / math.sqrt(squared)).tobytes()
+            return (np.frombuffer(vector, _FLOAT32) / math.sqrt(squared)).tobytes()
     return units([vector], dim)[0]
 
 

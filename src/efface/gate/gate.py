@@ -5,6 +5,7 @@ decides whether those bits are new enough to trust. The caller's state must be f
 the position of another process's round.
 """
 
+from collections.abc import Sequence
 from enum import Enum
 
 from efface.control.mirror import Mirror
@@ -15,6 +16,9 @@ class Verdict(Enum):
     OPEN = "open"
     LAGGING = "lagging"  # the replica has yet to apply one of the tenant's tombstones
     CLOSED = "closed"  # this node has no replica that may answer
+
+
+_OPEN = Verdict.OPEN  # looking a member up costs as much as the rest of a check
 
 
 class Gate:
@@ -29,4 +33,21 @@ class Gate:
             return Verdict.CLOSED
         if self._board.applied(shard % self._stores) < tenant.erased_at:
             return Verdict.LAGGING
-        return Verdict.OPEN
+        return _OPEN
+
+    def opened(self, tenant: Tenant, shards: Sequence[int]) -> int:
+        """0 unless it is open for all these shards; else a number that changes if one of them ever closes."""
+        seen = 0
+        for shard in shards:
+            seen += self._board.serving(shard)
+            if self.check(tenant, shard) is not _OPEN:
+                return 0
+        return seen
+
+    def stayed(self, shards: Sequence[int], opened: int) -> bool:
+        """Whether what was read from the index since `opened` gave this number may be shown, and is whole."""
+        for shard in shards:
+            if self._board.flipped(shard) > self._state.position:  # it gave up records to a shard that was not asked
+                return False
+            opened -= self._board.serving(shard)
+        return not opened

@@ -5,6 +5,7 @@ It runs on callbacks, since it is on the path of every search.
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -16,7 +17,9 @@ from efface.net.rpc import ANY, Address
 
 WAITING = 4096
 WAITING_URGENT = 4096
-GAP_S = 0.001  # between the starts of rounds, so that under load each is shared
+CROWD = 3
+GAP_S = 0.002  # from the start of a round that a crowd shared to the start of the next
+RELEASED_A_TURN = 24  # between turns, this process answers as a witness of other processes' rounds
 HEDGE_S = 0.004
 ROUND_S = 0.5
 CATCH_UP_S = 1.0
@@ -45,7 +48,8 @@ class Rounds:
         self._urgent: list[Callback] = []
         self._waiting: list[Callback] = []
         self._busy = False
-        self._started_s = -GAP_S
+        self._next_s = 0.0
+        self._cleared: deque[Callback] = deque()  # their round has succeeded
         self._round: _Round | None = None
         self._control: tuple[str, ...] = ()
         self._peers: list[str] = []  # those that answered promptly come first
@@ -56,7 +60,7 @@ class Rounds:
     def when_fresh(self, callback: Callback, urgent: bool = False) -> None:
         """Calls back, with whether it succeeded, after a round that begins after this call."""
         queue, limit = (self._urgent, WAITING_URGENT) if urgent else (self._waiting, WAITING)
-        if len(queue) >= limit:
+        if len(queue) + (0 if urgent else len(self._cleared)) >= limit:
             raise Overloaded("too many requests wait for a freshness round")
         queue.append(callback)
         if not self._busy:
@@ -64,15 +68,14 @@ class Rounds:
 
     def _schedule(self) -> None:
         self._busy = True
-        wait_s = self._started_s + GAP_S - self._loop.time()
-        if wait_s > GAP_S / 2:
+        if (wait_s := self._next_s - self._loop.time()) > GAP_S / 4:
             self._loop.call_later(wait_s, self._start)
         else:
             self._loop.call_soon(self._start)
 
     def _start(self) -> None:
-        self._started_s = self._loop.time()
         callbacks, self._urgent, self._waiting = self._urgent + self._waiting, [], []
+        self._next_s = self._loop.time() + GAP_S if len(callbacks) >= CROWD else 0.0
         self._env.metrics["efface_freshness_rounds_total"] += 1
         self._ask_quorum(callbacks)
 
@@ -154,11 +157,21 @@ class Rounds:
         if not callbacks:
             return
         self._round, self._busy = None, False
+        if self._urgent or self._waiting:  # first, so that the next round is under way while these are served
+            self._schedule()
         if fresh:
             self.succeeded_s = self._loop.time()
+            if not self._cleared:
+                self._loop.call_soon(self._release)
+            self._cleared += callbacks
         else:
             self._env.metrics["efface_freshness_failures_total"] += 1
-        if self._urgent or self._waiting:
-            self._schedule()
-        for callback in callbacks:
-            callback(fresh)
+            for callback in callbacks:
+                self._loop.call_soon(callback, False)
+
+    def _release(self) -> None:
+        cleared = self._cleared
+        for _ in range(min(len(cleared), RELEASED_A_TURN)):
+            cleared.popleft()(True)
+        if cleared:
+            self._loop.call_soon(self._release)

@@ -4,8 +4,10 @@ A search sees every add and hide that returned before it began. It reads the dis
 memory budget. One reader serves one thread.
 """
 
+import struct
 from bisect import insort
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import Protocol
 
 import numpy as np
@@ -23,6 +25,8 @@ __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 _TRIES = 2  # A row that is gone from the disk has usually just been replaced, which a second search will see.
 _EVERYTHING = lib.SEARCH_RECORDS | lib.SEARCH_ALL_KINDS
 _FOR_MERGE, _NO_SLICE = lib.SEARCH_FOR_MERGE, lib.SEARCH_NO_SLICE
+_pack_plain = struct.Struct("=16s5I").pack  # Plain in native/api.h
+_SKIPPED = _pack_plain(b"", 0, 0, 0, 0, 0)
 _NULL, _unpack, _search = ffi.NULL, ffi.unpack, lib.ix_search
 
 
@@ -72,6 +76,26 @@ class IndexReader:
                 break
         return final_reply(nearest, [scored for scored in matches if scored[1]], query), self._missed
 
+    def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
+        """The hits of many (shards, tenant, query) in one call. Empty for each that needs `search` after all.
+
+        Those are the ones that have a filter or several shards, or whose rows are on disk.
+        """
+        packed: list[bytes] = []
+        for shards, tenant, query in searches:
+            if len(shards) == 1 and query.kinds is None and query.subject is None and not query.meta:
+                vector, text = query.vector or b"", _c_words(query.text) + b"\0" if query.text else b""
+                packed += (
+                    _pack_plain(tenant, shards[0], len(vector), len(text), query.k, query.candidates),
+                    vector,
+                    text,
+                )
+            else:
+                packed.append(_SKIPPED)
+        bounds = _unpack(lib.ix_search_plain(self._reader, b"".join(packed), len(searches)), len(searches) + 1)
+        replies = ffi.buffer(self._results.reply, bounds[-1])
+        return [replies[start:end] for start, end in pairwise(bounds)]
+
     def gather(self, slices: Sequence[tuple[int, bytes]], query: Query) -> Gathered:
         """This node's contribution to `merge`."""
         for _ in range(_TRIES):
@@ -97,8 +121,7 @@ class IndexReader:
 
     def _call(self, name: tuple[int, bytes], query: Query, flags: int) -> int:
         vector = query.vector or b""
-        # The kernel takes a C string, and treats a NUL as a separator anyway.
-        text = words(query.text).replace(b"\0", b" ") if query.text else _NULL
+        text = _c_words(query.text) if query.text else _NULL
         if query.kinds is None and query.subject is None and not query.meta:
             tags, required, labels = _NULL, 0, 0
             flags |= _EVERYTHING
@@ -148,6 +171,11 @@ class IndexReader:
         chunk = self._chunks.read(ffi.string(self._results.folder).decode(), locator)
         self._missed |= chunk is None
         return chunk
+
+
+def _c_words(text: str) -> bytes:
+    """The kernel takes a C string, and treats a NUL as a separator anyway."""
+    return words(text).replace(b"\0", b" ")
 
 
 def _encode(chunk: StoredChunk | None) -> bytes:

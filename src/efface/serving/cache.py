@@ -13,6 +13,9 @@ from typing import NamedTuple
 from efface.control.model import Tenant
 
 GENERATION_BYTES = 8 << 20
+MOST_CREDIT = 4096  # entries that are stored before any is asked for again
+FILLS_A_REPEAT = 64
+SAMPLED_ONE_IN = 31
 STALE_S = 0.5  # the longest that an entry hides a write
 
 
@@ -27,17 +30,26 @@ class Entry(NamedTuple):
 class ResultCache:
     """Two generations bound its size: when the young one is full, the old one is dropped."""
 
-    def __init__(self) -> None:
+    def __init__(self, writes: Callable[[bytes, Tenant], int], now_s: Callable[[], float]) -> None:
+        self._writes, self._now_s, self._credit = writes, now_s, MOST_CREDIT
         self._young: dict[bytes, dict[bytes, Entry]] = {}
         self._old: dict[bytes, dict[bytes, Entry]] = {}
         self._young_bytes = 0
 
-    def get(self, key: bytes, tenant: Tenant, query: bytes, opened: int, writes: int, now_s: float) -> bytes | None:
+    def get(self, key: bytes, tenant: Tenant, query: bytes, opened: int) -> bytes | None:
         for generation in self._young, self._old:
             if key in generation and (entry := generation[key].get(query)):
-                recent = now_s - entry.made_s < STALE_S or entry.writes == writes
+                self._credit = min(MOST_CREDIT, self._credit + FILLS_A_REPEAT)
+                recent = self._now_s() - entry.made_s < STALE_S or entry.writes == self._writes(key, tenant)
                 return entry.hits if recent and entry.erased_at == tenant.erased_at and entry.opened == opened else None
         return None
+
+    def has_appetite(self) -> bool:
+        """Whether to store the result of this miss. While no query comes twice, only a sample is stored."""
+        if self._credit <= -SAMPLED_ONE_IN:
+            self._credit = 0
+        self._credit -= 1
+        return self._credit >= -1
 
     def put(self, key: bytes, query: bytes, entry: Entry) -> None:
         if key not in self._young:

@@ -54,6 +54,15 @@ typedef struct {
     uint64_t rows_scanned, rows_rescored; /* since the reader was opened */
 } Results;
 
+/* An unfiltered search in a batch. Its vector follows, then its words with a NUL. */
+typedef struct {
+    char tenant[16];
+    uint32_t shard, vector_bytes, words_bytes, k, candidates; /* k is 0 to skip it */
+} Plain;
+
+/* codes.c */
+float ix_squared_length(const char *vector, uint32_t bytes);
+
 /* cpu.c */
 int ix_cpu_level(void);
 
@@ -125,3 +134,4 @@ uint64_t ix_generation(Reader *reader, uint32_t shard, const char *tenant);
 int64_t ix_search(Reader *reader, uint32_t shard, const char *tenant, const char *vector, uint32_t vector_bytes,
                   const char *words, uint32_t k, uint32_t candidates, const char *tags, uint32_t required,
                   uint32_t labels, uint32_t flags);
+const uint64_t *ix_search_plain(Reader *reader, const char *searches, uint32_t count);

@@ -46,6 +46,10 @@ static float dot(const float *a, const float *b, size_t width) {
     return sum;
 }
 
+float ix_squared_length(const char *vector, uint32_t bytes) {
+    return dot((const float *)vector, (const float *)vector, bytes / sizeof(float));
+}
+
 static float largest(const float *values, size_t width) {
     uint32_t most = 0; /* the bits of magnitudes sort as the magnitudes do, and integers vectorise */
     for (size_t i = 0; i < width; i++) {

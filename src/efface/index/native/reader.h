@@ -79,6 +79,8 @@ enum {
     ROWS_BY_TERM,
     COUNTS,
     REPLY,
+    REPLIES,
+    REPLY_BOUNDS,
     FOLDER,
     NEAREST_OUT,
     ESTIMATES_OUT,

@@ -1,7 +1,7 @@
 /* One search of one slice, from pinning it to the bytes of the reply. Nothing in the arena is used after it returns. */
 #include "reader.h"
 
-enum { SCORE_BYTES = 40, TRIES_AROUND_SWAPS = 3 };
+enum { SCORE_BYTES = 40, TRIES_AROUND_SWAPS = 3, BATCH_BYTES = 1 << 20 };
 
 typedef struct {
     uint32_t shard;
@@ -228,4 +228,23 @@ int64_t ix_search(Reader *reader, uint32_t shard, const char *tenant, const char
     }
     unpin(reader);
     return outcome;
+}
+
+/* Leaves the replies end to end in `results.reply`, and returns their bounds. An empty one is left to ix_search. */
+const uint64_t *ix_search_plain(Reader *reader, const char *searches, uint32_t count) {
+    uint64_t *bounds = reserve(reader, REPLY_BOUNDS, (count + 1) * sizeof *bounds), bytes = bounds[0] = 0;
+    for (uint32_t index = 0; index < count; index++) {
+        Plain plain;
+        memcpy(&plain, searches, sizeof plain);
+        const char *vector = searches + sizeof plain, *words = plain.words_bytes ? vector + plain.vector_bytes : NULL;
+        int64_t size = 0;
+        if (plain.k && bytes < BATCH_BYTES)
+            size = ix_search(reader, plain.shard, plain.tenant, vector, plain.vector_bytes, words, plain.k,
+                             plain.candidates, NULL, 0, 0, SEARCH_RECORDS | SEARCH_ALL_KINDS);
+        if (size > 0) memcpy((char *)reserve(reader, REPLIES, bytes + size) + bytes, reader->results.reply, size);
+        bounds[index + 1] = bytes += MAX(size, 0);
+        searches += sizeof plain + plain.vector_bytes + plain.words_bytes;
+    }
+    reader->results.reply = reserve(reader, REPLIES, bytes);
+    return bounds;
 }
