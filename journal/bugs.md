@@ -14,3 +14,7 @@
 | Simulation: a node never rejoined | Its key was dealt two of two while another node was revoked, and it then lost its disk. It waited for its own share for ever | It revokes itself once others have every shard | `test_a_node_whose_key_is_beyond_recall_starts_again_as_new` |
 | Simulation: a rebuild stayed `running` | With a node gone it waited ten minutes for a third replica | It fails at once | `test_a_rebuild_fails_at_once_when_too_few_nodes_are_left` |
 | Working out the simulation's failure model, then a scenario | On five nodes, the two replicas in sync lost their disks while a third caught up. They were merged only with each other, and the surviving copies were levelled down to nothing | With too few in sync, every holder is merged first | `test_two_of_five_disks_may_be_lost_while_a_third_replica_catches_up` |
+| `efface bench`: 13% of searches got 503 | Verification took a buried summary that waits for its rebuild for a leftover, and closed every replica | It judges only artifacts with content | `tests/storage` (inspect) |
+| `efface chaos`: a repeated job result said `stored` after its input was erased | A finished lease repeated its outcome without looking at the item | A repeat is `stored` only while that result stands | `test_a_repeated_job_result_is_stored_only_while_it_stands` |
+| `efface chaos`, in the nodes' logs: verification failed every 15 s with no fault | A tenant erased whole between a purge and its verification still had its files, so all three replicas reloaded | Verification first destroys a departed tenant | `test_a_tenant_erased_between_purge_and_verification_is_no_leftover` |
+| Limit tests: a job with 157 MB of inputs was never delivered | It exceeded the frame between processes | The longest inputs are cut, and the job says `truncated` | `test_only_the_longest_inputs_are_cut` |

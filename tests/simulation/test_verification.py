@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.erasure.custody import Custody
 from efface.index.writer import SliceIndex
 from efface.serving.cache import ResultCache
 from efface.serving.probe import Probe
@@ -84,6 +85,26 @@ def test_a_leftover_holds_up_completion_until_it_is_repaired(kind):
         for text, hits in (SECRET, 0), (KEPT, 1):
             assert len((await world.ask("search", "t", s.Search(text=text), node="n2")).hits) == hits
             assert len((await world.ask("suggest", "t", s.Suggest(text), node="n2")).suggestions) == hits
+
+    run(script)
+
+
+def test_a_tenant_erased_between_purge_and_verification_is_no_leftover():
+    async def script(clients: Clients) -> None:
+        world, verify = clients.world, Custody._verify
+
+        async def late(custody, call):
+            await asyncio.sleep(2)
+            return await verify(custody, call)
+
+        Custody._verify = late
+        await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
+        for target in s.Target(subject="person-gone"), s.Target(everything=True):
+            await world.ask("erase", "t", s.Erase([target]))
+            await asyncio.sleep(1.5)
+        await asyncio.sleep(15)
+        assert (await world.ask("list_erasures", request=s.ErasureQuery(state="complete"))).total == 2
+        assert not await counted(world, "n2", "efface_leftovers_found_total")
 
     run(script)
 

@@ -102,6 +102,8 @@ class Custody:
         term, removed = replica.shard.term, {}
         counted = self._counted[call.shard]
         for tenant, targets in call.targets.items():
+            with replica.guard(tenant):
+                await replica.destroy_departed(tenant)  # it may have been erased whole since the purge
             held = replica.slices.get(tenant)
             if held:
                 await self._examine(replica, held, targets)

@@ -1,0 +1,44 @@
+"""Shows that `efface chaos` catches planted bugs, on real processes: `python -m tests.chaos.planted [SECONDS]`.
+
+Called with a bug's name first, it is `efface` with that bug patched in, which the nodes' forked children inherit.
+"""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from efface.cli.main import main as efface
+from tests.simulation.planted import BUGS
+
+# Each with the faults that can bring it out, and the checkers of which one must object.
+HUNTS = {
+    "a stale gate": (["partition", "pause", "cut_from_peers"], {"no_leak_after_blocked"}),
+    "an ungated cache": (["pause_child"], {"no_leak_after_blocked"}),
+    "a skipped door": (["pause_child"], {"no_resurrection", "no_leak_after_blocked"}),
+    "a missed nested summary": (["pause_child"], {"no_leak_after_blocked"}),
+    "an acknowledgement before fsync": (["power_loss_all"], {"no_lost_write", "searchable_within_60_s"}),
+    "a status that goes back": (["partition", "pause_child", "cut_from_etcd"], {"status_is_monotonic"}),
+}
+
+
+def caught(bug: str, seconds: str) -> bool:
+    faults, checkers = HUNTS[bug]
+    command = [sys.executable, "-m", "efface", "chaos", "--seed", "1", "--seconds", seconds]
+    command += ["--efface", shlex.join([sys.executable, "-m", "tests.chaos.planted", bug])]
+    command += [word for fault in faults for word in ("--fault", fault)]
+    environment = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])}
+    output = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=False).stdout
+    violations = json.loads(output.splitlines()[-1])["violations"]
+    print(f"{bug}: {'caught' if checkers & set(violations) else 'MISSED'}; {violations}", flush=True)
+    return bool(checkers & set(violations))
+
+
+if __name__ == "__main__":
+    if sys.argv[1:] and sys.argv[1] in BUGS:
+        BUGS[sys.argv.pop(1)].plant()
+        efface()
+    else:
+        sys.exit(not all([caught(bug, sys.argv[1] if sys.argv[1:] else "40") for bug in HUNTS]))
