@@ -85,6 +85,7 @@ class Clients:
         emptied = sum(
             machine.disk.slices_destroyed != before for machine, before in zip(machines, removals, strict=True)
         )
+        disks = min(disks, self.world.etcd.state.min_disks)  # the cluster may have shrunk meanwhile
         disks = max(disks - emptied, min(disks, 2))
         for record, result in zip(records, reply.results, strict=True):
             history.wrote(record, result, began)

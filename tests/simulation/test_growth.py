@@ -1,6 +1,6 @@
 """Tenants spread and nodes come and go, while the usual workload and faults run and the usual checks judge.
 
-More seeds than the suite runs: `python -m tests.simulation.test_growth FIRST COUNT`.
+More seeds than the suite runs: `python -m tests.simulation.test_growth spreading|changing FIRST COUNT`.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ import pytest
 from efface.api import schemas as s
 from efface.control import ranges
 from efface.items import Kind
+from efface.oversight import plan
 from efface.shard import moving
 from efface.tasks import attempt, insist
 from tests.simulation import inspection
@@ -20,6 +21,7 @@ from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults
 from tests.simulation.history import NEVER
 from tests.simulation.loop import Violation
+from tests.simulation.machine import Machine
 from tests.simulation.schedule import FAULT_PHASE_S, Outcome, shape_of, simulate
 from tests.simulation.settling import PATIENCE_S, settle
 from tests.simulation.workload import Workload
@@ -90,9 +92,61 @@ def check_records_are_only_with_their_owners(clients: Clients) -> None:
                     raise Violation(f"ranges: shard {shard} keeps a record of shard {tenant.shard_of(key)}")
 
 
+class Outages(Faults):
+    """The number of disks that may be lost changes with the cluster's size, so here none is."""
+
+    def _may_damage(self, machine: Machine) -> bool:
+        return False
+
+    def take_image(self, machine: Machine) -> None:
+        pass
+
+    async def kill(self, machine: Machine) -> None:
+        """As an operator would stop it."""
+        stopping = [self._world.loop.start(process, each.hand_over()) for process, each in machine.services.values()]
+        self._world.keep(stopping)
+        await asyncio.sleep(self._random.choice((0.01, 0.5)))
+        await super().kill(machine)
+
+
+async def change_nodes_under_faults(clients: Clients) -> None:
+    world, workload, rng = clients.world, Workload(clients), clients.world.random
+
+    async def change() -> None:
+        for _ in range(4):
+            await asyncio.sleep(rng.uniform(0, 6))
+            nodes = world.etcd.state.nodes
+            taken = {node.replaces for node in nodes.values()}
+            victim = rng.choice([name for name, node in nodes.items() if not node.leaving and name not in taken])
+            if rng.random() < 0.35:
+                await insist(partial(clients.read, "remove_node", id=victim))
+            else:
+                member = world.member(len(world.machines) + 1)
+                new = s.NewNode(member.name, member.host, member.port, member.zone, rng.choice(("", "", victim)))
+                await insist(partial(clients.read, "add_node", request=new))
+                world.add_machine(member).start()
+
+    for _ in range(2):
+        await insist(workload.add_tenant)
+    await asyncio.gather(workload.run(FAULT_PHASE_S + 2), change(), Outages(clients).run(FAULT_PHASE_S))
+    await workload.finish()
+    await world.until(lambda: plan.changes(world.etcd.state), PATIENCE_S)
+    for name, machine in world.machines.items():
+        if world.etcd.state.nodes[name].leaving:
+            await world.until(lambda machine=machine: machine.disk.paths(), 30)
+            machine.gone, machine.holds = True, 1
+            machine.kill(power=True)
+            clients.counts["removed"] += 1
+    await settle(clients, workload.recipes)
+
+
 def spreading(seed: int, tell: bool = False) -> Outcome:
     shape = dataclasses.replace(shape_of(seed), shards=3 + seed % 2)
     return simulate(seed, partial(spread_under_faults, with_faults=seed % 4 > 0), shape, move_small_ranges, tell)
+
+
+def changing(seed: int, tell: bool = False) -> Outcome:
+    return simulate(seed, change_nodes_under_faults, tell=tell)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -102,8 +156,13 @@ def test_tenants_spread_with_every_promise_kept(seed):
     assert outcome.counts["moved"]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_nodes_come_and_go_with_every_promise_kept(seed):
+    assert changing(seed).failure is None
+
+
 if __name__ == "__main__":
-    first, count = map(int, sys.argv[1:])
+    schedule, first, count = {"spreading": spreading, "changing": changing}[sys.argv[1]], *map(int, sys.argv[2:])
     for seed in range(first, first + count):
-        outcome = spreading(seed, tell=count == 1)
+        outcome = schedule(seed, tell=count == 1)
         print(*outcome.story, f"seed {seed}: {outcome.failure or 'passed'}", sep="\n", flush=True)

@@ -56,8 +56,12 @@ class AsyncClient:
     # Tenants, records and artifacts
 
     async def put_tenant(self, tenant: str, *, shards: int | None = None, dim: int | None = None) -> None:
-        """Optional: sets a tenant's shards and vector size before its first write does."""
+        """Optional: sets a tenant's shards and vector size before its first write does. Later, it can add shards."""
         await self._session.call(b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim)))
+
+    async def tenant(self, tenant: str) -> schemas.TenantInfo | None:
+        """Its shards and vector size, or None if it is unknown or erased."""
+        return await self._find(tenant, "", schemas.TenantInfo)
 
     async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
         """None if the tenant is unknown or erased."""
