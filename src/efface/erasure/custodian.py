@@ -9,7 +9,7 @@ from typing import Literal, NoReturn
 
 from efface.control import commands as c
 from efface.control.mirror import Mirror
-from efface.digests import DIGEST_BYTES
+from efface.digests import unpack
 from efface.erasure import calls
 from efface.erasure.ledger import Ledger
 from efface.net.rpc import Address
@@ -22,9 +22,11 @@ RETRY_S = 1.0
 STRAGGLER_S = 5.0
 PASS_S = 3600.0
 CACHE_S = 3.0
-ERASURES_A_PASS = 15_000  # their counts must fit in one entry of the log
+ERASURES_A_RECEIPT = 15_000  # their counts must fit in one entry of the log
+RECEIPTS_A_PASS = 20
 
 Owed = dict[int, dict[bytes, bytes]]  # by shard, then by tenant: the targets
+Shares = dict[int, list[bytes]]  # by the position of each receipt, in order: the erasures that it adds
 
 
 class NodeCustodian:
@@ -62,13 +64,13 @@ class NodeCustodian:
                 await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._mirror.changed.wait(60))
                 if self._due():
                     self._first_s, self._looked_s = None, now_s()
-                    position, owed = self._owed()
+                    shares, owed = self._owed()
                     if owed:
                         self._busy |= owed.keys()
-                        passes.create_task(self._pass(position, owed))
+                        passes.create_task(self._pass(shares, owed))
         raise AssertionError("unreachable")
 
-    def _owed(self) -> tuple[int, Owed]:
+    def _owed(self) -> tuple[Shares, Owed]:
         ledger, me = self._ledger, self._env.node
         due = []
         for tenant, batches in ledger.tally.open.items():
@@ -83,22 +85,28 @@ class NodeCustodian:
                         (batch.position, shard, tenant, batch.digests) for batch in batches if batch.position > signed
                     ]
         owed: dict[int, dict[bytes, list[bytes]]] = {}
-        position = count = 0
+        shares: Shares = {}
+        position, share = 0, list[bytes]()
         for its_position, shard, tenant, digests in sorted(due):
-            if count >= ERASURES_A_PASS and its_position > position:
-                break
-            position, count = its_position, count + len(digests) // DIGEST_BYTES
+            if len(share) >= ERASURES_A_RECEIPT and its_position > position:
+                if len(shares) + 1 == RECEIPTS_A_PASS:
+                    break
+                shares[position], share = share, []
+            position = its_position
+            share += unpack(digests)
             owed.setdefault(shard, {}).setdefault(tenant, []).append(digests)
-        return position, {shard: {t: b"".join(parts) for t, parts in some.items()} for shard, some in owed.items()}
+        shares[position] = share
+        return shares, {shard: {t: b"".join(parts) for t, parts in some.items()} for shard, some in owed.items()}
 
-    async def _pass(self, position: int, owed: Owed) -> None:
+    async def _pass(self, shares: Shares, owed: Owed) -> None:
+        position = max(shares)
         async with asyncio.TaskGroup() as group:
             cleaning = {group.create_task(attempt(self._clean(shard, position, owed[shard]))): shard for shard in owed}
             while cleaning:
                 done, _ = await asyncio.wait(cleaning, timeout=STRAGGLER_S)
                 finished = {cleaning.pop(task): task.result() for task in list(cleaning) if task in done}
                 if clean := {shard: removed for shard, removed in finished.items() if removed is not None}:
-                    await attempt(self._sign(position, clean))
+                    await attempt(self._sign(shares, clean))
                 self._busy -= finished.keys()
 
     async def _clean(self, shard: int, position: int, targets: dict[bytes, bytes]) -> dict[bytes, list[int]]:
@@ -121,23 +129,25 @@ class NodeCustodian:
         incarnation = self._state.nodes[env.node].incarnation
         return self._signer.receipt(env.node, "node", incarnation, position, shards, env.wall_ms())
 
-    async def _sign(self, position: int, clean: dict[int, dict[bytes, list[int]]]) -> None:
-        removed: dict[bytes, list[int]] = {}
-        for by_erasure in clean.values():
-            for erasure, counts in by_erasure.items():
-                removed[erasure] = (
-                    list(map(sum, zip(counts, removed[erasure], strict=True))) if erasure in removed else counts
-                )
-        await self._mirror.propose(c.Receipted(await self._receipt(position, sorted(clean)), self._env.boot, removed))
+    async def _sign(self, shares: Shares, clean: dict[int, dict[bytes, list[int]]]) -> None:
+        """One verification serves for all the receipts: what is clean through a position is so through any before."""
+        for position, share in shares.items():
+            erasures, removed = set(share), dict[bytes, list[int]]()
+            for by_erasure in clean.values():
+                for erasure in filter(erasures.__contains__, by_erasure):
+                    counts = by_erasure[erasure]
+                    removed[erasure] = (
+                        list(map(sum, zip(counts, removed[erasure], strict=True))) if erasure in removed else counts
+                    )
+            receipt = await self._receipt(position, sorted(clean))
+            await self._mirror.propose(c.Receipted(receipt, self._env.boot, removed))
 
     async def _release_former_replicas(self) -> None:
         """Deletes replicas that are no longer wanted here, once enough others are whole."""
         state, me = self._state, self._env.node
         for number in range(len(state.shards)):
             shard = state.shards[number]
-            unneeded = (
-                me not in shard.members and me not in shard.wanted and len(shard.trusted) >= min(2, state.min_disks)
-            )
+            unneeded = me not in shard.members and me not in shard.wanted and len(shard.trusted) >= state.min_disks
             if me in shard.holders and unneeded:
                 position = state.position
                 await self._env.net.call(self._env.store_of(me, number), calls.DropReplica(number, position), PASS_S)

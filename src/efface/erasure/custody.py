@@ -17,7 +17,7 @@ from efface.shard.replica import Replica
 from efface.shard.routing import flush
 from efface.shard.slice import Slice
 from efface.shard.store import Store
-from efface.tasks import Signal, attempt, now_s, together
+from efface.tasks import Signal, attempt, now_s, paced, together
 
 log = logging.getLogger(__name__)
 
@@ -109,10 +109,11 @@ class Custody:
                 await self._examine(replica, held, targets)
             elif self._env.disk.listdir(f"{replica.folder}/{tenant.hex()}"):
                 self._fail(replica, tenant, {"row": 1})
-            for target in unpack(targets):
-                counts = counted[target][1] if target in counted else _census(held, target) if held else []
-                if any(counts):
-                    removed[target] = counts
+            async for some in paced(unpack(targets), 256):
+                for target in some:
+                    counts = counted[target][1] if target in counted else _census(held, target) if held else []
+                    if any(counts):
+                        removed[target] = counts
         await self._replica(call)
         if replica.shard.term != term:
             raise Unavailable(f"shard {call.shard} changed while it was verified")

@@ -1,15 +1,13 @@
 """Verifies a part by reading what searches read. It takes the purge's word for nothing."""
 
-from collections.abc import Callable, Iterator
-from itertools import filterfalse
-from struct import iter_unpack
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import Struct
 
 from efface.digests import DIGEST_BYTES
 from efface.index.kernel import Pointer, ffi, lib
 
-_ROWS_A_STEP = 8192
+_ROWS_A_STEP = 32_768
 _LISTS_A_STEP = 64
 
 
@@ -23,9 +21,17 @@ class Findings(Struct):
 
 
 def inspect_part(
-    writer: Pointer, part: Pointer, hidden: list[int], is_live: Callable[[bytes], bool], findings: Findings
+    writer: Pointer,
+    part: Pointer,
+    hidden: list[int],
+    proven: bytearray,
+    not_live: Callable[[bytes], Iterable[bytes]],
+    findings: Findings,
 ) -> Iterator[None]:
     """Yields between steps. `hidden`, which may grow meanwhile, names the items that are rightly waiting for a purge.
+
+    `proven` is this function's own memory from one call to the next: a hash of each centroid that it has recomputed,
+    and of the rows that it is the mean of. `not_live` picks from concatenated keys.
 
     Retired blocks must not be reclaimed until it has finished.
     """
@@ -44,11 +50,12 @@ def inspect_part(
     for start in range(0, part.high_water, _ROWS_A_STEP):
         count = len(keys) // DIGEST_BYTES
         findings.orphans += lib.ix_inspect_rows(writer, part, start, count, marks(in_lists)[0], keys, key_count)
-        found = iter_unpack(f"{DIGEST_BYTES}s", ffi.unpack(keys, key_count[0] * DIGEST_BYTES))
-        findings.keys += filterfalse(is_live, [key for (key,) in found])
+        findings.keys += not_live(ffi.unpack(keys, key_count[0] * DIGEST_BYTES))
         yield
+    proven.extend(bytes(max(0, 8 * part.list_count - len(proven))))
     for start in range(0, part.list_count, _LISTS_A_STEP):
-        findings.orphans += lib.ix_inspect_lists(writer, part, start, _LISTS_A_STEP, *marks(in_lists))
+        hashes = ffi.from_buffer("uint64_t[]", proven)
+        findings.orphans += lib.ix_inspect_lists(writer, part, start, _LISTS_A_STEP, *marks(in_lists), hashes)
         yield
     runs = lib.ix_runs(writer, part)
     for run in ffi.unpack(runs.runs, runs.count):

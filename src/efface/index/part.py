@@ -44,6 +44,7 @@ class Part:
         self.shared = lib.ix_add_part(writer)
         self.first_rows: dict[bytes, int] = {}  # of each live item
         self.hidden: list[int] = []  # first rows of the items that the next purge removes
+        self.proven = bytearray()  # only for `inspect_part`
         self._runs: dict[int, int] = {}  # offset -> size
         self._tiers: dict[int, list[int]] = {}  # the runs that wait for others of their size
         self._trained_rows = self._changes_since_training = self._changes_since_calibration = 0

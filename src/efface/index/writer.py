@@ -7,9 +7,10 @@ from a row that was hidden before it is left in the arena. No reader can hold th
 import asyncio
 from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
+from itertools import filterfalse
 from typing import Any, TypeVar
 
-from efface.digests import DIGEST_BYTES
+from efface.digests import DIGEST_BYTES, unpack
 from efface.index.arena import map_arena
 from efface.index.batch import Batch, Entry
 from efface.index.inspection import Findings, inspect_part
@@ -111,16 +112,30 @@ class SliceIndex:
         """Does one step of upkeep, if any is due."""
         return self.due and await self._in_turn(self._maintain)
 
-    async def inspect(self, is_live: Callable[[bytes], bool] | Container[bytes]) -> Findings:
-        """Rows hidden since the last purge began are not findings. To repair, close the slice and load it again."""
-        findings = Findings()
+    async def inspect(
+        self,
+        is_live: Callable[[bytes], bool] | Container[bytes],
+        doubtful: Callable[[bytes], Iterable[bytes]] = unpack,
+        *,
+        deep: bool = True,
+    ) -> Findings:
+        """Rows hidden since the last purge began are not findings. To repair, close the slice and load it again.
+
+        Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only a deep look recomputes a
+        centroid that an earlier look found right, and that has the same bytes and the same rows as then.
+        """
+        findings, test = Findings(), is_live if callable(is_live) else is_live.__contains__
+
+        def not_live(keys: bytes) -> Iterable[bytes]:
+            return filterfalse(test, doubtful(keys))
 
         async def walk() -> None:
             self._blocks_in_use += 1
             try:
                 for part in list(self._parts) if self._published else []:
-                    test = is_live if callable(is_live) else is_live.__contains__
-                    for _ in inspect_part(self._writer, part.shared, part.hidden, test, findings):
+                    if deep:
+                        part.proven = bytearray()
+                    for _ in inspect_part(self._writer, part.shared, part.hidden, part.proven, not_live, findings):
                         await asyncio.sleep(0)
             finally:
                 self._blocks_in_use -= 1

@@ -25,7 +25,7 @@ HELP = {
     "efface_records": "Living records on this node's replicas.",
     "efface_chunks": "Living chunks on this node's replicas.",
     "efface_artifacts": "Living artifacts on this node's replicas.",
-    "efface_lineage_bytes": "Space that serves only lineage.",
+    "efface_lineage_bytes": "Record numbers, subject digests, their indexes, artifacts' sources, and stand-ins.",
     "efface_primaries": "Shards that this node leads.",
     "efface_failovers_total": "Attempts to take over from a silent primary.",
     "efface_items_levelled_total": "Items sent to or dropped from other replicas to bring them level.",

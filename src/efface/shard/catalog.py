@@ -41,6 +41,7 @@ class Catalog:
         self.doomed: dict[bytes, None] = {}
         self.dead_numbers: set[int] = set()
         self.ancestry = Ancestry()
+        self.artifact_keys: dict[bytes, None] = {}
         self.recipes: dict[bytes, str] = {}
         self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
         self.children: dict[bytes, dict[bytes, None]] = {}
@@ -48,9 +49,9 @@ class Catalog:
         self.fingerprints = array("Q", bytes(8 * BUCKETS))
         self.last_stamp = self.last_number = 0
         self.records = self.chunks = self.artifacts = 0  # that are alive
-        self.lineage_disk_bytes = 0
-        self._keys_by_number: dict[int, list[bytes | None]] = {}  # by term, then by place
-        self._keys_by_subject: dict[bytes, list[bytes]] = {}
+        self.numbered = self.sources = self.subject_links = self.encoded_sources_bytes = 0  # dead ones too
+        self.keys_by_number: dict[int, list[bytes | None]] = {}  # by term, then by place
+        self.keys_by_subject: dict[bytes, list[bytes]] = {}
         self._keys_by_first_byte: dict[int, list[bytes]] = {}  # may repeat a key, or name one that has gone
 
     def is_dead(self, head: Head) -> bool:
@@ -73,7 +74,7 @@ class Catalog:
         return sum(self.fingerprints) & _WORD
 
     def key_of(self, number: int) -> bytes | None:
-        keys = self._keys_by_number.get(number >> TERM_SHIFT, ())
+        keys = self.keys_by_number.get(number >> TERM_SHIFT, ())
         return keys[number & _PLACE] if number & _PLACE < len(keys) else None
 
     def keys_of(self, numbers: list[int]) -> list[bytes]:
@@ -82,14 +83,14 @@ class Catalog:
         return [key for number in numbers if number not in dead and (key := self.key_of(number))]
 
     def numbered_after(self, number: int) -> Iterator[bytes]:
-        for term in sorted(self._keys_by_number):
+        for term in sorted(self.keys_by_number):
             if number >> TERM_SHIFT <= term < SUMMARISED >> TERM_SHIFT:
                 first = (number & _PLACE) + 1 if term == number >> TERM_SHIFT else 0
-                yield from filter(None, self._keys_by_number[term][first:])
+                yield from filter(None, self.keys_by_number[term][first:])
 
     def last_summarised(self, term: int) -> int:
         first = SUMMARISED + (term << TERM_SHIFT)
-        return first + len(self._keys_by_number.get(first >> TERM_SHIFT, [None])) - 1
+        return first + len(self.keys_by_number.get(first >> TERM_SHIFT, [None])) - 1
 
     def records_in(self, move: Move) -> list[bytes]:
         """The keys of the range's records, dead ones too."""
@@ -99,7 +100,7 @@ class Catalog:
 
     def covered_by(self, target: bytes) -> list[Head]:
         """The records and sources, dead ones too, of a subject or of a record's own digest."""
-        keys = self._keys_by_subject.get(target) or ((target,) if target in self.heads else ())
+        keys = self.keys_by_subject.get(target) or ((target,) if target in self.heads else ())
         return [self.heads[key] for key in keys]
 
     def descendants(self, artifact: bytes) -> dict[bytes, None]:
@@ -111,10 +112,11 @@ class Catalog:
             queue += fresh
         return found
 
-    def lineage_bytes(self) -> int:
-        """All the memory that serves only to find what an erasure reaches."""
-        by_number = sum(map(sys.getsizeof, self._keys_by_number.values()))
-        return self.ancestry.nbytes + by_number
+    def take_apart(self) -> Iterator[object]:
+        """Gives up what grows with the records, one thing at a time. The catalog is of no use afterwards."""
+        for table in (self._keys_by_first_byte, self.keys_by_subject, self.heads):
+            while table:
+                yield table.popitem()
 
     def enter(self, item: Item) -> None:
         """Adds an item in place of any other with its key."""
@@ -131,9 +133,9 @@ class Catalog:
                 self.ancestry.set(key, head.sources)
             self._enter_artifact(item)
             head = replace(head, sources=b"", number=len(head.sources))  # artifacts have no number of their own
-            self.lineage_disk_bytes += head.number
+            self.encoded_sources_bytes += head.number
         elif head.number:
-            self._enter_source(head)
+            head = self._enter_source(head)
         self.heads[key] = head
         if head.job:
             self.waiting[key] = head.job
@@ -141,21 +143,32 @@ class Catalog:
             self.last_stamp = head.stamp
         self._count(head, head.buried, 1)
 
-    def _enter_source(self, head: Head) -> None:
+    def _enter_source(self, head: Head) -> Head:
         number, key = head.number, head.key
-        keys, place = self._keys_by_number.setdefault(number >> TERM_SHIFT, [None]), number & _PLACE
+        keys, place = self.keys_by_number.setdefault(number >> TERM_SHIFT, [None]), number & _PLACE
         if place >= len(keys):
             keys += [None] * (place + 1 - len(keys))
             if self.last_number < number < SUMMARISED:
                 self.last_number = number
         keys[place] = key
         for subject in (head.subjects,) if len(head.subjects) == DIGEST_BYTES else unpack(head.subjects):
-            self._keys_by_subject.setdefault(subject, []).append(key)
+            fellows = self.keys_by_subject.setdefault(subject, [])
+            if fellows and fellows[0] != key and (shared := self.heads[fellows[0]].subjects) == head.subjects:
+                head = replace(head, subjects=shared)  # one object for all of a person's records
+            fellows.append(key)
         if head.buried:
             self.dead_numbers.add(number)
+        self._count_lineage(head, 1)
+        return head
+
+    def _count_lineage(self, head: Head, sign: int) -> None:
+        self.numbered += sign
+        self.sources += sign * (head.kind is Kind.SOURCE)
+        self.subject_links += sign * len(head.subjects) // DIGEST_BYTES
 
     def _enter_artifact(self, item: Item) -> None:
         key = item.head.key
+        self.artifact_keys[key] = None
         if item.body:
             detail = artifact_detail(item.body.detail)
             if detail.recipe:
@@ -173,19 +186,21 @@ class Catalog:
         if head.kind is Kind.ARTIFACT:
             if head.number and not keep_lineage:
                 self.ancestry.remove(key)
-            self.lineage_disk_bytes -= head.number
+            self.encoded_sources_bytes -= head.number
+            del self.artifact_keys[key]
             self.recipes.pop(key, None)
             for parent in self.parents.pop(key, ()):
                 del self.children[parent][key]
                 if not self.children[parent]:
                     del self.children[parent]
         elif head.number:
-            self._keys_by_number[head.number >> TERM_SHIFT][head.number & _PLACE] = None
+            self.keys_by_number[head.number >> TERM_SHIFT][head.number & _PLACE] = None
             self.dead_numbers.discard(head.number)
+            self._count_lineage(head, -1)
             for subject in unpack(head.subjects):
-                self._keys_by_subject[subject].remove(key)
-                if not self._keys_by_subject[subject]:
-                    del self._keys_by_subject[subject]
+                self.keys_by_subject[subject].remove(key)
+                if not self.keys_by_subject[subject]:
+                    del self.keys_by_subject[subject]
 
     def doom(self, keys: Iterable[bytes]) -> None:
         """A buried artifact that waits for a rebuild can be doomed again, since its last parent may have gone."""

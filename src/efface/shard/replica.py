@@ -108,6 +108,7 @@ class Replica:
                 async with old.upkeep:
                     old.close()
                     await old.index.wait_closed()
+                await old.let_go()
             if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
                 await Shelf(self.env.disk, f"{self.folder}/{tenant.hex()}", self.fittings.cipher).destroy()
                 continue
@@ -164,6 +165,7 @@ class Replica:
                 await held.shelf.destroy()
                 await held.index.wait_closed()
             self.departed.pop(tenant, None)
+            await held.let_go()
 
     # As a backup
 

@@ -186,8 +186,7 @@ class Slice:
 
     async def doom_orphans(self) -> None:
         """Kills artifacts whose lineage names a source that every replica has lost."""
-        artifacts = [key for key, head in self.catalog.heads.items() if head.kind is Kind.ARTIFACT]
-        async for keys in paced(artifacts, STEP_ITEMS):
+        async for keys in paced(list(self.catalog.artifact_keys), STEP_ITEMS):
             for item in self.shelf.get_many([key for key in keys if key in self.catalog.heads]):
                 if not all(map(self.catalog.key_of, decode(item.head.sources).tolist())):
                     self._doom([item.head.key], [])
@@ -196,3 +195,9 @@ class Slice:
         if not self.closed:
             self.closed = True
             self.index.close()
+
+    async def let_go(self) -> None:
+        """Frees a closed slice's heads in steps. Millions at once would stop the process for most of a second."""
+        catalog, self.catalog = self.catalog, Catalog()
+        async for _ in paced(catalog.take_apart(), 32 * STEP_ITEMS):
+            pass

@@ -3,6 +3,7 @@
 import asyncio
 from typing import NoReturn
 
+from efface.shard.footprint import lineage_disk_bytes, lineage_memory_bytes
 from efface.shard.purge import purge
 from efface.shard.slice import STEP_ITEMS, Slice
 from efface.shard.store import Store
@@ -63,8 +64,8 @@ def gauges(store: Store) -> dict[str, float]:
         "efface_records": sum(catalog.records for catalog in catalogs),
         "efface_chunks": sum(catalog.chunks for catalog in catalogs),
         "efface_artifacts": sum(catalog.artifacts for catalog in catalogs),
-        'efface_lineage_bytes{where="memory"}': sum(catalog.lineage_bytes() for catalog in catalogs),
-        'efface_lineage_bytes{where="disk"}': sum(catalog.lineage_disk_bytes for catalog in catalogs),
+        'efface_lineage_bytes{where="memory"}': sum(map(lineage_memory_bytes, catalogs)),
+        'efface_lineage_bytes{where="disk"}': sum(map(lineage_disk_bytes, catalogs)),
         "efface_jobs_waiting": sum(len(catalog.waiting) for catalog in led),
         "efface_primaries": len(store.primaries),
     }

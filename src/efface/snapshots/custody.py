@@ -14,7 +14,7 @@ from efface.control import commands as c
 from efface.control.mirror import Mirror
 from efface.control.snapshots import CUSTODIAN
 from efface.digests import unpack
-from efface.erasure.custodian import ERASURES_A_PASS
+from efface.erasure.custodian import ERASURES_A_RECEIPT
 from efface.erasure.ledger import Ledger
 from efface.errors import Unavailable
 from efface.items import Head
@@ -125,7 +125,7 @@ class ArchiveCustodian:
         batches = sorted((b for some in ledger.tally.open.values() for b in some), key=lambda batch: batch.position)
         count = position = 0
         for batch in batches:
-            if count >= ERASURES_A_PASS and batch.position > position:
+            if count >= ERASURES_A_RECEIPT and batch.position > position:
                 break
             for shard in self._state.tenants[batch.tenant].shards:
                 signed = ((ledger.signed_through(node, shard), node) for node in self._state.shards[shard].trusted)

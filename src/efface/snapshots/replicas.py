@@ -94,6 +94,7 @@ def _list_erased_records(held: Slice, call: calls.ListErasedRecords) -> list[Hea
 async def _list_buried(held: Slice, call: calls.ListBuried) -> list[Head]:
     catalog = held.catalog
     found = {head.key: head for target in unpack(call.tombstones) for head in catalog.covered_by(target)}
-    async for some in paced(list(catalog.heads.values()), SCAN_HEADS):
-        found |= {h.key: h for h in some if h.buried and h.kind is Kind.ARTIFACT and not catalog.has_future(h.key)}
+    async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
+        heads = filter(None, map(catalog.heads.get, keys))
+        found |= {head.key: head for head in heads if head.buried and not catalog.has_future(head.key)}
     return list(found.values())

@@ -46,6 +46,7 @@ class Findings(Struct):
     leftovers: int = 0  # replaced frames, and slots, bytes or files that belong to no frame
     corrupt: int = 0
     bytes_read: int = 0
+    living: list[bytes] = []  # for each file, the concatenated keys of its other unburied items with a body
 
     @property
     def clean(self) -> bool:
@@ -199,11 +200,13 @@ class _Look:
         # A slot of further subjects has one where a head has its key, so the two are searched alike.
         named = exposed | more
         hits = self._tombstones.rows_of(keys, named) + self._tombstones.rows_of(words[:, 2:4], named)
+        living = exposed & (flags == layout.HAS_BODY)
         for owner in (np.searchsorted(rows, hits, "right") - 1).tolist():
             if owner >= 0 and exposed[row := rows[owner]]:
-                usable[row] = False
+                usable[row] = living[row] = False
                 self.findings.erased.append(keys[row].tobytes())
-        self._keys.append(keys[rows])
+        self._keys.append(keys.take(rows, axis=0))
+        self.findings.living.append(self._keys[-1].compress(living[rows], axis=0).tobytes())
         self._numbers.append(slots["number"][usable])
 
     def check_gaps(self, table: _Table, gaps: Rows) -> None:

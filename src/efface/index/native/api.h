@@ -122,7 +122,8 @@ void ix_retire(Writer *writer, Offset block);
 void ix_excuse(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, char *excused);
 uint32_t ix_inspect_rows(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *keys,
                          uint32_t *key_count);
-uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen);
+uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen,
+                          uint64_t *proven);
 uint32_t ix_inspect_run(Writer *writer, Part *part, Offset run, const char *excused, char *seen);
 const Runs *ix_runs(Writer *writer, Part *part);
 

@@ -46,21 +46,32 @@ static bool explained(const Rows *rows, uint32_t row, const char *excused, char 
     return bit(rows->live, row) || excused[row];
 }
 
-static bool centroid_is_mean(const Table *table, uint32_t index, const Line *blocks, uint32_t width) {
+/* Reads the codes only if the centroid or the tags of its rows differ from those that were last `proven`. */
+static bool centroid_is_mean(const Table *table, uint32_t index, const Line *blocks, uint32_t width, uint64_t *proven) {
     uint32_t averaged = table_averaged(table, table->count)[index];
     if (averaged > list_length(table->lists[index])) return false;
+    const Line *centroids = table_centroids(table, table->count) + (size_t)index / LANES * centroid_lines(width);
+    uint32_t actual[1 + MAX_DIM / 4];
+    for (uint32_t line = 0; line < centroid_lines(width); line++) actual[line] = centroids[line].lane[index % LANES];
+    uint64_t hash = hash_bytes((const char *)actual, centroid_lines(width) * sizeof *actual, averaged);
+    for (uint32_t first = 0; first < averaged; first += LANES)
+        hash = hash_bytes((const char *)(blocks + (size_t)first / LANES * row_lines(width)),
+                          MIN(LANES, averaged - first) * sizeof(uint32_t), hash);
+    if (hash == *proven) return true;
+
     float sum[MAX_DIM];
     Line expected[1 + MAX_DIM / 4];
     sum_rows(blocks, averaged, width, sum);
     encode_centroid(sum, width, expected, 0);
-    const Line *actual = table_centroids(table, table->count) + (size_t)index / LANES * centroid_lines(width);
     for (uint32_t line = 0; line < centroid_lines(width); line++)
-        if (actual[line].lane[index % LANES] != expected[line].lane[0]) return false;
+        if (actual[line] != expected[line].lane[0]) return false;
+    *proven = hash;
     return true;
 }
 
 /* Counts codes with no row, codes left past the end of a list, and centroids that are not the mean of their rows. */
-uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen) {
+uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen,
+                          uint64_t *proven) {
     const Table *table = at(writer->arena, part->lists);
     uint32_t width = padded(writer->slice->dim), orphans = 0;
     size_t lines = row_lines(width);
@@ -68,7 +79,8 @@ uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t co
         List list = table->lists[index];
         const Line *blocks = at(writer->arena, list_blocks(list));
         uint32_t length = list_length(list);
-        if (index < table->count - 1) orphans += !centroid_is_mean(table, index, blocks, width);
+        for (uint32_t block = 0; block < blocks_for(length); block++) __builtin_prefetch(blocks + block * lines);
+        if (index < table->count - 1) orphans += !centroid_is_mean(table, index, blocks, width, proven + index);
         if (!list) continue;
         for (uint32_t i = 0; i < length; i++)
             orphans += !explained(rows_in(writer, part), blocks[i / LANES * lines].lane[i % LANES] >> FACTOR_BITS,
