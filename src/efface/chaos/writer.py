@@ -29,6 +29,7 @@ class Plot:
     tenant: Tenant
     people: list[str] = field(default_factory=list)
     records: list[str] = field(default_factory=list)
+    lasting_records: list[str] = field(default_factory=list)
     artifacts: list[str] = field(default_factory=list)
     erased_people: list[str] = field(default_factory=list)
     erased_records: list[str] = field(default_factory=list)
@@ -44,12 +45,14 @@ class Writer:
         self._serials = itertools.count()
         self._revisions: defaultdict[str, int] = defaultdict(int)
         self._words: dict[str, str] = {}
+        self._erased: set[str] = set()
         self._outlines: dict[str, tuple[str | None, list[str]]] = {}
         self._below: defaultdict[str, list[str]] = defaultdict(list)
         self._sent: deque[Request] = deque(maxlen=400)
         self._held: list[tuple[set[str], Request]] = []
         self._actions: dict[Callable[[Plot], Awaitable[None]], int] = {
-            self._add_records: 26,
+            self._add_records: 22,
+            self._add_bystander: 6,
             self._update_record: 8,
             self._summarise: 22,
             self._summarise_again: 3,
@@ -116,7 +119,7 @@ class Writer:
         for result in await self._write(requests.put_records(plot.tenant.name, records)):
             if result["status"] == "stored":
                 record = result["id"]
-                if record not in self._words:
+                if record not in self._words and self._erased.isdisjoint(subjects_by_record[record]):
                     plot.records.append(record)
                 self._words[record] = words[record]
                 for subject in subjects_by_record[record]:
@@ -136,6 +139,14 @@ class Writer:
 
         await self._put(plot, {self._name(canaries.RECORD): subjects() for _ in range(self._rng.randint(1, 5))})
 
+    async def _add_bystander(self, plot: Plot) -> None:
+        """A record that no erasure aims at, so that the summaries which it is in have to come back."""
+        record = self._name(canaries.RECORD)
+        await self._put(plot, {record: [self._name(canaries.SUBJECT)]})
+        if record in plot.records:
+            plot.records.remove(record)
+            plot.lasting_records.append(record)
+
     async def _update_record(self, plot: Plot) -> None:
         """Names one subject only, which is often new to the record. The others must stay."""
         for record in self._some(plot.records, 1):
@@ -154,7 +165,9 @@ class Writer:
             await self._write(self._rng.choice(self._sent))
 
     async def _summarise(self, plot: Plot) -> None:
-        parents = self._some(plot.records, 4)
+        parents = self._some(plot.records, 3) + (
+            self._some(plot.lasting_records, 2) if self._rng.random() < 0.7 else []
+        )
         if self._rng.random() < 0.4:
             # Some have no record of their own, so that only the nested lineage can reach them.
             shallow = [artifact for artifact in plot.artifacts[-_RECENT:] if self._depth(artifact) < 3]
@@ -237,7 +250,8 @@ class Writer:
         self._reader.ask_everywhere(sample)
         self._reader.watch_erased(probes)
         self._reader.follow([erasure["id"] for erasure in erasures])
-        gone = set(reached)
+        self._erased.update(roots)
+        gone = {*reached, *(raced for root in roots for raced in self._below[root])}
         plot.erased_people += [person for person in plot.people if person in gone]
         plot.erased_records += [record for record in plot.records if record in gone]
         plot.people = [person for person in plot.people if person not in gone]
