@@ -1,6 +1,8 @@
 /* A reader's working memory, and the heap that keeps its best rows. */
 #include "reader.h"
 
+enum { COUNTED = 256 };
+
 void *reserve(Reader *reader, int which, size_t bytes) {
     Buffer *buffer = reader->buffers + which;
     if (bytes >= buffer->room) {
@@ -41,8 +43,28 @@ void offer(Best *best, Found found) {
     heap[place] = found;
 }
 
+/* Puts each row at the number of rows that beat it. That is quadratic, but vectorises and has no branch. */
+static void sort_by_counting(Best *best) {
+    Found unsorted[COUNTED];
+    int64_t keys[COUNTED];
+    size_t count = best->count;
+    memcpy(unsorted, best->found, count * sizeof(Found));
+    for (size_t i = 0; i < count; i++) {
+        int32_t bits;
+        memcpy(&bits, &unsorted[i].score, sizeof bits);
+        int64_t ordered = bits < 0 ? -(bits & INT32_MAX) : bits;
+        keys[i] = ordered * (1ll << 32) - (uint32_t)(unsorted[i].row * COUNTED + i); /* no two are equal */
+    }
+    for (size_t i = 0; i < count; i++) {
+        size_t place = 0;
+        for (size_t other = 0; other < count; other++) place += keys[other] > keys[i];
+        best->found[place] = unsorted[i];
+    }
+}
+
 /* Best first. It is no heap afterwards. */
 void sort_best(Best *best) {
+    if (best->count <= COUNTED) return sort_by_counting(best);
     for (uint32_t count = best->count; count > 1; count--) {
         Found worst = best->found[0];
         replace_worst(best->found, count - 1, best->found[count - 1]);

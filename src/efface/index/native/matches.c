@@ -128,10 +128,13 @@ static void search_run(Reader *reader, const View *view, Offset offset, Best *be
             touched_count += sums[document] == 0;
             sums[document] += weight(reader, terms[i].idf, posting);
         }
+    for (uint32_t t = 0; t < MIN(16, touched_count); t++) __builtin_prefetch(run.documents + touched[t]);
     for (uint32_t t = 0; t < touched_count; t++) {
         uint32_t document = touched[t];
         float score = sums[document];
         sums[document] = 0;
+        uint32_t ahead = touched[MIN(t + 16, touched_count - 1)];
+        __builtin_prefetch(run.documents + (sums[ahead] + rest > bar(best, 0) ? ahead : 0));
         if (score + rest <= bar(best, 0)) continue;
         for (uint32_t i = scanned; i < count; i++) {
             const uint32_t *posting = find_document(spans[i], document);

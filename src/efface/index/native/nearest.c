@@ -22,7 +22,7 @@ typedef struct {
     Reader *reader;
     const View *view;
     bool sparse;    /* many rows are hidden or filtered out, so effort is counted in allowed rows */
-    float *leaders; /* the best `depth` estimates, best first */
+    float *leaders; /* the best `depth` estimates, best first, after an infinite one */
     uint32_t depth;
     float window, floor; /* an estimate below the floor is hopeless */
     Candidate *candidates;
@@ -48,10 +48,16 @@ static void keep(Scan *scan, float estimate, uint32_t row) {
     }
     scan->candidates[scan->count++] = (Candidate){estimate, row};
     float *leaders = scan->leaders;
-    uint32_t place = scan->depth - 1;
-    if (estimate <= leaders[place]) return;
-    for (; place && leaders[place - 1] < estimate; place--) leaders[place] = leaders[place - 1];
-    leaders[place] = estimate;
+    /* An insertion with no branch to mispredict: each place takes the middle one of itself, the one above and the new. */
+    for (uint32_t end = ROUND_UP(scan->depth, LANES); end; end -= LANES) {
+        float *group = leaders + end - LANES, above[LANES];
+        memcpy(above, group - 1, sizeof above);
+#pragma GCC unroll 1
+        for (size_t i = 0; i < LANES; i++) {
+            float lower = MIN(above[i], estimate);
+            group[i] = MAX(group[i], lower);
+        }
+    }
     scan->floor = leaders[scan->depth - 1] - scan->window;
 }
 
@@ -179,8 +185,29 @@ static void rescore(Scan *scan, Best *best, Best *on_disk) {
     reader->results.rows_rescored += scan->count;
 }
 
-/* Rows that are only on disk go to `on_disk`, with their estimates. */
-void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candidates, Best *best, Best *on_disk) {
+/* A row below the first k reaches a fused answer only if the words found it too. So ranks need be exact only down to the
+   last such row, and this returns its estimate. */
+static float last_that_can_fuse(const Scan *scan, uint32_t k, const Best *matches) {
+    uint32_t *rows = reserve(scan->reader, MATCHED_ROWS, matches->count * sizeof *rows);
+    for (uint32_t i = 0; i < matches->count; i++) rows[i] = matches->found[i].row;
+    float last = scan->leaders[k - 1];
+    for (const Candidate *candidate = scan->candidates; candidate < scan->candidates + scan->count; candidate++) {
+        uint32_t shared = 0;
+        for (size_t i = 0; i < matches->count; i++) shared += rows[i] == candidate->row;
+        if (shared) last = MIN(last, candidate->estimate);
+    }
+    return last;
+}
+
+static void raise_floor(Scan *scan, float last) {
+    scan->floor = last - estimate_window(last, scan->reader->width);
+    drop_hopeless(scan);
+}
+
+/* Rows that are only on disk go to `on_disk`, with their estimates. `matches`, if given, is all that `best` will be
+   fused with, and no other part adds to either. */
+void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candidates, const Best *matches, Best *best,
+                  Best *on_disk) {
     if (!view->part.lists || !view->allowed_count) return;
     const Table *table = at(reader->arena, view->part.lists);
     uint32_t count = table->count, stored = view->part.taken;
@@ -192,8 +219,9 @@ void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candida
     Scan scan = {reader, view, view->allowed_count < stored - stored / 4, .depth = MAX(best->room, CALIBRATION_DEPTH),
                  .floor = LOWEST};
     scan.window = estimate_window(0, reader->width);
-    scan.leaders = reserve(reader, LEADERS, scan.depth * sizeof(float));
-    for (uint32_t i = 0; i < scan.depth; i++) scan.leaders[i] = LOWEST;
+    scan.leaders = (float *)reserve(reader, LEADERS, (scan.depth + 2 * LANES) * sizeof(float)) + LANES;
+    scan.leaders[-1] = INFINITY;
+    for (uint32_t i = 0; i < ROUND_UP(scan.depth, LANES); i++) scan.leaders[i] = LOWEST;
 
     float effort = MAX((float)candidates / USUAL_CANDIDATES, sqrtf((float)k / CALIBRATION_DEPTH));
     uint32_t least_rows = rule.mean_rows * (effort > 1 || scan.sparse ? 1.5f * MAX(effort, 1) : 0.25f);
@@ -204,9 +232,8 @@ void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candida
     } else {
         if (count > 1) follow_route(&scan, table, count, rule, least_rows);
         scan_list(&scan, strays, 0);
-        float last = scan.leaders[scan.depth - 1];
-        scan.floor = last - estimate_window(last, reader->width);
-        drop_hopeless(&scan);
+        raise_floor(&scan, scan.leaders[scan.depth - 1]);
+        if (matches) raise_floor(&scan, last_that_can_fuse(&scan, k, matches));
         uint32_t most = RESCORED_A_CANDIDATE * MAX(candidates, k);
         if (scan.count > most)
             qsort(scan.candidates, scan.count, sizeof(Candidate), by_falling_estimate), scan.count = most;

@@ -70,6 +70,7 @@ enum {
     BEST_MATCHES,
     BEST_FUSED,
     UNMATCHED,
+    MATCHED_ROWS,
     TEXT,
     HASHES,
     WEIGHTS,
@@ -129,4 +130,5 @@ void count_terms(Reader *reader, const View *view);
 void weigh_terms(Reader *reader);
 void find_matches(Reader *reader, const View *view, Best *best);
 void export_counts(Reader *reader, const Best *best);
-void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candidates, Best *best, Best *on_disk);
+void find_nearest(Reader *reader, const View *view, uint32_t k, uint32_t candidates, const Best *matches, Best *best,
+                  Best *on_disk);

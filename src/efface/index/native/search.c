@@ -182,10 +182,12 @@ static int64_t search_slice(Reader *reader, const Slice *slice, const Request *r
         rotate(request->vector, dim, reader->turned);
         make_probe(reader->turned, reader->width, &reader->probe);
     }
+    uint32_t parts = 0;
     for (View view = first; next_view(reader, &view);) {
         apply_filter(reader, &view, &request->filter);
-        if (by_vector) find_nearest(reader, &view, request->k, request->candidates, &nearest, &on_disk);
         if (results->terms) find_matches(reader, &view, &matches);
+        const Best *fused_with = hybrid && !for_merge && !parts++ && !view.part.next ? &matches : NULL;
+        if (by_vector) find_nearest(reader, &view, request->k, request->candidates, fused_with, &nearest, &on_disk);
     }
     /* The slice's first vector came in the middle, so the rows that hold one were read with the wrong width. */
     if (LOAD(slice->dim) != dim) _longjmp(reader->start_again, 1);
