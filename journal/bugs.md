@@ -18,3 +18,6 @@
 | `efface chaos`: a repeated job result said `stored` after its input was erased | A finished lease repeated its outcome without looking at the item | A repeat is `stored` only while that result stands | `test_a_repeated_job_result_is_stored_only_while_it_stands` |
 | `efface chaos`, in the nodes' logs: verification failed every 15 s with no fault | A tenant erased whole between a purge and its verification still had its files, so all three replicas reloaded | Verification first destroys a departed tenant | `test_a_tenant_erased_between_purge_and_verification_is_no_leftover` |
 | Limit tests: a job with 157 MB of inputs was never delivered | It exceeded the frame between processes | The longest inputs are cut, and the job says `truncated` | `test_only_the_longest_inputs_are_cut` |
+| Simulation: a record went back a version | While all replicas were suspect, the primary passed on what it took from an old disk, which overwrote the newer item on a member not yet merged | Nothing is passed on until the merge has ended | `test_merging_an_old_disk_does_not_overwrite_the_last_copy_of_a_newer_version` |
+| Simulation: a shard never recovered | A rebuild kept an emptied replica out until the snapshots were purged, which waited for a receipt, which waited for that replica since another had died | The rebuild probes the other replicas before it empties one, and while it waits | `test_a_rebuild_lets_its_replica_rejoin_when_another_dies` |
+| Simulation: the archive stayed in trouble with no snapshot left | A report that came after the archive had closed was never taken back | The state drops it | `test_trouble_is_not_reported_of_an_archive_that_has_closed` |

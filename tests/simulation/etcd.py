@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 from efface.control import commands
 from efface.control.model import majority
 from efface.control.state import ClusterState
+from efface.control.store import Tip
 from efface.etcd.calls import SetControl
 from efface.net.rpc import Address
 from tests.fakes.control_store import Entries, MemoryControlStore
@@ -31,6 +32,13 @@ class Etcd:
         if call.position > self._voters_position and self._has_quorum(node):
             self._voters, self._voters_position = wanted, call.position
         return self._voters == wanted
+
+    def restore(self, position: int) -> None:
+        """As an operator might, from a backup of etcd."""
+        entries = self.entries
+        del entries.raw[position:]
+        entries.tip, entries.trimmed = Tip(position, commands.link_of(entries.raw[-1])), min(entries.trimmed, position)
+        self._state = ClusterState()
 
     @property
     def state(self) -> ClusterState:

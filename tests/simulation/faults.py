@@ -73,10 +73,12 @@ class Faults:
         keeping = min((len(dealing.keepers) for dealing in state.dealings.values() if dealing.keepers), default=0)
         keeping = min(keeping, len(state.keepers)) if self._world.shape.encrypt else len(state.control)
         spare_disks = min(state.min_disks - 1, (len(self._present()) - 1) // 2, keeping - majority(len(state.control)))
-        if machine.name in self._damaged or len(self._damaged) < spare_disks:
+        if state.snapshots.rebuilding or any(state.usable(name) and m.gone for name, m in self._world.machines.items()):
+            spare_disks = min(spare_disks, 1)  # one replica is emptied on purpose, or can never be merged
+        if allowed := len({*self._damaged, machine.name}) <= spare_disks:
             self._damaged[machine.name] = None
             self._world.note(f"{machine.name} is damaged")
-        return machine.name in self._damaged
+        return allowed
 
     @contextlib.asynccontextmanager
     async def down(self, machine: Machine, power: bool = True) -> AsyncIterator[None]:
@@ -239,7 +241,7 @@ class Faults:
     async def empty_disk(self, machine: Machine) -> None:
         if self._may_damage(machine):
             async with self.down(machine):
-                machine.disk, machine.databases, machine.disk_is_current = machine.new_drive(), Databases(), False
+                machine.swap_disk()
                 await self._a_while()
 
     def take_image(self, machine: Machine) -> None:
@@ -249,11 +251,8 @@ class Faults:
 
     async def old_disk(self, machine: Machine) -> None:
         if machine.name in self._images and self._may_damage(machine):
-            disk, databases = self._random.choice(self._images[machine.name])
             async with self.down(machine):
-                machine.disk, machine.databases, machine.disk_is_current = disk.image(), databases.after_kill(), False
-                machine.disk.capacity_bytes = None
-                machine.kill(power=True)
+                machine.swap_disk(self._random.choice(self._images[machine.name]))
                 await self._a_while()
 
     async def lose_the_last_trusted(self, machine: Machine) -> None:
@@ -282,7 +281,8 @@ class Faults:
     async def leave_for_good(self, machine: Machine) -> None:
         shape = self._world.shape
         revocable = shape.encrypt and shape.evict_after_s < 60
-        if revocable and len(self._present()) == len(self._world.machines) and self._may_damage(machine):
+        first = len(self._present()) == len(self._world.machines) and set(self._damaged) <= {machine.name}
+        if revocable and first and self._may_damage(machine):
             machine.gone = True
             machine.holds += 1
             machine.kill(power=True)

@@ -50,6 +50,12 @@ class Machine:
     def new_drive(self) -> Drive:
         return Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
 
+    def swap_disk(self, image: tuple[Drive, Databases] | None = None) -> None:
+        """For an old image, or an empty disk. The machine must be down."""
+        self.disk, self.databases = image or (self.new_drive(), Databases())
+        self.disk_is_current, self.disk.capacity_bytes = False, None
+        self.kill(power=True)
+
     # Starting and stopping
 
     def start(self) -> None:

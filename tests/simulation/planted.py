@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from typing import Any, NamedTuple
+from unittest import mock
 
 from efface.erasure import custody
 from efface.erasure.inquiries import Inquiries
@@ -20,6 +21,11 @@ class Bug(NamedTuple):
     checks: tuple[str, ...]
 
 
+def _replace(owner: object, name: str, broken: object) -> None:
+    """Raises if the product no longer has that name."""
+    mock.patch.object(owner, name, broken).start()
+
+
 def _stale_gate() -> None:
     when_fresh = Rounds.when_fresh
 
@@ -28,23 +34,25 @@ def _stale_gate() -> None:
         if self.succeeded_s is not None:
             callback(True)
 
-    Rounds.when_fresh = at_once
+    _replace(Rounds, "when_fresh", at_once)
 
 
 def _ungated_cache() -> None:
-    def get(self: ResultCache, key: bytes, _: object, query: bytes, *rest: Any) -> bytes | None:
+    def get(self: ResultCache, key: bytes, _: object, query: bytes, *rest: object) -> bytes | None:
         entry = self._young.get(key, {}).get(query)
         return entry.hits if entry and self._now_s() - entry.made_s < 2 else None
 
-    ResultCache.get, ResultCache.drop, ResultCache.find_stale = get, lambda *_: None, lambda *_: []
+    _replace(ResultCache, "get", get)
+    _replace(ResultCache, "drop", lambda *_: None)
+    _replace(ResultCache, "find_stale", lambda *_: [])
 
 
 def _skipped_door() -> None:
-    Door.tombstones = lambda *_: set()
+    _replace(Door, "tombstones", lambda *_: set())
 
 
 def _missed_nested_summary() -> None:
-    artifacts._inherited = lambda _: artifacts.decode(b"")
+    _replace(artifacts, "_sources_of", lambda *_: [])
 
 
 def _acknowledgement_before_fsync() -> None:
@@ -54,7 +62,7 @@ def _acknowledgement_before_fsync() -> None:
         if self.shard.primary == self.env.node:
             await sync(self, touched)
 
-    Replica.sync = only_on_the_primary
+    _replace(Replica, "sync", only_on_the_primary)
 
 
 def _status_that_goes_back() -> None:
@@ -65,8 +73,8 @@ def _status_that_goes_back() -> None:
         answer(self, kind, read)
         self._env.net.handle(kind, read)
 
-    Inquiries._answer = unannounced
-    Erasing._asker = lambda self, grant, tenant=None: (0, None)
+    _replace(Inquiries, "_answer", unannounced)
+    _replace(Erasing, "_asker", lambda self, grant, tenant=None: (0, None))
 
 
 def _unshredded_frames() -> None:
@@ -75,7 +83,8 @@ def _unshredded_frames() -> None:
     async def nothing(*_: object) -> dict[str, int]:
         return {}
 
-    Segment.zero, custody.find_leftovers = lambda *_: 0, nothing
+    _replace(Segment, "zero", lambda *_: 0)
+    _replace(custody, "find_leftovers", nothing)
 
 
 def _shares_kept() -> None:
@@ -85,13 +94,13 @@ def _shares_kept() -> None:
         self._shares.clear()
         await sweep(self)
 
-    Keeper._sweep = only_say_so
+    _replace(Keeper, "_sweep", only_say_so)
 
 
 BUGS = {
     "a stale gate": Bug(_stale_gate, ("leak", "door", "status", "lost write")),
     "an ungated cache": Bug(_ungated_cache, ("leak",)),
-    "a skipped door": Bug(_skipped_door, ("door", "leak", "remains")),
+    "a skipped door": Bug(_skipped_door, ("door", "leak", "remains", "verification")),
     "a missed nested summary": Bug(_missed_nested_summary, ("leak", "door", "remains")),
     "an acknowledgement before fsync": Bug(_acknowledgement_before_fsync, ("durability",)),
     "a status that goes back": Bug(_status_that_goes_back, ("status",)),

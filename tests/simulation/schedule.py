@@ -108,7 +108,7 @@ def run_here(seed: int, script: Script, shape: Shape, tell: bool) -> Outcome:
     world = World(loop, seed, shape)
     clients, failure = Clients(world), None
     world.note(str(shape))
-    logging.root.handlers = [_Notes(world)]
+    logging.root.handlers = [_Notes(clients, strict=script is faults_then_calm)]
     if tell:
         world.etcd.entries.on_append = partial(_note_entry, world)
 
@@ -146,9 +146,12 @@ _LONG = ("receipt", "removed", "share_hashes", "sealed_name", "tenant", "digests
 
 
 class _Notes(logging.Handler):
-    def __init__(self, world: World) -> None:
+    def __init__(self, clients: Clients, strict: bool) -> None:
         super().__init__()
-        self._world = world
+        self._world, self._damaged, self._strict = clients.world, clients.damaged, strict
 
     def emit(self, record: logging.LogRecord) -> None:
         self._world.note(f"{current().name} logs: {record.getMessage()} {getattr(record, 'found', '')}")
+        # The repair would hide a purge that misses something, or a verification that cries wolf.
+        if self._strict and hasattr(record, "found") and current().name.partition("/")[0] not in self._damaged:
+            self._world.loop.fail(Violation(f"verification: {current().name} found {record.found} on a sound disk"))

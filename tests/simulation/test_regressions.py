@@ -1,77 +1,23 @@
 """One short scenario for each bug that the simulation has found. The clients' own checks judge every reply."""
 
 import asyncio
-import functools
-from collections.abc import Callable
-from typing import Any
 
-from efface.net.rpc import Address, Call
-from efface.tasks import attempt, insist
-from tests.simulation.clients import Clients
+from efface.control.commands import ArchiveTrouble
+from efface.net.rpc import Address
+from efface.tasks import insist
 from tests.simulation.faults import Faults
-from tests.simulation.machine import Machine
-from tests.simulation.schedule import Script, simulate
-from tests.simulation.settling import settle, unwhole
-from tests.simulation.world import Shape
-
-TENANT = "tenant"
-NEVER_S = 1e6
-
-
-def scenario(**shape: Any) -> Callable[[Script], Callable[[], None]]:
-    def make_test(script: Script) -> Callable[[], None]:
-        async def then_settle(clients: Clients) -> None:
-            await clients.put_tenant(TENANT, clients.world.shape.shards)
-            await script(clients)
-            clients.world.wires.taps.clear()
-            await settle(clients, ["summary", "embed"])
-
-        @functools.wraps(script, updated=())
-        def test() -> None:
-            outcome = simulate(0, then_settle, Shape(**{"shards": 1} | shape), tell=True)
-            assert not outcome.failure, "\n".join(line[:200] for line in [*outcome.story[-60:], outcome.failure])
-
-        del test.__wrapped__  # pytest would take the script's parameter for a fixture
-        return test
-
-    return make_test
-
-
-async def write(clients: Clients, shard: int | None = None) -> str:
-    """A new record of a new subject, in this shard if one is given."""
-    world, digest = clients.world, clients.world.digests.tenant(TENANT)
-    while True:
-        name = clients.history.word("r", TENANT)
-        if shard in (None, world.etcd.state.tenants[digest].shard_of(world.digests.of(digest, "record", name))):
-            draft = clients.draft(name, [clients.history.word("u", TENANT)])
-            await insist(functools.partial(clients.write, [draft]))
-            return name
-
-
-async def summarise(clients: Clients, records: list[str], parent: str = "", name: str = "") -> str:
-    name = name or clients.history.word("a", TENANT)
-    parents = [await clients.get_artifact(parent)] if parent else []
-    assert await insist(lambda: clients.post(name, records, parents, "summary")) == "stored"
-    return name
-
-
-def add_subject(clients: Clients, record: str, node: str = "") -> tuple[str, asyncio.Task[object]]:
-    subject = clients.history.word("u", TENANT)
-    return subject, clients.world.spawn(attempt(clients.write([clients.draft(record, [subject])], node)))
-
-
-def delay(clients: Clients, delay_s: float, matches: Callable[[Address, Address, Any], object]) -> None:
-    clients.world.wires.taps.append(lambda sender, to, call: delay_s if matches(sender, to, call) else None)
-
-
-def is_a(call: Call[Any], name: str) -> bool:
-    return type(call).__name__ == name
-
-
-def leave_for_good(clients: Clients, machine: Machine) -> None:
-    clients.damaged[machine.name] = None
-    machine.gone, machine.holds = True, 1
-    machine.kill(power=True)
+from tests.simulation.scenarios import (
+    NEVER_S,
+    TENANT,
+    add_subject,
+    delay,
+    is_a,
+    leave_for_good,
+    scenario,
+    summarise,
+    write,
+)
+from tests.simulation.settling import unwhole
 
 
 @scenario()
@@ -184,8 +130,9 @@ async def test_a_node_whose_key_is_beyond_recall_starts_again_as_new(clients):
     async with faults.down(world.machines["n2"]):
         await asyncio.sleep(12)
         assert world.etcd.state.dealings["node/n1/1"].keepers == ("n1", "n3")
-        clients.damaged["n1"] = None
-        await faults.empty_disk(world.machines["n1"])
+        clients.damaged["n1"] = None  # one loss more than the failure model allows
+        async with faults.down(world.machines["n1"]):
+            world.machines["n1"].swap_disk()
 
 
 @scenario(evict_after_s=5.0)
@@ -209,3 +156,42 @@ async def test_two_of_five_disks_may_be_lost_while_a_third_replica_catches_up(cl
         assert world.etcd.state.shards[0].trusted == ("n1", "n2")
     await asyncio.gather(*(faults.empty_disk(world.machines[name]) for name in ("n1", "n2")))
     assert list(clients.damaged) == ["n1", "n2"]
+
+
+@scenario(nodes=5)
+async def test_merging_an_old_disk_does_not_overwrite_the_last_copy_of_a_newer_version(clients):
+    world, faults = clients.world, Faults(clients)
+    record = await write(clients)
+    faults.take_image(world.machines["n2"])
+    await clients.write([clients.draft(record, list(clients.history.records[record].subjects))])
+    delay(clients, NEVER_S, lambda _, to, call: to.node > "n2" and is_a(call, "Fingerprints"))
+    async with faults.down(world.machines["n3"]):
+        await write(clients)
+    async with faults.down(world.machines["n1"]):
+        await faults.old_disk(world.machines["n2"])
+        await faults.empty_disk(world.machines["n1"])
+        world.wires.taps.clear()
+        delay(clients, 1, lambda _, __, call: is_a(call, "Fetch"))
+        delay(clients, 3, lambda _, to, call: to.node > "n2" and is_a(call, "Fingerprints"))
+    await asyncio.sleep(10)
+    assert list(clients.damaged) == ["n2", "n1"]
+
+
+@scenario(evict_after_s=5.0)
+async def test_a_rebuild_lets_its_replica_rejoin_when_another_dies(clients):
+    world, record = clients.world, await write(clients)
+    snapshot = await clients.read("create_snapshot")
+    await asyncio.sleep(3)
+    delay(clients, 3, lambda _, __, call: is_a(call, "Flush"))
+    await clients.erase(record)
+    await clients.read("rebuild", id=snapshot.id)
+    await world.until(lambda: len(world.etcd.state.shards[0].trusted) == 3, 5)
+    leave_for_good(clients, world.machines["n2"])
+    await write(clients)
+
+
+@scenario()
+async def test_trouble_is_not_reported_of_an_archive_that_has_closed(clients):
+    process, service = clients.world.machines["n1"].services[0]
+    await clients.world.loop.start(process, service.decide(ArchiveTrouble("a report that comes late")))
+    assert not clients.world.etcd.state.snapshots.trouble

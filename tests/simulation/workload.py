@@ -150,10 +150,14 @@ class Workload:
         self._beside(self._clients.search(tenant.name))
         erasure = await self._clients.erase(name)
         await attempt_all(self._read(tenant, node) for node in self._world.machines)
+        state = None
         for _ in range(6):
-            await asyncio.sleep(self._random.uniform(0, 0.6))
-            if (await self._clients.follow(erasure)).state == "complete":
+            before, state = state, (await self._clients.follow(erasure)).state
+            if state != before:
+                await attempt_all(self._clients.follow(erasure, node) for node in self._world.machines)
+            if state == "complete":
                 break
+            await asyncio.sleep(self._random.uniform(0, 0.6))
 
     async def _follow(self, _: Tenant) -> None:
         if known := [erasure for erasure in self._history.erasures.values() if erasure.id]:
