@@ -75,7 +75,7 @@ class Snapshots(Struct):
             case c.OpenArchive() if not self.marker:
                 self.marker = command.marker
             case c.CloseArchive() if command.taken == self.taken and not self.kept:
-                self.marker = self.trouble = ""
+                self.marker = ""
             case c.ArchiveTrouble():
                 self.trouble = command.reason
             case c.StartRebuild() if self.is_ready(command.snapshot) and not self.rebuilding and not self.restoring:
@@ -90,6 +90,8 @@ class Snapshots(Struct):
                 rebuild.state, rebuild.detail = "failed" if command.failure else "done", command.failure
             case c.RestoreLoaded():
                 self.restoring = ""
+        if not self.marker and not self.taking:  # nobody keeps the archive then, so nobody would take a report back
+            self.trouble = ""
 
     def restore(self, command: c.Restored, position: int) -> None:
         self.by_id = {name: snapshot for name, snapshot in self.by_id.items() if name in command.whole}

@@ -120,7 +120,13 @@ class Primary:
         self.check()
         held = self.slice(tenant)
         heads = held.catalog.heads
-        self.put(held, [i for i in items if i.head.key not in heads or heads[i.head.key].stamp < i.head.stamp])
+        newer = [i for i in items if i.head.key not in heads or heads[i.head.key].stamp < i.head.stamp]
+        if self._whole:
+            self.put(held, newer)
+        else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
+            with self.replica.guard(tenant):
+                held.admit(newer)
+            self._send(held, calls.Change(tenant, [], []), 0)
 
     async def _steer(self) -> NoReturn:
         async def step() -> None:

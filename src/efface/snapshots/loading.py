@@ -10,6 +10,7 @@ from efface.control.mirror import Mirror
 from efface.control.placement import REPLICAS
 from efface.errors import Unavailable
 from efface.items import Item
+from efface.shard.calls import Probe
 from efface.snapshots import calls, slices
 from efface.snapshots.archive import Archive, for_each
 from efface.snapshots.custody import ArchiveCustodian
@@ -17,6 +18,7 @@ from efface.snapshots.objects import ArchiveError
 from efface.tasks import attempt, now_s, together
 
 LOAD_S = 60.0
+PROBE_S = 2.0
 STUCK_S = 600.0
 PAUSE_S = 0.2
 
@@ -62,6 +64,7 @@ class Loader:
 
     async def _refill(self, shard: int, node: str) -> None:
         store = self._env.store_of(node, shard)
+        await self._require_others(shard, node)
         ticket = await self._env.net.call(store, calls.Withdraw(shard, self._state.position), LOAD_S)
         try:
             # The node may have signed for an erasure that reaches an old version only by a subject added since. Its
@@ -70,11 +73,18 @@ class Loader:
             while self._custodian.owes(shard, signed_at_most):
                 if self._custodian.damage:  # its remedy is to delete snapshots, which this rebuild would forbid
                     raise ArchiveError(self._custodian.damage)
+                await self._require_others(shard, node)
                 await self._send(shard, node, ticket, b"", [])
                 await asyncio.sleep(PAUSE_S)
             await self._fill(shard, (node,), ticket)
         finally:
             await attempt(self._env.net.call(store, calls.Readmit(shard, 0, ticket), 2.0))
+
+    async def _require_others(self, shard: int, node: str) -> None:
+        """A replica in sync may have just died. The shard then needs this one, for its data and for its receipts."""
+        for other in self._state.shards[shard].trusted:
+            if other != node:
+                await self._env.net.call(self._env.store_of(other, shard), Probe(shard, self._state.position), PROBE_S)
 
     async def _fill(self, shard: int, nodes: tuple[str, ...], ticket: int) -> None:
         for name in [name for name in self._archive.catalog.slices if name.shard == shard]:
