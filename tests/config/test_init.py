@@ -78,7 +78,7 @@ def test_control_nodes_are_spread_over_zones(tmp_path, zones, control):
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [
-        (["--set", "wokers=2"], "unknown setting 'wokers'; the settings are builtin_workers, "),
+        (["--set", "wokers=2"], "unknown setting 'wokers'; the settings are "),
         (["--set", "workers"], "KEY=VALUE"),
         (["--set", "workers=0"], "workers"),
         (["--set", "stores=17"], "stores"),

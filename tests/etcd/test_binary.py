@@ -26,6 +26,11 @@ def test_an_unusable_program_is_refused_with_advice(tmp_path, says, cause):
         find_etcd(fake_etcd(tmp_path / "etcd", says))
 
 
+def test_a_release_whose_members_can_diverge_is_refused(tmp_path):
+    with pytest.raises(NoEtcd, match="can lose writes"):
+        find_etcd(fake_etcd(tmp_path / "etcd", "etcd Version: 3.5.2"))
+
+
 def test_a_named_program_that_is_missing_is_not_replaced(tmp_path):
     with pytest.raises(NoEtcd, match="cannot be run"):
         find_etcd(str(tmp_path / "missing"))

@@ -274,3 +274,15 @@ async def test_a_caller_without_the_secret_is_cut_off(rig, monkeypatch, sent):
         await asyncio.wait_for(reader.read(), 30)
     writer.close()
     assert not heard
+
+
+@on_uvloop
+async def test_a_local_socket_of_another_user_is_not_spoken_to(rig, monkeypatch):
+    config, neighbour = rig.init()[0], Address("n1", "log")
+    caller = await rig.open(config, CALLER)
+    await rig.open(config, neighbour)
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr("os.geteuid", lambda: 54321)
+        await caller.call(neighbour, Ask(), 10)
+    await asyncio.sleep(2 * link.RETRY_AFTER_S)
+    assert await caller.call(neighbour, Ask(), 10) == 7

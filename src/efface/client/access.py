@@ -59,7 +59,7 @@ def read_config(path: Path) -> Config:
         return msgspec.toml.decode(path.read_text("utf-8-sig"), type=Config)
     except OSError as error:
         raise ValueError(f"cannot read {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise ValueError(f"{path} is not a client.toml: {error}") from error
 
 

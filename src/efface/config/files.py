@@ -1,4 +1,4 @@
-"""Writes configuration files so that a reader sees the whole file or none, and a secret is never world-readable."""
+"""Writes configuration files durably. A reader sees the whole file or none, and a secret is never world-readable."""
 
 import os
 from pathlib import Path
@@ -12,3 +12,13 @@ def write_file(path: Path, content: bytes, *, secret: bool = False) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
+    sync_folder(path.parent)
+
+
+def sync_folder(folder: Path) -> None:
+    """A new name survives a power loss only once its folder has been synced."""
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -70,7 +70,8 @@ def peer_context(folder: Path, *, server: bool) -> ssl.SSLContext:
     """For traffic between nodes: each end must show a certificate of this cluster."""
     context = _context(folder, ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.verify_mode = ssl.CERT_REQUIRED
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if server:  # a caller also dials etcd, which from 3.5.0 to 3.5.7 speaks only TLS 1.2
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
     return context
 
 

@@ -1,5 +1,6 @@
 """A node's configuration and its form on disk. Whatever `load` returns has been checked, and its paths are absolute."""
 
+import hashlib
 import ipaddress
 import os
 import re
@@ -137,6 +138,8 @@ def load(folder: Path, data: Path | None = None) -> NodeConfig:
     places = {"folder": str(folder), "data": os.path.abspath(data or folder / "data")}
     fields = _read(folder / NODE_FILE) | _read(folder / SECRETS_FILE) | places
     config = _convert(fields, NodeConfig, f"{folder}: ")
+    if fields.get("checksum", _checksum(config)) != _checksum(config):
+        raise ConfigError(f"{folder / SECRETS_FILE} is damaged: put back a copy, or replace this node")
     absolute = {key: os.path.abspath(folder / path) for key, path in config.settings.paths().items()}
     paths = {key: path if key in _PLACE_KEYS else Path(path) for key, path in absolute.items()}
     return msgspec.structs.replace(config, settings=msgspec.structs.replace(config.settings, **paths))
@@ -149,8 +152,8 @@ def save(config: NodeConfig) -> None:
     for key, path in config.settings.paths().items():
         if path.is_relative_to(config.folder.parent):
             settings[key] = os.path.relpath(path, config.folder)
-    fields["settings"] = settings
-    for name, keys in ((SECRETS_FILE, _SECRET_KEYS), (NODE_FILE, _PUBLIC_KEYS)):
+    fields |= {"settings": settings, "checksum": _checksum(config)}
+    for name, keys in ((SECRETS_FILE, (*_SECRET_KEYS, "checksum")), (NODE_FILE, _PUBLIC_KEYS)):
         content = msgspec.toml.encode({"format": FORMAT} | {key: fields[key] for key in keys})
         write_file(config.folder / name, content, secret=name == SECRETS_FILE)
 
@@ -190,12 +193,17 @@ def parse_member(name: str, text: str) -> Member:
     return Member(name, host, port, zone or "")
 
 
+def _checksum(config: NodeConfig) -> str:
+    """Under a changed audit key a node would digest every id differently, and its erasures would match nothing."""
+    return hashlib.sha256(b"".join(getattr(config, key) for key in _SECRET_KEYS)).hexdigest()[:16]
+
+
 def _read(path: Path) -> dict[str, Any]:
     try:
         fields: dict[str, Any] = msgspec.toml.decode(path.read_bytes())
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise ConfigError(f"{path} is not valid TOML: {error}") from error
     if (found := fields.pop("format", None)) != FORMAT:
         raise ConfigError(f"{path} has format {found}, and this release reads format {FORMAT}")

@@ -3,7 +3,8 @@
 Only the log process writes here. A power loss may take the newest entries, which are then fetched again.
 """
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 
 import apsw
 
@@ -36,8 +37,8 @@ class Archive:
         raw = self._db.execute("SELECT raw FROM entries WHERE position = ?", (position,)).get
         return c.link_of(raw) if raw else b""
 
-    def append(self, entries: Sequence[tuple[c.Entry, bytes]]) -> None:
-        with self._db:
+    def append(self, entries: Sequence[tuple[c.Entry, bytes]], *, sync: bool = False) -> None:
+        with self._synced() if sync else contextlib.nullcontext(), self._db:
             for entry, raw in entries:
                 self._db.execute("INSERT INTO entries VALUES (?, ?)", (entry.position, raw))
                 for command in entry.commands:
@@ -62,13 +63,26 @@ class Archive:
 
     def checkpoint(self, state: ClusterState) -> None:
         """Saves the state, and syncs every entry before it."""
-        self._db.pragma("synchronous", "full")
-        self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
-        self._db.pragma("synchronous", "normal")
+        with self._synced():
+            self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
+        move_under_checksums(self._db)
 
     def last_checkpoint(self) -> ClusterState:
         raw = self._db.execute("SELECT state FROM checkpoint").get
         return ClusterState.decode(raw) if raw else ClusterState()
+
+    @contextlib.contextmanager
+    def _synced(self) -> Iterator[None]:
+        self._db.pragma("synchronous", "full")
+        try:
+            yield
+        finally:
+            self._db.pragma("synchronous", "normal")
+
+
+def move_under_checksums(db: apsw.Connection) -> None:
+    """SQLite reads a page from its write-ahead log unchecked, and on a quiet cluster it would lie there for weeks."""
+    db.pragma("wal_checkpoint", "passive")
 
 
 class Tombstones:

@@ -95,7 +95,8 @@ class Log:
                 taken.append((entry, raw))
                 tip = Tip(entry.position, c.link_of(raw))
         if taken:
-            self._archive.append(taken)
+            # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
+            self._archive.append(taken, sync=len(self.state.control) <= 1)
             self._tip = tip
             for entry, _ in taken:
                 self._apply(entry)

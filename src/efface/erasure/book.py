@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from efface.api.schemas import State
 from efface.control import commands as c
+from efface.control.archive import move_under_checksums
 from efface.digests import DIGEST_BYTES, unpack
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
 from efface.proof.merkle import MerkleLog
@@ -71,7 +72,9 @@ class Book:
         return found
 
     def checkpoint(self, state: bytes, tally: bytes) -> None:
-        self.db.execute("REPLACE INTO checkpoint VALUES (1, ?, ?); COMMIT; BEGIN", (state, tally))
+        self.db.execute("REPLACE INTO checkpoint VALUES (1, ?, ?); COMMIT", (state, tally))
+        move_under_checksums(self.db)
+        self.db.execute("BEGIN")
 
     @property
     def size(self) -> int:

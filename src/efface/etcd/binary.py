@@ -13,6 +13,7 @@ from typing import NamedTuple
 log = logging.getLogger(__name__)
 
 OLDEST_VERSION = (3, 4)  # the first with learners
+DIVERGING = ((3, 5, 0), (3, 5, 1), (3, 5, 2))  # after a crash their members can disagree, even on a compare-and-swap
 FETCH_TIMEOUT_S = 300
 ADVICE = (
     "Install etcd 3.4 or later (Debian and Ubuntu: apt install etcd-server; others: https://etcd.io/docs/), "
@@ -35,7 +36,9 @@ def find_etcd(etcd_bin: str | None) -> Binary:
     version = _version(path)
     if version < OLDEST_VERSION:
         raise NoEtcd(f"{path} is etcd {version[0]}.{version[1]}, which is too old. {ADVICE}")
-    return Binary(path, version)
+    if version in DIVERGING:
+        raise NoEtcd(f"{path} is etcd 3.5.{version[2]}, which can lose writes in a crash. Install 3.5.6 or later.")
+    return Binary(path, version[:2])
 
 
 def plain_environment() -> dict[str, str]:
@@ -43,15 +46,15 @@ def plain_environment() -> dict[str, str]:
     return {k: v for k, v in os.environ.items() if not k.startswith("ETCD_") and not k.lower().endswith("_proxy")}
 
 
-def _version(path: str) -> tuple[int, int]:
+def _version(path: str) -> tuple[int, int, int]:
     try:
         shown = subprocess.run([path, "--version"], capture_output=True, timeout=60, env=plain_environment()).stdout
     except (OSError, subprocess.TimeoutExpired) as error:
         raise NoEtcd(f"{path} cannot be run: {error}. {ADVICE}") from error
-    found = re.search(rb"etcd Version: (\d+)\.(\d+)", shown)
+    found = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", shown)
     if found is None:
         raise NoEtcd(f"{path} does not report an etcd version. {ADVICE}")
-    return int(found[1]), int(found[2])
+    return int(found[1]), int(found[2]), int(found[3])
 
 
 def _cached() -> Path:

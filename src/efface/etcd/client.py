@@ -52,7 +52,9 @@ class EtcdStore(ControlStore):
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._keys = Keys(config.cluster_id)
+        # A restored cluster has the id of the lost one, whose log the operator's etcd may still hold, but a new token.
+        founding = f"-{config.admin_token_hash[:4].hex()}" if config.settings.etcd_endpoints else ""
+        self._keys = Keys(config.cluster_id + founding)
         self._loop = asyncio.get_running_loop()
         self._members = [url.rstrip("/") for url in config.settings.etcd_endpoints]
         tls = _operator_tls(config.settings) if self._members else pki.peer_context(config.folder, server=False)

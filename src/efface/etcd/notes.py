@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from efface.config.files import write_file
+from efface.config.files import sync_folder, write_file
 from efface.config.settings import ConfigError, Member, NodeConfig
 from efface.etcd.calls import ControlSet
 
@@ -111,12 +111,8 @@ class Notebook:
     def _create(self) -> None:
         self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file(self._path, bytes(2 * SLOT_BYTES))
-        for folder in self._path.parents[:3]:
-            fd = os.open(folder, os.O_RDONLY)
-            try:
-                os.fsync(fd)
-            finally:
-                os.close(fd)
+        for folder in self._path.parents[1:3]:
+            sync_folder(folder)
 
     def _write(self, serial: int, body: bytes) -> None:
         record = _SLOT_HEAD.pack(zlib.crc32(body), len(body)) + body

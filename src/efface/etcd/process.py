@@ -2,17 +2,17 @@
 
 import asyncio
 import contextlib
-import ctypes
 import enum
+import functools
 import ipaddress
 import os
 import shutil
-import signal
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 import msgspec
 
+from efface import prctl
 from efface.config.settings import NodeConfig
 from efface.etcd.binary import Binary, plain_environment
 from efface.etcd.roster import client_url, peer_url
@@ -25,8 +25,6 @@ THREADS_MAX = 2
 STOP_GRACE_S = 1.0  # time to hand leadership over
 OUTPUT_BYTES_KEPT = 1 << 16
 
-_PR_SET_PDEATHSIG = 1
-_prctl = ctypes.CDLL(None).prctl
 _OUTSIDE_CAUSES = (
     "no space left on device",
     "disk quota exceeded",
@@ -99,13 +97,6 @@ async def run_etcd(
     binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool
 ) -> AsyncIterator[Running]:
     """`peers` maps names to peer URLs. etcd heeds it, and `founding`, only if its folder is empty."""
-    supervisor = os.getpid()
-
-    def die_with_supervisor() -> None:
-        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != supervisor:
-            os._exit(1)
-
     process = await asyncio.create_subprocess_exec(
         binary.path,
         *(f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding).items()),
@@ -113,7 +104,7 @@ async def run_etcd(
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
         env=plain_environment() | {"GOMAXPROCS": str(min(THREADS_MAX, len(os.sched_getaffinity(0))))},
-        preexec_fn=die_with_supervisor,
+        preexec_fn=functools.partial(prctl.die_with, os.getpid()),
     )
     running = Running(process)
     try:
@@ -149,13 +140,14 @@ def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], foundin
         "quota-backend-bytes": QUOTA_BYTES,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "1m",
-        "snapshot-count": 5000,  # entries since the last snapshot stay in memory
+        "snapshot-count": 1000,  # entries since the last snapshot stay in the write-ahead log, and some are 170 KB
         "max-wals": 2,
-        "max-snapshots": 2,
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
     }
+    if binary.version < (3, 8):  # later releases keep no such files, and refuse the flag
+        flags["max-snapshots"] = 2
     for side in ("", "peer-"):
         flags[f"{side}cert-file"] = config.folder / "node.pem"
         flags[f"{side}key-file"] = config.folder / "node.key"

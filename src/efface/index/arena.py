@@ -6,7 +6,8 @@ from pathlib import Path
 from efface.index.kernel import Pointer, ffi, last_error, lib
 
 _SHARE_OF_MEMORY = 0.4
-_CGROUP_LIMIT = Path("/sys/fs/cgroup/memory.max")
+_CGROUPS = Path("/sys/fs/cgroup")
+_OWN_CGROUPS = Path("/proc/self/cgroup")
 _LEAST_REGION_BYTES = 16 << 30
 _REGION_BYTES_A_BUDGET_BYTE = 64
 
@@ -36,6 +37,9 @@ def map_arena(fd: int) -> Pointer:
 
 
 def _memory_bytes() -> int:
-    physical = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    limit = _CGROUP_LIMIT.read_text().strip() if _CGROUP_LIMIT.exists() else "max"
-    return physical if limit == "max" else min(physical, int(limit))
+    """The machine's memory, or the lowest limit on this process's control group and those above it."""
+    lines = _OWN_CGROUPS.read_text().splitlines() if _OWN_CGROUPS.exists() else []
+    own = next((Path(line.removeprefix("0::/")) for line in lines if line.startswith("0::/")), Path())
+    files = (_CGROUPS / group / "memory.max" for group in (own, *own.parents))
+    limits = [int(limit) for file in files if file.exists() and (limit := file.read_text().strip()) != "max"]
+    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *limits])

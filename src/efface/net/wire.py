@@ -7,6 +7,7 @@ reply it is the outcome, and in the handshake it is the version of this format.
 import asyncio
 import functools
 import hmac
+import os
 import socket
 import struct
 import zlib
@@ -19,6 +20,7 @@ from efface.net.rpc import Call
 
 VERSION = 0xEFFA_0001
 HEADER = struct.Struct("<III")
+_PEER = struct.Struct("4xI4x")  # the user in a struct ucred
 NONCE_BYTES = 16
 HANDSHAKE_S = 4.0
 MAX_HANDSHAKE_BYTES = 64
@@ -95,6 +97,9 @@ class Framed(asyncio.Protocol):
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
+        elif _PEER.unpack(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)) != (os.geteuid(),):
+            # Any user may take an abstract name while its process restarts, and relay the handshake to read on.
+            self.transport.abort()
 
     def data_received(self, data: bytes) -> None:
         self.reads += 1

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import logging
 import os
 import signal
@@ -11,21 +10,12 @@ from typing import Any
 
 import uvloop
 
+from efface import prctl
 from efface.node import logs
-
-PR_SET_PDEATHSIG = 1
-PR_SET_NAME = 15
-PR_SET_CHILD_SUBREAPER = 36
 
 Main = Callable[[], Coroutine[Any, Any, None]]
 
 logger = logging.getLogger(__name__)
-
-
-def prctl(option: int, value: int | bytes) -> None:
-    argument = ctypes.c_ulong(value) if isinstance(value, int) else value
-    if ctypes.CDLL(None, use_errno=True).prctl(option, argument, 0, 0, 0) != 0:
-        raise OSError(ctypes.get_errno(), f"prctl {option} failed")
 
 
 def fork(node: str, name: str, main: Main) -> int:
@@ -36,15 +26,14 @@ def fork(node: str, name: str, main: Main) -> int:
     status = 1
     try:
         logs.configure(node, name)
-        prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        prctl(PR_SET_NAME, f"efface-{name}".encode())
+        prctl.die_with(parent)
+        prctl.set_name(f"efface-{name}")
         # A terminal signals the whole process group, but it is the parent that stops its children, in order.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGHUP, signal.SIG_IGN)
-        if os.getppid() == parent:
-            # Not asyncio.run: after a failure it would keep the process half alive until every thread had ended.
-            uvloop.new_event_loop().run_until_complete(_run_until_told(main))
-            status = 0
+        # Not asyncio.run: after a failure it would keep the process half alive until every thread had ended.
+        uvloop.new_event_loop().run_until_complete(_run_until_told(main))
+        status = 0
     except BaseException:
         logger.exception("the process failed")
     finally:

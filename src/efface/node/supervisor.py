@@ -21,6 +21,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
+from efface import prctl
 from efface.config import pki
 from efface.config.settings import ConfigError, NodeConfig
 from efface.index.arena import create_arena
@@ -71,7 +72,7 @@ def _prepare_process() -> None:
     with contextlib.suppress(OSError):
         Path("/proc/self/coredump_filter").write_text("0")
     sys.setswitchinterval(0.001)
-    child.prctl(child.PR_SET_CHILD_SUBREAPER, 1)
+    prctl.adopt_orphans()
 
 
 def _claim(config: NodeConfig) -> None:

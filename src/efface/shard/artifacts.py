@@ -5,15 +5,15 @@ at the versions that were read. Records of other shards take part through SOURCE
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 
-import numpy as np
 from msgspec.structs import replace
 
 from efface.api.limits import SOURCES
 from efface.errors import Refused
 from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
-from efface.lineage.encoding import decode, encode
+from efface.lineage.encoding import decode, encode, union
 from efface.shard import calls
 from efface.shard.door import covers
 from efface.shard.primary import Primary
@@ -125,8 +125,7 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
     abroad = await Abroad().ask(primary, call.tenant, (key for draft in call.drafts for key in draft.records))
-    if not tenant.gone:
-        _check_size(primary, primary.slice(call.tenant), call.drafts)
+    await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
     for draft in call.drafts:
         if tenant.gone:
@@ -138,19 +137,33 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[
     return outcomes
 
 
-def _check_size(primary: Primary, held: Slice, drafts: list[calls.ArtifactDraft]) -> None:
-    """Refuses the whole call before any of it is stored."""
-    if held.catalog.records + len(held.catalog.heads) <= SOURCES:
-        return
-    for at, draft in enumerate(drafts):
-        with primary.replica.guard(held.tenant):
-            parents = held.shelf.get_many([key for key, _ in draft.artifacts if key in held.catalog.heads])
-        if len(draft.records) + len(_inherited(parents)) > SOURCES:
+async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
+    """Refuses the whole call before any of it is stored. A parent may be an earlier artifact of the same call."""
+    parents = {key for draft in call.drafts for key, _ in draft.artifacts}
+    posted: dict[bytes, bytes] = {}
+    for at, draft in enumerate(call.drafts):
+        if primary.state.tenants[call.tenant].gone:
+            return
+        held = primary.slice(call.tenant)
+        heads = held.catalog.heads
+        if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
+            continue
+        with primary.replica.guard(call.tenant):
+            inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
+            stored = _sources_of(held, {key for key, _ in draft.artifacts if key in heads})
+            sources = union(
+                chain([encode([heads[key].number for key in draft.records if key in heads])], inherited, stored)
+            )
+        if len(decode(sources)) > SOURCES:
             raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
+        if draft.key in parents:
+            posted[draft.key] = sources
+        await asyncio.sleep(0)
 
 
-def _inherited(parents: Sequence[Item]) -> np.ndarray[tuple[int], np.dtype[np.uint64]]:
-    return np.unique(np.concatenate([decode(b""), *(decode(parent.head.sources) for parent in parents)]))
+def _sources_of(held: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
+    """One at a time: there may be thousands, each with megabytes."""
+    return (held.shelf.get(key).head.sources for key in artifacts)
 
 
 def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.Status | None:
@@ -206,11 +219,10 @@ def _repeats(held: Slice, old: Item, new: Item, draft: calls.ArtifactDraft) -> b
 def derive(primary: Primary, held: Slice, draft: calls.ArtifactDraft) -> Item:
     """The next version of an artifact whose parents are all alive and current, or its job if it has no content."""
     heads = held.catalog.heads
-    numbers = np.array([heads[key].number for key in draft.records], np.uint64)
-    sources = records = encode(numbers)
+    sources = records = encode([heads[key].number for key in draft.records])
     artifacts = sorted(set(draft.artifacts))
     if artifacts:
-        sources = encode(np.concatenate([numbers, _inherited(held.shelf.get_many([key for key, _ in artifacts]))]))
+        sources = union(chain([records], _sources_of(held, (key for key, _ in artifacts))))
     detail = encode_detail(ArtifactDetail(draft.recipe, None if records == sources else records, artifacts))
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []

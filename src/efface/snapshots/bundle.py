@@ -83,7 +83,7 @@ class Head(Struct, array_like=True):
         try:
             if data.startswith(_FORMAT):
                 return msgspec.msgpack.decode(data[len(_FORMAT) :], type=cls)
-        except (msgspec.DecodeError, UnicodeDecodeError):
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             pass
         raise ArchiveError(f"{place} is damaged, or is not a recovery bundle that this release reads")
 

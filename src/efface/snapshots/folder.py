@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from efface.config.files import sync_folder
 from efface.snapshots.objects import ArchiveError, Stored
 
 T = TypeVar("T")
@@ -68,7 +69,7 @@ class FolderStore:
                 path.unlink(missing_ok=True)
             for folder in {path.parent for path in paths}:
                 with contextlib.suppress(FileNotFoundError):
-                    _sync(folder)
+                    sync_folder(folder)
 
         await self._run(unlink)
 
@@ -84,7 +85,7 @@ class FolderStore:
         for turn in others:
             (writers / str(turn)).rename(writers / str(mine) / f"taken-{turn}")
             shutil.rmtree(writers / str(mine) / f"taken-{turn}")
-        _sync(writers)
+        sync_folder(writers)
         return writers / str(mine)
 
     async def _run(self, action: Callable[[], T]) -> T:
@@ -105,7 +106,7 @@ def _publish(draft: Path, path: Path, data: bytes) -> None:
     except OSError:
         draft.unlink(missing_ok=True)
         raise
-    _sync(path.parent)
+    sync_folder(path.parent)
 
 
 def _turns(writers: Path) -> set[int]:
@@ -116,15 +117,7 @@ def _make_folder(folder: Path) -> None:
     if not folder.is_dir():
         _make_folder(folder.parent)
         folder.mkdir(exist_ok=True)
-        _sync(folder.parent)
-
-
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        sync_folder(folder.parent)
 
 
 def _raise_unless_absent(error: OSError) -> None:

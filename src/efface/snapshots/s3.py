@@ -7,13 +7,19 @@ import contextlib
 import re
 from collections.abc import Iterator, Mapping
 from datetime import timedelta
+from typing import TYPE_CHECKING
 
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
 from efface.snapshots.objects import ArchiveError, Stored
 
+if TYPE_CHECKING:
+    from obstore import PutMode
+
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+_PROBE = "probe"
+_FALSE_CONDITIONS: "tuple[PutMode, ...]" = ("create", {"e_tag": f'"{0:032}"'})
 
 
 class BucketStore:
@@ -38,7 +44,13 @@ class BucketStore:
             )
 
     async def claim(self) -> None:
-        """Nothing to do ahead of time: `replace` compares tags."""
+        """Tags shut earlier writers out. This tries the bucket on an empty object, before it is given any content."""
+        with self._translated():
+            self._refuse_versions((await self._s3.put_async(_PROBE, b""))["version"])
+            for false_condition in _FALSE_CONDITIONS:
+                with contextlib.suppress(AlreadyExistsError, PreconditionError):
+                    await self._s3.put_async(_PROBE, b"", mode=false_condition)
+                    raise ArchiveError(f"{self.place} ignores conditional writes, so an erased key could be put back")
 
     async def get(self, name: str) -> Stored | None:
         with self._translated():
@@ -59,8 +71,7 @@ class BucketStore:
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         with self._translated():
             result = await self._s3.put_async(name, data, mode="create" if tag is None else {"e_tag": tag})
-        if result["version"] not in (None, "null"):
-            raise ArchiveError(f"{self.place} keeps old versions of objects, which would outlive an erasure")
+        self._refuse_versions(result["version"])
         return result["e_tag"] or ""
 
     async def names(self, folder: str) -> list[str]:
@@ -71,6 +82,10 @@ class BucketStore:
         if names:
             with self._translated():
                 await self._s3.delete_async(names)
+
+    def _refuse_versions(self, version: str | None) -> None:
+        if version not in (None, "null"):
+            raise ArchiveError(f"{self.place} keeps old versions of objects, which would outlive an erasure")
 
     @contextlib.contextmanager
     def _translated(self) -> Iterator[None]:

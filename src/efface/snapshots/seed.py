@@ -5,6 +5,7 @@ The secret opens the bundle only until the new cluster has sealed it under a key
 
 import os
 import struct
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -18,7 +19,7 @@ LOG_FILE = "restore.log"
 SECRET_FILE = "restore.key"
 
 _FORMAT = b"efface-seed-1\n"
-_LENGTH = struct.Struct("<I")
+_PAGE_HEAD = struct.Struct("<II")  # length, checksum
 
 
 def begin_log(file: BinaryIO) -> None:
@@ -27,7 +28,7 @@ def begin_log(file: BinaryIO) -> None:
 
 def write_page(file: BinaryIO, entries: list[bytes]) -> None:
     page = msgspec.msgpack.encode(entries)
-    file.write(_LENGTH.pack(len(page)) + page)
+    file.write(_PAGE_HEAD.pack(len(page), zlib.crc32(page)) + page)
 
 
 def plant_log(folder: Path, archive: Archive) -> None:
@@ -43,8 +44,12 @@ def _read_log(folder: Path) -> Iterator[list[bytes]]:
         with open(folder / LOG_FILE, "rb") as file:
             if file.read(len(_FORMAT)) != _FORMAT:
                 raise ValueError(f"{folder / LOG_FILE} is not in a format that this release reads")
-            while length := file.read(_LENGTH.size):
-                yield msgspec.msgpack.decode(file.read(*_LENGTH.unpack(length)), type=list[bytes])
+            while head := file.read(_PAGE_HEAD.size):
+                length, checksum = _PAGE_HEAD.unpack(head.ljust(_PAGE_HEAD.size, b"\xff"))
+                page = file.read(min(length, os.fstat(file.fileno()).st_size))
+                if not page or zlib.crc32(page) != checksum:
+                    raise ValueError(f"{folder / LOG_FILE} is damaged: copy it from another node's folder")
+                yield msgspec.msgpack.decode(page, type=list[bytes])
 
 
 def read_secret(folder: Path) -> bytes | None:

@@ -1,0 +1,52 @@
+"""A cluster on an etcd that it does not run."""
+
+import subprocess
+
+import pytest
+
+from efface import Client
+from efface.etcd.binary import find_etcd, plain_environment
+from efface.node.local import LocalCluster
+from efface.node.ports import reserve_block
+from tests.snapshots.living import QUICK, erase, ticket
+from tests.snapshots.test_restore import restored
+
+
+@pytest.fixture
+def etcd_url(tmp_path):
+    """An etcd with its default settings."""
+    port, reservation = reserve_block()
+    client, peer = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+    command = [find_etcd(None).path, f"--data-dir={tmp_path / 'etcd'}", f"--initial-cluster=default={peer}"]
+    command += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
+    command += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
+    with reservation, subprocess.Popen(command, env=plain_environment(), stderr=subprocess.DEVNULL) as etcd:
+        yield client
+        etcd.kill()
+
+
+def test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_log(tmp_path, etcd_url):
+    old = tmp_path / "old"
+    with LocalCluster(old, etcd_endpoints=etcd_url, **QUICK) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("acme", [ticket(name, name) for name in ("gone", "kept")])
+        client.create_snapshot()
+        assert erase(client, old, "acme", "gone")[1].keys() == {"n1", "n2", "n3", "snapshots"}
+        cluster.kill(0)
+        cluster.start(0)
+        cluster.wait_healthy()
+        assert not list(old.glob("n*/data/etcd/raft"))
+        (old / "recovery").rename(tmp_path / "recovery")
+        client.put_tenant("unknown-to-the-bundle")
+    sources = [
+        "--snapshots",
+        old / "snapshots",
+        "--bundle",
+        tmp_path / "recovery/bundle",
+        "--key",
+        old / "recovery.key",
+    ]
+    with (
+        restored(tmp_path / "new", f"--set=etcd_endpoints={etcd_url}", *sources) as group,
+        Client(group.client_toml) as client,
+    ):
+        assert [bool(client.get_record("acme", f"id-{name}-end")) for name in ("gone", "kept")] == [False, True]
