@@ -21,3 +21,4 @@
 | Simulation: a record went back a version | While all replicas were suspect, the primary passed on what it took from an old disk, which overwrote the newer item on a member not yet merged | Nothing is passed on until the merge has ended | `test_merging_an_old_disk_does_not_overwrite_the_last_copy_of_a_newer_version` |
 | Simulation: a shard never recovered | A rebuild kept an emptied replica out until the snapshots were purged, which waited for a receipt, which waited for that replica since another had died | The rebuild probes the other replicas before it empties one, and while it waits | `test_a_rebuild_lets_its_replica_rejoin_when_another_dies` |
 | Simulation: the archive stayed in trouble with no snapshot left | A report that came after the archive had closed was never taken back | The state drops it | `test_trouble_is_not_reported_of_an_archive_that_has_closed` |
+| Simulation: verification found corruption on a sound disk | A failed fsync left holes among unsynced writes while the audit read them, and the replica was declared to have lost data | Findings on a shelf whose sync has failed are dropped; it is loaded afresh anyway | `test_unsynced_writes_that_a_failed_fsync_loses_are_not_called_corruption` |

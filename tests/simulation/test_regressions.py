@@ -4,7 +4,7 @@ import asyncio
 
 from efface.control.commands import ArchiveTrouble
 from efface.net.rpc import Address
-from efface.tasks import insist
+from efface.tasks import attempt, insist
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import (
     NEVER_S,
@@ -195,3 +195,15 @@ async def test_trouble_is_not_reported_of_an_archive_that_has_closed(clients):
     process, service = clients.world.machines["n1"].services[0]
     await clients.world.loop.start(process, service.decide(ArchiveTrouble("a report that comes late")))
     assert not clients.world.etcd.state.snapshots.trouble
+
+
+@scenario(audit_pause_s=0.01, disk_s=0.04)
+async def test_unsynced_writes_that_a_failed_fsync_loses_are_not_called_corruption(clients):
+    world, history = clients.world, clients.history
+    records, subject = [history.word("r", TENANT) for _ in range(20)], history.word("u", TENANT)
+    for _ in range(40):
+        await world.until(lambda: unwhole(world), 30)
+        await asyncio.sleep(world.random.random())
+        world.machines["n3"].disk.failing_syncs = 1
+        await attempt(clients.write([clients.draft(record, [subject]) for record in records]))
+    assert [note for note in world.notes if "verification" in note] == []

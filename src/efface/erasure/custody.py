@@ -127,7 +127,7 @@ class Custody:
                 if held.shelf.shredded is None or bytes_per_s:
                     await purge_locked(held)
                 found = await find_leftovers(held, targets, bytes_per_s)
-            if held.closed:
+            if held.closed or held.shelf.failed:  # a failed sync leaves holes among writes that nobody was promised
                 raise Unavailable("the slice was closed while it was verified")
             if "row" in found:
                 await held.doom_orphans()
