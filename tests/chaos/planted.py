@@ -11,7 +11,17 @@ import sys
 from pathlib import Path
 
 from efface.cli.main import main as efface
+from efface.shard.replica import Replica
 from tests.simulation.planted import BUGS
+
+
+async def _no_sync(*_: object) -> None:
+    pass
+
+
+PLANTS = {name: bug.plant for name, bug in BUGS.items()}
+# The simulation's version spares the primary, whose copy hides the loss from any client.
+PLANTS["an acknowledgement before fsync"] = lambda: setattr(Replica, "sync", _no_sync)
 
 # Each with the faults that can bring it out, and the checkers of which one must object.
 HUNTS = {
@@ -37,8 +47,8 @@ def caught(bug: str, seconds: str) -> bool:
 
 
 if __name__ == "__main__":
-    if sys.argv[1:] and sys.argv[1] in BUGS:
-        BUGS[sys.argv.pop(1)].plant()
+    if sys.argv[1:] and sys.argv[1] in PLANTS:
+        PLANTS[sys.argv.pop(1)]()
         efface()
     else:
         sys.exit(not all([caught(bug, sys.argv[1] if sys.argv[1:] else "40") for bug in HUNTS]))
