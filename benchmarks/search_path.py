@@ -51,7 +51,7 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
         nonlocal unsettled
         unsettled -= 1
         if call.due > start_s + WARM_UP_S:
-            good = status == 200 and body.rfind(b'"partial":false') > 100
+            good = status == 200 and b'"partial":false' in body[-40:]
             latencies_s.append(time.monotonic() - call.due if good else np.inf)
 
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
@@ -75,14 +75,16 @@ def generate(client_toml: Path, options: argparse.Namespace, start_s: float) -> 
     return uvloop.run(send_calls(client_toml, options, start_s))
 
 
-def serving_cpu_s(client_toml: Path) -> list[float]:
-    """Of each serving process whose command line names this cluster's folder."""
-    found = []
+def cpu_s(client_toml: Path) -> list[float]:
+    """Of the processes whose command lines name the cluster's folder: all together, then each serving one."""
+    found = [0.0]
     for process in sorted(Path("/proc").glob("[0-9]*")):
         try:
-            ours = f"{client_toml.parent}/" in (process / "cmdline").read_text()
-            if ours and (process / "comm").read_text().startswith("efface-serve"):
-                found.append(int((process / "schedstat").read_text().split()[0]) / 1e9)
+            command = (process / "cmdline").read_text()
+            if f"{client_toml.parent}/" in command and str(client_toml) not in command:
+                used_s = sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e9
+                found[0] += used_s
+                found += [used_s] * (process / "comm").read_text().startswith("efface-serve")
         except OSError:
             continue
     return found
@@ -107,15 +109,16 @@ def main() -> None:
         readings = []
         for at_s in WARM_UP_S, WARM_UP_S + options.seconds:
             time.sleep(start_s + at_s - time.monotonic())
-            readings.append([np.array(serving_cpu_s(path.resolve())) for path in options.clusters])
+            readings.append([np.array(cpu_s(path.resolve())) for path in options.clusters])
         for path, run, before_s, after_s in zip(options.clusters, runs, *readings, strict=True):
             latencies_ms = 1000 * np.concatenate([generator.result() for generator in run])
             p50, p99, worst = np.percentile(latencies_ms[np.isfinite(latencies_ms)], [50, 99, 100])
-            cpu_s = after_s - before_s
+            used_s = after_s - before_s
+            all_us, serving_us = np.array([used_s[0], used_s[1:].sum()]) * 1e6 / len(latencies_ms)
             print(
-                f"{path.parent.name}: {cpu_s.sum() * 1e6 / len(latencies_ms):.1f} us a search, p50 {p50:.2f} ms, "
+                f"{path.parent.name}: {serving_us:.1f} us a search ({all_us:.1f} in all), p50 {p50:.2f} ms, "
                 f"p99 {p99:.1f}, worst {worst:.0f}, {np.isinf(latencies_ms).sum()} failed, "
-                f"cores {(cpu_s / options.seconds).round(2)}"
+                f"cores {(used_s[1:] / options.seconds).round(2)}"
             )
 
 

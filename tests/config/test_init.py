@@ -60,7 +60,7 @@ def test_a_node_folder_works_after_a_move(tmp_path):
     assert settings.encrypt is False
 
 
-@pytest.mark.parametrize(("cores", "workers", "stores"), [(2, 1, 1), (8, 2, 2), (32, 8, 8), (256, 8, 8)])
+@pytest.mark.parametrize(("cores", "workers", "stores"), [(2, 1, 1), (8, 1, 2), (32, 4, 8), (256, 8, 8)])
 def test_nodes_on_one_machine_share_its_cores(tmp_path, monkeypatch, cores, workers, stores):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(cores)))
     settings = init_cluster(tmp_path, THREE)[0].settings

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import math
 import os
 import secrets
 from collections import Counter
@@ -176,7 +177,8 @@ def _defaults(members: Sequence[Member], shards: int) -> dict[str, Any]:
     cores = len(os.sched_getaffinity(0)) / max(Counter(map(_machine, members)).values())
     return {
         "tls": not all(member.is_loopback for member in members),
-        "workers": max(1, min(8, int(cores * 0.75))),
+        # Few and busy: a search costs about half as much in a process that is seldom woken for it alone.
+        "workers": min(8, math.ceil(cores / 3)),
         "stores": max(1, min(8, shards, int(cores * 0.8))),
     }
 
