@@ -51,4 +51,4 @@ if __name__ == "__main__":
         PLANTS[sys.argv.pop(1)]()
         efface()
     else:
-        sys.exit(not all([caught(bug, sys.argv[1] if sys.argv[1:] else "40") for bug in HUNTS]))
+        sys.exit(sum(not caught(bug, sys.argv[1] if sys.argv[1:] else "40") for bug in HUNTS))

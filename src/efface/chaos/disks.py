@@ -7,12 +7,14 @@ import os
 import random
 import shutil
 import struct
+import time
 from pathlib import Path
 
 from efface.chaos import canaries
 from efface.chaos.sandbox import run
 
 _SIZE_BYTES = 2 << 30
+_UNMOUNT_TRIES = 100
 _EXT4_SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2
 
 
@@ -44,7 +46,13 @@ class Disk:
             fcntl.ioctl(handle, _EXT4_SHUTDOWN, struct.pack("I", _WITHOUT_FLUSHING))
         finally:
             os.close(handle)
-        run("umount", self.folder)
+        for _ in range(_UNMOUNT_TRIES):  # a killed process's other threads can outlast it for a moment
+            with contextlib.suppress(OSError):
+                run("umount", self.folder)
+                break
+            time.sleep(0.1)
+        else:
+            run("umount", self.folder)
         self._mount(self._image)
 
     def fill(self) -> None:
