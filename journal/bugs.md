@@ -22,3 +22,18 @@
 | Simulation: a shard never recovered | A rebuild kept an emptied replica out until the snapshots were purged, which waited for a receipt, which waited for that replica since another had died | The rebuild probes the other replicas before it empties one, and while it waits | `test_a_rebuild_lets_its_replica_rejoin_when_another_dies` |
 | Simulation: the archive stayed in trouble with no snapshot left | A report that came after the archive had closed was never taken back | The state drops it | `test_trouble_is_not_reported_of_an_archive_that_has_closed` |
 | Simulation: verification found corruption on a sound disk | A failed fsync left holes among unsynced writes while the audit read them, and the replica was declared to have lost data | Findings on a shelf whose sync has failed are dropped; it is loaded afresh anyway | `test_unsynced_writes_that_a_failed_fsync_loses_are_not_called_corruption` |
+| The lineage property test | A post was refused as a `cycle` through an erased artifact until that was purged, and as `erased` afterwards | The walk skips artifacts that are gone for good | `CYCLE_THROUGH_THE_DEAD` in `test_lineage.py` |
+| Running on etcd 3.5: no node reached its member | We dialled with TLS 1.3 only, which 3.5.0 to 3.5.7 lack | Only our own listeners insist on 1.3 | `test_nodes_insist_on_tls_1_3_but_can_dial_an_etcd_that_lacks_it` |
+| Reading etcd's issues | One member of an old release answers before it syncs, and our own copy was not synced either, so a power loss could take an acknowledged erasure | With one control node, each entry is synced to the node's own log | `test_with_one_etcd_member_an_acknowledged_tombstone_is_synced_by_the_node_itself` |
+| The same | Members of 3.5.0 to 3.5.2 can disagree after a crash; 3.8 drops a flag that we passed | Those releases are refused; the flag goes only to earlier ones | `test_a_release_whose_members_can_diverge_is_refused`; none for the flag |
+| Restoring onto the operator's etcd: the nodes restarted for ever | It still held the lost cluster's log under the same id, which forked from the restored one | There, each founding has a prefix of its own | `test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_log` |
+| Checking S3's contract | A server that ignores conditional writes passed, and a versioned bucket was refused only after it had been given content | An empty object tries both first | `test_an_unfit_bucket_gets_no_content` |
+| The same | The library preferred `AWS_ENDPOINT_URL_S3` to the endpoint that we had checked | It is checked, and documented | `test_the_endpoint_that_the_library_prefers_is_the_one_checked` |
+| Changing a byte of SQLite's write-ahead log: the changed row was returned | Page checksums cover only the main file, and on a quiet cluster new tombstones stayed in that log | Each of our checkpoints moves them | `test_a_checkpoint_leaves_no_page_to_be_read_from_the_unchecked_write_ahead_log` |
+| Reading the code against Linux's manual | Another user could take a local socket's name and relay the handshake | Both ends check the other's user | `test_a_local_socket_of_another_user_is_not_spoken_to` |
+| The same | Key files were renamed into place with no sync of their folder | It is synced | `test_the_name_of_a_key_file_is_synced_after_its_rename` |
+| Reading the code | The index's budget ignored a systemd service's memory limit | It follows the process's own control group | `test_the_memory_limit_of_a_service_counts_as_a_containers_does` |
+| Fuzzing: a changed tombstone was planted in a restored node's log | `restore.log` had no checksum, and its lengths were believed | Each page has one | `test_the_log_that_a_restore_leaves` |
+| Fuzzing: a traceback from `node.toml` and from `client.toml` | The TOML reader also raises `RecursionError` and `ValueError` | Both name the file | `test_a_nodes_configuration`, `test_a_clients_configuration` |
+| Writing that test | A changed audit key loaded, and that node's erasures would have matched nothing | `secrets.toml` has a checksum | `test_a_nodes_configuration` |
+| Reading the check of an artifact's sources | It missed parents posted in the same call, counted a record twice, and decoded all parents at once, however many | It takes their union a step at a time | `test_sources_are_counted_once_each_and_through_parents_of_the_same_call`, `test_parents_that_overlap_take_memory_by_their_union` |

@@ -28,3 +28,9 @@ async def test_an_unfit_bucket_gets_no_content(version, ignored, reason):
         with pytest.raises(ArchiveError, match=reason):
             await World(True, content=BucketStore("s3://efface", environment)).open()
     assert set(bodies) == {b""}
+
+
+def test_the_endpoint_that_the_library_prefers_is_the_one_checked():
+    environment = {"AWS_ENDPOINT_URL": "http://127.0.0.1:1", "AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}
+    with pytest.raises(ArchiveError, match="must be a URL"):
+        BucketStore("s3://efface", environment | {"AWS_ENDPOINT_URL_S3": "no url"})

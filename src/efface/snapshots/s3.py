@@ -27,9 +27,10 @@ class BucketStore:
         self.place = url
         if missing := [name for name in _REQUIRED if not environment.get(name)]:
             raise ArchiveError(f"{url} needs {', '.join(missing)} in the environment")
-        endpoint = environment["AWS_ENDPOINT_URL"]
+        # The library reads the first by itself and lets it win, so it is the one to check.
+        endpoint = environment.get("AWS_ENDPOINT_URL_S3") or environment["AWS_ENDPOINT_URL"]
         if not re.fullmatch(r"https?://[A-Za-z0-9.:\[\]_-]+(/[A-Za-z0-9./_-]*)?", endpoint):
-            raise ArchiveError("AWS_ENDPOINT_URL must be a URL such as https://HOST:PORT")
+            raise ArchiveError("AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must be a URL such as https://HOST:PORT")
         bucket, _, prefix = url.removeprefix("s3://").partition("/")
         with self._translated():
             self._s3 = S3Store(

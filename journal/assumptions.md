@@ -1,0 +1,88 @@
+# What the code assumes of others
+
+Checked with SQLite 3.55 (apsw), cryptography 51, pycryptodome 4.8, msgspec 0.23, uvloop 0.24, obstore 0.12 and Linux
+on x86-64. A number such as #14370 is an etcd issue or pull request. **Wrong** rows are fixed, and are in
+[bugs.md](bugs.md) with their tests. *Not checked* means that nothing was opened or run for that row.
+
+## etcd
+
+| Assumption | Relied on in | Source opened | Verdict |
+| --- | --- | --- | --- |
+| The gateway's JSON, transactions, watches, compaction, learners and membership calls, with the strict check off, work alike in 3.4 and 3.5 | `etcd/` | All 88 tests of `tests/etcd`, run on a 3.5.1 binary made to report a later version | Holds, after the next row. 3.6 and later were not to be had, and were never run |
+| etcd speaks TLS 1.3 | `config/pki.py` | #15152, #15156; the run above | **Wrong** from 3.5.0 to 3.5.7: no node could reach its own member |
+| Every release takes our flags | `etcd/process.py` | #21160, #21163, #22306; other projects' lists of 3.6's flags | **Wrong**: `--max-snapshots` goes in 3.8. `--snapshot-count` stays |
+| A write that was answered is on disk | `control/log.py` | #14370, #14394 | **Wrong** with one member before 3.4.21, which includes the release that we fetch. Not reproduced |
+| All members decide a compare-and-swap alike | `etcd/client.py` | etcd's advice on minimum versions, at second hand | **Wrong** after a crash in 3.5.0 to 3.5.2 |
+| An operator's etcd needs no special flags | `etcd/client.py` | A cluster run on a default 3.4.16: write, snapshot, erase, restart | Holds. That etcd must compact by itself, which the manual now says |
+| It holds no log under a new cluster's id | `etcd/client.py` | A restore onto the same etcd | **Wrong**: the nodes restarted for ever |
+| A client certificate is enough for it | `etcd/client.py` | #10366, #10392, #17025 | Only while etcd's users and roles are off: the gateway cannot log in by certificate. Now in the manual |
+
+## S3
+
+| Assumption | Relied on in | Source opened | Verdict |
+| --- | --- | --- | --- |
+| A server honours `If-Match` and `If-None-Match`, or refuses them | `snapshots/s3.py` | ceph/s3-tests 583; s3gw 674; chimera 471; mountx 19 | **Wrong**: some ignore them, and a replaced writer could then put back erased keys |
+| Refusing a versioned write keeps content out of that bucket | the same | The code, then a mock server | **Wrong**: the version shows only in the reply. Versioning that is turned on later still keeps the one write that reveals it |
+| Listing and deleting page by themselves, and see all earlier writes | `snapshots/archive.py` | 2,500 objects on SeaweedFS | Holds. Never run against Amazon's own service |
+| Only absence reads as absence | `BucketStore.get` | SeaweedFS | Holds for a wrong secret, which is an error. A missing bucket reads as empty |
+| Only the given endpoint is used | `BucketStore` | obstore's `S3Config`; a second port on loopback | **Wrong**: `AWS_ENDPOINT_URL_S3` won, unchecked |
+| With keys given, no other credentials are sought | the same | obstore's `S3Store` | Holds by its documentation: given values override the environment's |
+
+## SQLite
+
+| Assumption | Relied on in | Source opened | Verdict |
+| --- | --- | --- | --- |
+| Every page that is read has its checksum checked | `node/databases.py` | `cksumvfs.c`; a byte changed in each file | **Wrong** for the write-ahead log: the changed row was returned, and then checkpointed under a valid checksum. Pages now leave that log at each of our checkpoints, every 10 s, unless a reader holds them just then |
+| A bad page reaches the error log before any row is returned | the same | `cksmRead`; the same experiment | Holds: the process ended and left its mark |
+| Opening during another process's checkpoint is not taken for damage | the same | 83,333 opens beside 18,730 checkpoints | Holds: no alarm, and none was busy |
+| With `synchronous=normal` a power loss drops only the newest commits, and `full` syncs the log | `control/archive.py` | The page on that pragma, as quoted by others | Holds |
+| One process creates and vacuums a database; the ledger's long transaction blocks nobody | `node/roles.py`, `erasure/book.py` | Every call of `open_database` | Holds: the others wait for the log process, and only the steward opens the ledger |
+| `carray` takes any digests | `control/archive.py`, `erasure/book.py` | Experiment | Holds for zero bytes. It refuses an empty list, which neither maker of an `Erase` can send |
+| Temporary files hold no ids or content | both databases | `TEMP_STORE=1`; the schemas | Holds: a sort may spill to disk, but the tables hold digests, sealed names and the caller's `reference` |
+
+## Libraries
+
+| Assumption | Relied on in | Source opened | Verdict |
+| --- | --- | --- | --- |
+| No AES-GCM key sees a nonce twice | `storage/cipher.py`, `snapshots/` | Our code | Holds: counters from a random 95-bit start, random nonces, or a key that seals once |
+| AES-GCM takes our sizes, and short input is a bad tag | the same | Experiment | Holds: it refuses 2 GiB, far above a frame or a content file |
+| AES-SIV copes with empty input | `control/sealing.py` | Experiment | Holds: it seals nothing and opens it again, and an empty token is a bad tag |
+| Shamir's shares count from 1, come from the system's randomness, and exactly the threshold is combined | `keys/vault.py` | `SecretSharing.py` | Holds. With one keeper the share is the key |
+| msgspec allocates nothing for a length that the input lacks, and bad UTF-8 is a `DecodeError` | every decoder | Experiment, under a 3 GiB cap | Holds |
+| A decoder raises nothing else | configuration, the bundle's head | Experiment; fuzzing | **Wrong**: deep nesting is a `RecursionError`, and a huge TOML number a `ValueError` |
+| uvloop's clock moves while the loop is blocked | time-outs, leases | Experiment | Holds |
+| Its timers are never early | `net/link.py`, `gate/rounds.py` | Experiment | No: 4 ms came after 3.2 ms, and 0.2 ms at once. Harmless, as the sweep looks at the clock again and the gate's timers only pace and give up |
+
+## Linux
+
+| Assumption | Relied on in | Source opened | Verdict |
+| --- | --- | --- | --- |
+| A renamed file is durable | `config/files.py` | fsync(2), as quoted by others | **Wrong** without a sync of its folder, which the other writers had. Of a new cluster's folders, the topmost is still left to the file system |
+| Only our user is at the other end of an abstract socket | `net/tcp.py` | unix(7), as quoted by others | **Wrong**: anyone may take a free name and relay the handshake. With `tls` off, the same is true of a free loopback port |
+| Only our user can share a port | `api/http.py`, `net/tcp.py` | socket(7), as quoted by others | Holds |
+| A child dies with its parent | `prctl.py` | PR_SET_PDEATHSIG(2const) | Holds: it is the parent's *thread* that counts, and both fork from their main one. A set-user-ID etcd would lose the signal |
+| The memory limit is at the root of the control groups | `index/arena.py` | The code | **Wrong** outside a container: a service's own limit was missed |
+| `/dev/shm` may be emptied, or written by others | `etcd/notes.py` | The code | Holds: a missing or foreign file only makes the node ask its peers |
+| A hole in the arena is aligned for any page size | `index/native/heap.c` | The code | Holds: 2 MiB |
+| Memory reaches no disk | `node/supervisor.py`, `deploy/efface.service` | The code | Core dumps are off. Swap is off only under the service file; otherwise it is the operator's to turn off |
+| Processes see shared memory change in order | `control/board.py`, `index/native` | The code | The arena uses acquire, release and fences. The board's plain loads and stores are in order on x86. On Arm they lean on the C code's fences and on the interpreter's lock around each cffi call; never run there |
+| After a failed `fdatasync`, dropping the cache shows what the disk has | `storage/disk.py` | | Not checked |
+
+## Bad input
+
+`tests/fuzz` damages valid frames, handshakes, HTTP requests, lineage, log entries, etcd's values, job tokens, cursors,
+notes, stamps, key shares, snapshots, bundles and configuration, under a cap of 8 MiB of allocation. It found three
+bugs. After their fixes, its 19 properties passed with `FUZZ_EXAMPLES=10000`. It is not guided by coverage.
+
+The limits were tried at their real sizes on one node, with each process capped at 2 GiB of data, on a busy machine:
+
+| Input | Answer | Time |
+| --- | --- | --- |
+| A record with 60 MiB of text; with just over 4 MiB | 400; 400 | 0.32 s; 0.02 s |
+| A record with just under 4 MiB | stored | 0.10 s |
+| A job over 160 MiB of text | 48 MiB, `truncated` | 0.53 s |
+| An artifact of 1,010,000 records, through 101 parents | 400 | 0.07 s |
+| An artifact of 1,000,000 | stored | 0.15 s |
+
+The limit on sources holds when an artifact is posted. A rebuild may pass it if a parent has grown since. Refusing then
+would cost the bystanders their summary, and cutting the lineage would hide a copy, so it is let through.
