@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from functools import partial
 
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from efface.api import schemas as s
@@ -27,6 +27,13 @@ histories = st.builds(
     st.lists(writes, min_size=4, max_size=6),
     st.lists(st.integers(0, 7).flatmap(lambda n: posts if n < 5 else writes if n < 6 else upsets), min_size=12),
 )
+CYCLE_THROUGH_THE_DEAD = [
+    ("write", "r0", "u0"),
+    ("post", "a0", ["r0"], []),
+    ("post", "a1", [], ["a0"]),
+    ("erase", "r0"),
+    ("post", "a0", [], ["a1"]),
+]
 
 
 @dataclass(eq=False)
@@ -108,6 +115,7 @@ async def play(history: list[tuple], clients: Clients) -> None:
 
 @settings(deadline=None, max_examples=100)
 @given(histories, st.integers(1, 3), st.sampled_from([0.0, 30.0]))
+@example(CYCLE_THROUGH_THE_DEAD, 1, 30.0)
 def test_an_erasure_reaches_exactly_what_the_graph_says(history, shards, purge_interval_s):
     shape = Shape(nodes=1, shards=shards, encrypt=False, purge_interval_s=purge_interval_s, disk_s=0.02)
     assert simulate(0, partial(play, history), shape).failure is None

@@ -104,10 +104,11 @@ class Catalog:
         return [self.heads[key] for key in keys]
 
     def descendants(self, artifact: bytes) -> dict[bytes, None]:
-        """The artifact, and all that name it as a parent, at any depth."""
+        """The artifact, and all that name it as a parent, at any depth. Not through one that only awaits its purge."""
         found, queue = {artifact: None}, [artifact]
         while queue:
-            fresh = [child for child in self.children.get(queue.pop(), ()) if child not in found]
+            children = self.children.get(queue.pop(), ())
+            fresh = [child for child in children if child not in found and self.has_future(child)]
             found |= dict.fromkeys(fresh)
             queue += fresh
         return found
