@@ -12,7 +12,7 @@ from efface.shard.catalog import Catalog
 from efface.storage.layout import SLOT_BYTES
 
 _POINTER = _NUMBER_ON_DISK = 8
-_SOURCE_FRAME = 72  # a sealed block with no content
+_SOURCE_FRAME = 72  # a sealed block, less the record's id
 
 
 def _allocated(thing: object) -> int:

@@ -76,15 +76,20 @@ class Slice:
         self.closed = False
 
     async def load(self) -> None:
+        building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
         async for stored in paced(self.shelf.load(), 4 * STEP_ITEMS):
             if self.closed:
-                return
+                break
             items = [item for item, _ in stored]
             screened = self.fittings.door.screen(self, items)
             refused = {item.head.key: None for item, kept in zip(items, screened, strict=True) if kept is not item}
             self._enter(stored, refused)
-            if self.index.due:
-                await self.index.maintain()
+            if (building is None or building.done()) and self.index.due:
+                if building:
+                    building.result()
+                building = asyncio.ensure_future(self.index.maintain())
+        if building:
+            await building
 
     def admit(self, items: Sequence[Item]) -> list[Item]:
         """Stores each item, or its buried form, in place of the one with its key. Not yet synced."""
