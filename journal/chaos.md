@@ -36,3 +36,20 @@ snapshots) and 11.65 million checked replies, in 26 minutes on about eight cores
 One promise was broken, 19 times in three runs (seeds 2, 4 and 5): a job's result that had been stored was answered
 `stored` again when it was repeated after its input's erasure. No read or disk showed the erased data. `no_resurrection`
 is the check for it.
+
+## Planted bugs
+
+`python -m tests.chaos.planted 25` patches one bug into the nodes and runs 25 s of faults, with seed 1.
+
+| Bug | Violations of the expected checker |
+| --- | --- |
+| A stale gate | 526 leaks |
+| An ungated cache | 8,334 leaks |
+| A skipped door | 84 resurrections, 6,660 leaks |
+| A missed nested summary | 4,469 leaks |
+| An acknowledgement before fsync | 595 lost writes |
+| A status that goes back | 26 steps back |
+
+The first version of the fsync bug, which skipped it only on backups, was **not** caught. The primary had synced, and a
+new primary merges from it, so no client lost anything. Only the simulation, which looks at the disks at the moment of
+the acknowledgement, sees that one. The table's version skips it everywhere.
