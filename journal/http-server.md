@@ -21,7 +21,8 @@ what is left in the kernel, for one `read` and one `write` a request. Only pipel
 
 ## What made the difference
 
-- **No Task and no Future for a search.** The freshness round calls back, and a service that answers at once is not awaited.
+- **No Task for a search.** The freshness round calls back, and a service that answers at once is not awaited. Searches later
+  took on a Future, so that they could be [batched](search-path.md).
 - **Known heads.** The parser is C, so the guess was that parsing would be nearly free. Timed without sockets, getting from
   bytes to a queued request took 10.3 µs, because every header becomes Python objects. But a client's searches of one
   tenant repeat their head byte for byte. The bytes are now a key to the route, token and length that httptools found the

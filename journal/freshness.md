@@ -1,0 +1,83 @@
+# Freshness
+
+**Problem.** Once an erasure is acknowledged, no later read may show it, on any node. A node cannot tell from its own state
+that it has missed something. So either every read asks, or every erasure waits.
+
+## Options
+
+| Option | A read | An erasure |
+| --- | --- | --- |
+| none, as the floor | asks nobody | waits for nobody |
+| **witnesses** | learns the highest announced position from a majority of the control nodes | announces its position to a majority |
+| ledger | learns the head from a swap that fails, but passes through etcd's Raft | announces nothing |
+| lease | asks nobody for 1 s after a witness round, renewed every 0.25 s | waits for every serving process, or for 1 s |
+
+`python experiments/freshness/compare.py` patches each into real three-node clusters, and runs them side by side. All figures
+are from one 32-core virtual machine that other work kept at a load of 60 to 80. Compare within a column; the tails of the calm
+runs were the machine's, and are left out.
+
+**In calm**: 200,000 chunks, one serving process a node, range of 2 and 3 runs. CPU is that of all processes, etcd and idle
+upkeep included.
+
+| Option | 300 searches/s: µs a search | p50 ms | 9,000 searches/s: µs a search | p50 ms |
+| --- | --- | --- | --- | --- |
+| none | 587-673 | 1.1 | 70-74 | 2.5-3.3 |
+| **witnesses** | 756-757 | 1.2 | 79-84 | 5.5-8.6 |
+| ledger | 4,196-4,346 | 5.0-5.9 | 197-206 | 16-19 |
+| lease | 630-670 | 1.0-1.1 | 74-79 | 2.2-3.1 |
+
+**Under faults**: one client searches and one erases, through a surviving node, for 6 s. The slowest call in ms, search / erasure.
+
+| Fault, to a whole node | witnesses | ledger | lease |
+| --- | --- | --- | --- |
+| none | 18 / 59 | 37 / 41 | 11 / 33 |
+| an etcd follower's is killed | 11 / 17 | 23 / 38 | 5 / 1,015 |
+| an etcd follower's is frozen | 10 / 30 | 24 / 425 | 9 / 1,026 |
+| the etcd leader's is killed | 11 / 633 | 579 / 570 | 5 / 1,751 |
+| the etcd leader's is frozen | 14 / 631 | 543 / 1,094 | 6 / 2,123 |
+
+**Leaks**: a node is frozen, an erasure is acknowledged, a search is sent to the frozen node, and it is thawed. Of 8 tries:
+
+| none | witnesses | ledger | lease | lease, with a clock that stops during the freeze |
+| --- | --- | --- | --- | --- |
+| 8 | 0 | 0 | 0 | 8 |
+
+SIGSTOP does not stop the monotonic clock, so the last case gives the lease a clock that does not count the frozen time, as on a
+suspended virtual machine. No real machine was suspended. Witnesses and the ledger read no clock for safety.
+
+## Why witnesses
+
+The ledger is the simplest, but costs 2.5 times the CPU under load, and an election stops all search for over half a second.
+The lease is the cheapest, and is wrong exactly when a machine is paused. It also holds every erasure for a second while any node
+is away, and with a hundred nodes one usually is. Witnesses have no leader to lose, and a slow one is passed over after 4 ms.
+
+**What they cost.** A lone search pays 0.1 to 0.3 ms and about 100 µs of CPU. At 3,000 searches/s a process the round costs 6 to
+9 µs a search, or 10 to 15% of serving CPU. The aims were 5% and 1 ms. The first needs about twice to three times that rate in
+each process, since a process runs about 500 rounds a second at most. The second is met at light load only: under load the witness,
+too, works in [beats](search-path.md), and its answer waits for one. The gate's own test is about 1% of a search in a profile.
+
+## Who answers as a witness
+
+Every serving process answers for its node, and all of them keep what they hear on the node's shared board. Each writes its own
+cell and reads the highest, so there is no lock, and an announcement to one is known to all.
+
+- The node's own vote is a read of memory. With three control nodes a round is then one message.
+- A single witness process would be one core that every round of the cluster passes through, and one more process to wake.
+  The log process would be worse, as it waits for SQLite and etcd. Neither was built.
+- The board outlives a serving process. A new board answers 0, which counts as no vote, until the node has written to etcd: the
+  position of that write bounds all that it has forgotten.
+
+The price was a convoy. A process that was serving a long batch could not answer, so its asker idled and gathered a long batch
+of its own. Three processes at 21,000 searches/s stood at 60% of a core each, with p50 up to 500 ms. A batch now yields to the
+loop every 24 requests, and the next round starts before it is served.
+
+## While the control nodes change
+
+A majority of the old set and a majority of the new need not meet, and a reader may not yet know of the change. So:
+
+1. From the change on, announcements need a majority of both sets.
+2. The change's own position is announced like that, and only then is the old set dropped, by a second log entry.
+3. A reader that asks the old set so learns of the change. If catching up shows other control nodes than those it asked, it runs the
+   round again.
+
+Only one change is open at a time.
