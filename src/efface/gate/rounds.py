@@ -1,6 +1,7 @@
 """The freshness round: afterwards, this process has applied all that was announced before the round began.
 
 All requests that wait share one round. A round asks only as many witnesses as it needs, and the rest when one is slow.
+The next round does not wait until the last one's requests are served.
 It runs on callbacks, since it is on the path of every search.
 """
 
@@ -171,7 +172,8 @@ class Rounds:
 
     def _release(self) -> None:
         cleared = self._cleared
-        for _ in range(min(len(cleared), RELEASED_A_TURN)):
-            cleared.popleft()(True)
+        released = [cleared.popleft() for _ in range(min(len(cleared), RELEASED_A_TURN))]
         if cleared:
             self._loop.call_soon(self._release)
+        for callback in released:
+            callback(True)
