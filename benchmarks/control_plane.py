@@ -1,4 +1,4 @@
-"""CPU time of the control plane's own work at 120 and 1,000 nodes, with no network: `python -m benchmarks.control_plane`."""
+"""CPU time of the control plane's own work at 120 and 1,000 nodes: `python -m benchmarks.control_plane`."""
 
 import asyncio
 import random
@@ -28,7 +28,9 @@ def cost_ms(work: Callable[[], object], repeats: int = 5) -> float:
 
 def mirror_of(state: ClusterState) -> SimpleNamespace:
     net = SimpleNamespace(handle=lambda *_: None)
-    return SimpleNamespace(state=state, env=SimpleNamespace(node="n0", net=net, settings=Settings(workers=4, stores=4)))
+    return SimpleNamespace(
+        state=state, on_command=[], env=SimpleNamespace(node="n0", net=net, settings=Settings(workers=4, stores=4))
+    )
 
 
 def deal(state: ClusterState, name: str) -> c.Deal:
@@ -52,8 +54,8 @@ async def measure(nodes: int, shards: int) -> dict[str, float]:
 
     state = founded(nodes, shards)
     watcher = health.Health(mirror_of(state))
-    meter, zone = load.Meter(mirror_of(state), watcher), {name for name in list(state.nodes)[2::3]}
-    loads = [load.Load(rng.randint(4_000_000, 16_000_000), 30 * rng.paretovariate(1.5)) for _ in range(shards)]
+    meter, zone = load.Meter(mirror_of(state), watcher), set(list(state.nodes)[2::3])
+    loads = [load.Load(rng.randint(4_000_000, 16_000_000), rng.uniform(50, 450)) for _ in range(shards)]
     reports = {name: load.Report(name, 0, {}, []) for name in state.nodes}
     for number, shard in enumerate(state.shards):
         for name in shard.wanted:

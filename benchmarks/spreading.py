@@ -59,7 +59,7 @@ def main(chunks: int, shards: int) -> None:
         time.sleep(10)
         phase[0], began_s = "during", time.monotonic()
         client.put_tenant("t", shards=shards)
-        while client.tenant("t").spreading:
+        while client.get_tenant("t").spreading:
             time.sleep(0.1)
         took_s, phase[0] = time.monotonic() - began_s, ""
         for thread in threads:

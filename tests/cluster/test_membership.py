@@ -1,6 +1,7 @@
 """Real nodes are added, removed, replaced and restarted by the operator's commands, under traffic."""
 
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from click.testing import CliRunner
@@ -21,9 +22,12 @@ def command(cluster: LocalCluster, name: str, *arguments: str, exit_code: int = 
     return result.output
 
 
-def admit(cluster: LocalCluster, name: str, *arguments: str, zone: str = "") -> None:
-    address = cluster.reserve() + zone
-    command(cluster, name, *arguments, address)
+def admit(cluster: LocalCluster, name: str, *arguments: str) -> None:
+    command(cluster, name, *arguments, cluster.reserve())
+    start_newest(cluster)
+
+
+def start_newest(cluster: LocalCluster) -> None:
     cluster.configs.append(layout.load_nodes(cluster.folder)[-1])
     cluster.start(len(cluster.configs) - 1)
 
@@ -67,7 +71,11 @@ def test_one_node_grows_to_six_and_shrinks_to_three_others(tmp_path):
         assert all(node.control and node.replicas == 4 for node in settled(cluster, "n4", "n5", "n6").values())
         assert "add one first" in command(cluster, "remove", "n4", "--yes", exit_code=1)
 
-        admit(cluster, "add")  # although the node that founded the cluster is gone
+        with ThreadPoolExecutor() as threads:  # although the node that founded the cluster is gone
+            adding = threads.submit(command, cluster, "add", cluster.reserve(), "--wait")
+            wait_for(lambda: cluster.client_toml.read_text().count("http") == 4, "the new node's URL")
+            start_newest(cluster)
+            assert "n7 has its share" in adding.result()
         assert settled(cluster, "n4", "n5", "n6", "n7")["n7"].replicas == 3
 
 
@@ -86,8 +94,16 @@ def test_a_dead_control_node_is_replaced(tmp_path):
             cluster.start(1)
 
 
+def test_the_only_node_is_replaced(tmp_path):
+    with LocalCluster(tmp_path, nodes=1, shards=2, **SMALL) as cluster, Traffic(cluster, TENANTS):
+        admit(cluster, "replace", "--yes", "n1")
+        stops_by_itself(cluster, 0)
+        command(cluster, "remove", "n1", "--yes", "--wait")
+        assert settled(cluster, "n2")["n2"].replicas == 2
+
+
 @pytest.mark.parametrize("nodes", [3, 5])
-def test_a_rolling_restart_fails_no_search_and_needs_no_failover(tmp_path, nodes):
+def test_a_rolling_restart_fails_no_search(tmp_path, nodes):
     with LocalCluster(tmp_path, nodes=nodes, shards=4, **SMALL) as cluster:
         cluster.wait_healthy()
         with Traffic(cluster, TENANTS, retry_s=1.0), Client(cluster.client_toml) as client:

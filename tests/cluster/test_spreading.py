@@ -14,7 +14,7 @@ SMALL = {"workers": 1, "stores": 2, "purge_interval_s": 0.5}
 
 
 def is_spread(client: Client, shards: int) -> bool:
-    info = client.tenant("acme")
+    info = client.get_tenant("acme")
     return info.shards >= shards and not info.spreading
 
 

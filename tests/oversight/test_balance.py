@@ -64,8 +64,8 @@ def test_moving_ends_and_noise_in_the_measurements_does_not_keep_it_going(seed):
     placements = [[set(shard.wanted) for shard in state.shards]]
     for _ in range(100):
         if settle(state, [weight * rng.uniform(0.97, 1.03) for weight in weights]):
-            assert (placement := [set(shard.wanted) for shard in state.shards]) not in placements
-            placements.append(placement)
+            placements.append([set(shard.wanted) for shard in state.shards])
+            assert placements[-1] not in placements[:-1]
     assert len(placements) < 10
     assert min(zones_of(state)) >= zones_before
 

@@ -30,6 +30,16 @@ def test_a_spare_that_has_the_shard_is_kept():
     assert plan.replace_replicas(state, ["n0"], ["n0"]) == [c.Want(number, (*others, "n6"))]
 
 
+def test_from_five_nodes_up_a_key_outlives_its_node_until_three_others_have_each_shard():
+    state = founded(5, 1)
+    lost, *others = state.shards[0].wanted
+    spare = next(name for name in state.nodes if name not in state.shards[0].wanted)
+    apply(state, c.Configure(0, 0, others[0], tuple(others), (spare,), ()))
+    assert plan.revocations(state, [lost], [lost], True) == []
+    apply(state, c.Configure(0, 1, others[0], (*others, spare), (), ()))
+    assert plan.revocations(state, [lost], [lost], True) == [c.Revoke(lost, 1)]
+
+
 def test_a_replaced_node_leaves_only_when_its_successor_starts():
     state = founded(3, 2)
     apply(state, c.AddNode(member(3), "admin", "n0"))

@@ -13,7 +13,7 @@ import pytest
 from efface.api import schemas as s
 from efface.control import ranges
 from efface.items import Kind
-from efface.oversight import plan
+from efface.oversight import balance, plan
 from efface.shard import moving
 from efface.tasks import attempt, insist
 from tests.simulation import inspection
@@ -25,6 +25,7 @@ from tests.simulation.machine import Machine
 from tests.simulation.schedule import FAULT_PHASE_S, Outcome, shape_of, simulate
 from tests.simulation.settling import PATIENCE_S, settle
 from tests.simulation.workload import Workload
+from tests.simulation.world import Shape
 
 
 def move_small_ranges() -> None:
@@ -159,6 +160,36 @@ def test_tenants_spread_with_every_promise_kept(seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_nodes_come_and_go_with_every_promise_kept(seed):
     assert changing(seed).failure is None
+
+
+def test_searches_alone_move_other_shards_off_a_hot_shards_nodes_and_turn_new_tenants_away():
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await world.ask("write_records", "hot", s.WriteRecords([s.Record("r", ["u"], [s.Chunk("word")])]))
+        [hot] = world.etcd.state.tenants[world.digests.tenant("hot")].shards
+        for turn in range(400):
+            await world.ask("search", "hot", s.Search(text=f"word {turn}"))
+            await asyncio.sleep(0.1)
+        await world.until(lambda: plan.changes(world.etcd.state), 30)
+        for number in range(4):
+            await world.ask("put_tenant", f"new{number}", s.TenantSettings())
+
+        state = world.etcd.state
+        others = [shard for number, shard in enumerate(state.shards) if number != hot]
+        assert all(set(shard.holders).isdisjoint(state.shards[hot].holders) for shard in others)
+        assert sum(hot in tenant.shards for tenant in state.tenants.values()) == 1
+
+    def count_few_searches() -> None:
+        balance.FEW_SEARCHES_PER_S = 0.1
+
+    assert simulate(1, script, Shape(nodes=6, shards=4), count_few_searches).failure is None
+
+
+def test_many_nodes_that_start_at_once_do_not_race_for_the_log():
+    async def script(clients: Clients) -> None:
+        assert clients.world.etcd.state.position < 60
+
+    assert simulate(1, script, Shape(nodes=60, shards=20)).failure is None
 
 
 if __name__ == "__main__":

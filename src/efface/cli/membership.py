@@ -46,11 +46,13 @@ def add(folder: Path, address: str, wait: bool) -> None:
 def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
     """Move a node's replicas to the others, then destroy its key. The node stops by itself."""
     with _client(folder) as client:
-        node = _find(client.cluster(), folder, name)
+        # The cluster no longer lists a node that it has removed, and DIR may not know that yet.
+        written = {config.me.name: config.me.url(config.settings.tls) for config in layout.load_nodes(folder)}
+        url = written.get(name) or _find(client.cluster(), folder, name).url
         if not yes:
-            confirm(f"Remove {name} at {node.url} for good?")
+            confirm(f"Remove {name} at {url} for good?")
         client.remove_node(name)
-    _forget(folder, node)
+    _forget(folder, name, url)
     say(f"{name} is being removed. If it is running, leave it until it stops by itself.")
     if wait:
         _follow_removal(folder, name)
@@ -69,13 +71,12 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
         if not yes:
             confirm(f"Replace {name} at {node.url} for good?")
         _admit(client, folder, f"{address}@{node.zone}" if node.zone and "@" not in address else address, name)
-        # The cluster is reached only through the old node until the new one runs, if it has no other.
-        alone = len(client.cluster().nodes) == 2
-    _forget(folder, node, keep_url=alone)
+        if len(client.cluster().nodes) > 2:  # or the old node is the only way in until the new one runs
+            _forget(folder, name, node.url)
     say(f"{name} will then be removed. If it is running, leave it until it stops by itself.")
     if wait:
         _follow_removal(folder, name)
-        _forget(folder, node)
+        _forget(folder, name, node.url)
 
 
 @contextmanager
@@ -123,9 +124,9 @@ def _urls(folder: Path) -> list[str]:
     return read_config(folder / layout.CLIENT_FILE).urls
 
 
-def _forget(folder: Path, node: s.Node, keep_url: bool = False) -> None:
-    layout.mark_removed(folder, node.name)
-    if not keep_url and (others := [url for url in _urls(folder) if url != node.url]):
+def _forget(folder: Path, name: str, url: str) -> None:
+    layout.mark_removed(folder, name)
+    if others := [other for other in _urls(folder) if other != url]:
         layout.set_urls(folder, others)
 
 

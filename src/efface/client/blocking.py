@@ -92,7 +92,6 @@ class Client:
 
     close = _call(AsyncClient.close)
     put_tenant = _call(AsyncClient.put_tenant)
-    tenant = _call(AsyncClient.tenant)
     get_tenant = _call(AsyncClient.get_tenant)
     put_records = _call(AsyncClient.put_records)
     get_record = _call(AsyncClient.get_record)

@@ -59,10 +59,6 @@ class AsyncClient:
         """Optional: sets a tenant's shards and vector size before its first write does. Later, it can add shards."""
         await self._session.call(b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim)))
 
-    async def tenant(self, tenant: str) -> schemas.TenantInfo | None:
-        """Its shards and vector size, or None if it is unknown or erased."""
-        return await self._find(tenant, "", schemas.TenantInfo)
-
     async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
         """None if the tenant is unknown or erased."""
         return await self._find(tenant, "", schemas.TenantInfo)

@@ -209,18 +209,25 @@ class Log:
                     done.set_result(position)
 
     async def _forward(self, commands: list[c.Command]) -> int | None:
-        """Lets one control node append for all, which spares them racing for the tip. It has no authority."""
-        hub = next((name for name in self.state.keepers if self._shunned.get(name, 0) <= now_s()), None)
-        if hub is None or hub == self._env.node:
-            return None
-        call = calls.Forward(commands, self._tip.position)
-        appended = await attempt(self._env.net.call(Address(hub, "log"), call, FORWARD_S))
-        if appended is None:
+        """Lets one control node append for all, which spares them racing for the tip. It has no authority.
+
+        Other nodes try every control node first: a hundred that race slow the hub, so that still more give up on it.
+        """
+        hubs, me = self.state.keepers or self._env.config.control, self._env.node
+        for hub in hubs:
+            if hub == me:
+                break
+            if self._shunned.get(hub, 0) > now_s():
+                continue
+            call = calls.Forward(commands, self._tip.position)
+            if appended := await attempt(self._env.net.call(Address(hub, "log"), call, FORWARD_S)):
+                self._take(appended.entries)
+                self._chase(appended.position)
+                return appended.position
             self._shunned[hub] = now_s() + SHUN_S
-            return None
-        self._take(appended.entries)
-        self._chase(appended.position)
-        return appended.position
+            if me in hubs:
+                break
+        return None
 
     async def _append(self, commands: list[c.Command]) -> int:
         while True:
@@ -251,8 +258,15 @@ class Log:
         for erase in c.decode(rescued).commands if rescued else ():
             await insist(lambda erase=erase: self.propose([erase], here=True))  # type: ignore[misc]
         restarted = c.Restarted(env.node, env.boot, not self._disk_is_current or bool(rescued))
-        founding = [] if self.state.shards else [found]
-        env.board.learn_head(await insist(lambda: self.propose([*founding, restarted], here=True)))
+
+        async def announce() -> int:
+            before, controls = self._tip.position, env.node in (self.state.control or config.control)
+            commands: list[c.Command] = [found, restarted] if controls and not self.state.shards else [restarted]
+            position = None if controls else await self._forward(commands)
+            # Only an append of our own mends a control store that is behind our log.
+            return position if position and position > before else await self.propose(commands, here=True)
+
+        env.board.learn_head(await insist(announce))
         if rescued:
             env.disk.shred_file(RESCUED)
 

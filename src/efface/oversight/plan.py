@@ -70,7 +70,10 @@ def choose_control(state: ClusterState, away: Collection[str], lost: Collection[
 
 
 def revocations(state: ClusterState, away: Collection[str], lost: Collection[str], encrypt: bool) -> list[c.Revoke]:
-    """Without encryption a revocation would prove nothing, so only a node that holds nothing is then revoked."""
+    """An absent node's disk counts towards the copies of earlier writes, so its key stays until they are made again.
+
+    Without encryption a revocation would prove nothing, so only a node that holds nothing is then revoked.
+    """
     for name, node in state.nodes.items():
         if not (name in lost or node.leaving) or not state.can_revoke(name) or (node.leaving and name in state.control):
             continue
@@ -78,7 +81,7 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
         copies = min((sum(n != name and n not in away for n in shard.trusted) for shard in held), default=REPLICAS)
         keeps = any(name in dealing.keepers for dealing in state.dealings.values())
         drained = node.leaving and not held and (not keeps or name in away)
-        abandoned = encrypt and node.started and (name in lost or name in away) and copies >= min(2, state.min_disks)
+        abandoned = encrypt and node.started and (name in lost or name in away) and copies >= state.min_disks
         if drained or abandoned:
             return [c.Revoke(name, node.incarnation)]
     return []
