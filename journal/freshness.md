@@ -52,7 +52,7 @@ The lease is the cheapest, and is wrong exactly when a machine is paused. It als
 is away, and with a hundred nodes one usually is. Witnesses have no leader to lose, and a slow one is passed over after 4 ms.
 
 **What they cost.** A lone search pays 0.1 to 0.3 ms and about 100 µs of CPU. At 3,000 searches/s a process the round costs 6 to
-9 µs a search, or 10 to 15% of serving CPU. The aims were 5% and 1 ms. The first needs about twice to three times that rate in
+9 µs a search, or 10 to 15% of serving CPU. The aims were 5% and 1 ms. By proportion, the first needs two to three times that rate in
 each process, since a process runs about 500 rounds a second at most. The second is met at light load only: under load the witness,
 too, works in [beats](search-path.md), and its answer waits for one. The gate's own test is about 1% of a search in a profile.
 

@@ -5,7 +5,7 @@ interpreter, 27% to the index and 26% to Linux. No Python function stood out. Th
 500 searches/s a process to 96 at 7,000, which pointed at work done for each wake-up, and at cold caches.
 
 **Method.** `benchmarks/search_path.py` drives an old and a new cluster at the same moment, open loop. The machine was shared, and
-the same code measured anything from 58 to 86 µs at different times, so only figures in one row compare. Three nodes with one
+the same code measured anything from 58 to 81 µs at different times, so only figures in one row compare. Three nodes with one
 serving process each, 1 million chunks of 64 dimensions, no TLS, Python 3.11 built without profile-guided optimisation.
 
 ## Steps
@@ -46,7 +46,7 @@ search aimed at one tenant, all processes were as evenly loaded.
 
 ## Hybrid search
 
-It cost three times the sum of its halves, because each half runs to a depth of 100, not 10. `perf` showed an insertion sort of
+It cost about twice the sum of its halves, because each half runs to a depth of 100, not 10. `perf` showed an insertion sort of
 the best 100 estimates (9%), waiting for the full vectors of all those rows (11%), and heaps of 100 (6%).
 
 - The insertion and the final sorts now have no branches, and vectorise.
