@@ -37,3 +37,4 @@
 | Fuzzing: a traceback from `node.toml` and from `client.toml` | The TOML reader also raises `RecursionError` and `ValueError` | Both name the file | `test_a_nodes_configuration`, `test_a_clients_configuration` |
 | Writing that test | A changed audit key loaded, and that node's erasures would have matched nothing | `secrets.toml` has a checksum | `test_a_nodes_configuration` |
 | Reading the check of an artifact's sources | It missed parents posted in the same call, counted a record twice, and decoded all parents at once, however many | It takes their union a step at a time | `test_sources_are_counted_once_each_and_through_parents_of_the_same_call`, `test_parents_that_overlap_take_memory_by_their_union` |
+| Simulation: verification found corruption on a sound disk | Deleting a released replica failed at an fsync. The node joined the shard again, and the unfinished deletion later took the new files | The replica stays closed until the deletion has finished | `test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_replica` |

@@ -207,3 +207,35 @@ async def test_unsynced_writes_that_a_failed_fsync_loses_are_not_called_corrupti
         world.machines["n3"].disk.failing_syncs = 1
         await attempt(clients.write([clients.draft(record, [subject]) for record in records]))
     assert [note for note in world.notes if "verification" in note] == []
+
+
+@scenario(nodes=5, shrunk=("SWEEP_S",))
+async def test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_replica(clients):
+    world, faults = clients.world, Faults(clients)
+
+    async def keep_erasing(is_done):
+        """The sweep leaves a tenant alone while erasures come."""
+        while not is_done():
+            assert world.loop.now_s < 60
+            await attempt(clients.erase(clients.history.word("u", TENANT)))
+            await asyncio.sleep(0.2)
+
+    async with faults.down(world.machines["n3"]):
+        record = await write(clients)
+        await asyncio.sleep(2)
+        [spare] = set(world.etcd.state.shards[0].members) - {"n1", "n2"}
+        drive = world.machines[spare].disk
+        world.wires.taps.append(
+            lambda _, __, call: setattr(drive, "failing_syncs", 1) if is_a(call, "DropReplica") else None
+        )
+        delay(clients, 20, lambda _, __, call: is_a(call, "DropReplica") and drive.slices_destroyed)
+        await clients.erase(clients.history.word("u", TENANT))
+    await keep_erasing(lambda: drive.slices_destroyed)
+    drive.failing_syncs, reopened_s = 0, world.loop.now_s + 3
+    world.wires.taps.pop(0)
+    await keep_erasing(lambda: world.loop.now_s > reopened_s)
+    async with faults.down(world.machines["n3"]):
+        await keep_erasing(lambda: spare in world.etcd.state.shards[0].trusted)
+        await asyncio.sleep(6)
+        assert await clients.get_record(record, spare)
+    assert [note for note in world.notes if "verification" in note] == []

@@ -104,6 +104,7 @@ class Replica:
         self._broken = {t: lost for t, lost in self._broken.items() if t not in wanted or (lost and not suspect)}
         damaged = False
         for tenant in wanted:
+            await self.destroy_departed(tenant)
             if old := self.slices.pop(tenant, None):
                 async with old.upkeep:
                     old.close()
@@ -156,15 +157,19 @@ class Replica:
             for tenant in list(self.departed):
                 await self.destroy_departed(tenant)
         finally:
+            # What is left must go before the shard comes back, or its deletion would take the new files with it.
+            self._broken = dict.fromkeys(self.departed, False) | self._broken
             self.open = not self._broken
             self.publish()
 
     async def destroy_departed(self, tenant: bytes) -> None:
         if held := self.departed.get(tenant):
             async with held.upkeep:
+                if self.departed.get(tenant) is not held:  # another caller came first, and the folder may be in use
+                    return
                 await held.shelf.destroy()
                 await held.index.wait_closed()
-            self.departed.pop(tenant, None)
+                del self.departed[tenant]
             await held.let_go()
 
     # As a backup
