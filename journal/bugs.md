@@ -38,3 +38,8 @@
 | Writing that test | A changed audit key loaded, and that node's erasures would have matched nothing | `secrets.toml` has a checksum | `test_a_nodes_configuration` |
 | Reading the check of an artifact's sources | It missed parents posted in the same call, counted a record twice, and decoded all parents at once, however many | It takes their union a step at a time | `test_sources_are_counted_once_each_and_through_parents_of_the_same_call`, `test_parents_that_overlap_take_memory_by_their_union` |
 | Simulation: verification found corruption on a sound disk | Deleting a released replica failed at an fsync. The node joined the shard again, and the unfinished deletion later took the new files | The replica stays closed until the deletion has finished | `test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_replica` |
+| Review, then a scenario | Catch-up, moves and snapshots read 16 items before looking at the size. Sixteen large records exceed a frame, so that replica would never have caught up | The size is checked for each key | `test_large_records_are_copied_in_batches_that_fit_a_frame` |
+| The same | A repeated write sends the stored records again, which embedding may have made a thousand times larger than the drafts. One such change past a frame would have blocked the shard's stream | The primary cuts what it sends into steps | `test_a_repeated_write_of_records_that_embedding_has_made_large_goes_in_such_batches` |
+| The same | Subjects add up over writes. Past the 65,535 that a slot can count, storage raised, and the whole batch would have got 503 for ever | A limit of 50,000, and the status `too_many_subjects` for that record alone | `test_a_record_with_all_the_subjects_it_can_hold_gets_no_more_and_holds_up_no_other` |
+| The same | An erased tenant's jobs stayed queued until a worker asked for their recipe, and kept the age of the oldest job rising | The tombstone removes them | `test_the_jobs_of_an_erased_tenant_stop_counting_as_waiting` |
+| Review | `/v1/cluster` and `/metrics` ran no round, so a node that lagged took a revoked token and refused a new one | They wait for a round, and answer even if it fails | `test_a_call_that_can_do_without_a_round_still_learns_of_a_revocation` |

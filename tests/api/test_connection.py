@@ -212,6 +212,15 @@ async def test_overload_is_refused_at_once_and_spares_erasures(site):
     assert ((await eraser.reply()).status, (await site.ask(search())).status) == (200, 200)
 
 
+async def test_a_call_that_can_do_without_a_round_still_learns_of_a_revocation(site):
+    site.service.rounds = []
+    asking = asyncio.ensure_future(site.ask(request("GET", "/v1/cluster")))
+    await until(lambda: site.service.rounds or asking.done())
+    site.service.grants.clear()
+    site.service.end_rounds()
+    assert (await asking).status == 401
+
+
 async def test_a_failed_round_serves_nothing_but_health(site):
     site.service.when_fresh = lambda callback, urgent: callback(False)
     assert (await site.ask(search())).status == 503

@@ -95,8 +95,13 @@ class Exchange(msgspec.Struct, eq=False):
         allowance.requests -= 1
         if not isinstance(match, Match):
             self._finish(match)
-        elif not match.route.fresh:
+        elif match.route.roles is None:
             self._run(True)
+        elif not match.route.fresh:
+            try:  # for the token's sake: a node that can learn of a revocation does so first
+                self.desk.service.when_fresh(lambda _: self._run(True), False)
+            except Overloaded:
+                self._run(True)
         elif allowance.requests < 0:
             self._finish(OVERLOADED)
         else:

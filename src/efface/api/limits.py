@@ -27,6 +27,7 @@ VERSION = 2**63 - 1
 BATCH = 1000  # records, artifacts, jobs or job results a call
 CHUNKS = 4096
 SUBJECTS = 1000
+SUBJECTS_IN_ALL = 50_000  # that a record gathers over all its writes
 PHRASES = 1000
 PARENTS = 10_000
 SOURCES = 1_000_000  # the records that one artifact descends from

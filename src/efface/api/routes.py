@@ -41,7 +41,7 @@ class Route:
     media: str = JSON
     body_bytes: int = limits.BODY_BYTES
     cluster_wide: bool = False  # closed to a token that names a tenant
-    fresh: bool = True  # waits for a freshness round. Those that don't still answer on a node that is cut off
+    fresh: bool = True  # fails if its freshness round does. The others still answer on a node that is cut off
     urgent: bool = False  # has its own allowance, so that no other load crowds it out
     reads_only: bool = False  # may run beside other requests of its connection; true of every GET
     method: str = field(init=False)

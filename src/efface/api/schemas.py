@@ -143,7 +143,9 @@ class WriteRecords(Request):
     records: Annotated[list[Record], Meta(max_length=limits.BATCH)]
 
 
-WriteStatus = Literal["stored", "erased", "conflict", "unknown_parent", "stale_parent", "cycle", "unavailable"]
+WriteStatus = Literal[
+    "stored", "erased", "conflict", "too_many_subjects", "unknown_parent", "stale_parent", "cycle", "unavailable"
+]
 
 
 class WriteResult(Reply):

@@ -66,7 +66,7 @@ class AsyncClient:
     async def put_records(
         self, tenant: str, records: Iterable[Record | Mapping[str, Any]]
     ) -> list[schemas.WriteResult]:
-        """Writes any number of records, in batches. Each result is `stored`, `erased` or `conflict`."""
+        """Writes any number of records, in batches. No result is `unavailable`: those are sent again."""
         path = tenant_path(tenant, "/records")
         return await self._session.write(path, b"records", records, schemas.WriteResult, tenant)
 

@@ -1,16 +1,13 @@
 """Calls about jobs, and the token that binds a result to its lease."""
 
-from typing import Literal
-
 import msgspec
 from msgspec import Struct
 
+from efface.api.schemas import JobStatus
 from efface.control.sealing import Sealer
 from efface.items import Chunk
 from efface.net.rpc import Call
 from efface.shard.calls import ToPrimary
-
-JobStatus = Literal["stored", "erased", "expired", "unavailable"]
 
 
 class Ticket(Struct, array_like=True, frozen=True):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from efface.api.limits import JOB_INPUT_BYTES
+from efface.api.schemas import JobStatus
 from efface.control import commands as c
 from efface.items import EMBED, Chunk
 from efface.jobs import calls, nightly, recipes
@@ -73,9 +74,9 @@ class JobDesk:
                 await asyncio.sleep(0)
         return leased
 
-    async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[calls.JobStatus]:
+    async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
         await primary.writable()
-        statuses: list[calls.JobStatus] = []
+        statuses: list[JobStatus] = []
         for ticket, outputs in call.results:
             jobs = self._jobs.get(primary)
             statuses.append((jobs and await attempt(jobs.complete(ticket, outputs))) or "unavailable")

@@ -10,10 +10,11 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from efface.api.schemas import JobStatus
 from efface.control import commands as c
 from efface.errors import Unavailable
 from efface.items import EMBED, Chunk, Item, Kind, artifact_detail
-from efface.jobs.calls import JobStatus, Ticket
+from efface.jobs.calls import Ticket
 from efface.jobs.queue import JobId, JobQueue
 from efface.shard.artifacts import Abroad, derive, parents_of
 from efface.shard.calls import ArtifactDraft
@@ -63,6 +64,8 @@ class Jobs:
     def on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
             self.queue.last_erasure_s = now_s()
+            if self.primary.state.tenants[command.tenant].gone:
+                self.queue.remove_tenant(command.tenant)
 
     def _changed(self, held: Slice, key: bytes) -> None:
         """Follows an item that may have gained or lost a job. Any lease on it is fenced."""

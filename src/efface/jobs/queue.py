@@ -48,6 +48,10 @@ class JobQueue:
             self._withdraw(job)
             del self._recipes[job], self.since_s[job]
 
+    def remove_tenant(self, tenant: bytes) -> None:
+        for job in [job for job in self._recipes if job[0] == tenant]:
+            self.remove(job)
+
     def put_off(self, job: JobId, delay_s: float) -> None:
         if job in self._recipes:
             self._withdraw(job)

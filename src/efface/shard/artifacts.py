@@ -11,6 +11,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from efface.api.limits import SOURCES
+from efface.api.schemas import WriteStatus
 from efface.errors import Refused
 from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
 from efface.lineage.encoding import decode, encode, union
@@ -108,7 +109,7 @@ class Abroad:
         await attempt_all(ask_shard(*each) for each in by_shard.items())
         return self
 
-    def verdict(self, held: Slice, key: bytes) -> calls.Status:
+    def verdict(self, held: Slice, key: bytes) -> WriteStatus:
         """Whether a record, here or abroad, may be a parent."""
         head = held.catalog.heads.get(key)
         if head and held.catalog.is_dead(head):
@@ -166,7 +167,7 @@ def _sources_of(held: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
     return (held.shelf.get(key).head.sources for key in artifacts)
 
 
-def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.Status | None:
+def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> WriteStatus | None:
     catalog = held.catalog
     found = {abroad.verdict(held, key) for key in draft.records}
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
@@ -185,7 +186,7 @@ def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.S
             found.add("erased")
         elif head.job:
             found.add("stale_parent")
-    ranking: tuple[calls.Status, ...] = ("erased", "cycle", "unknown_parent", "stale_parent", "unavailable")
+    ranking: tuple[WriteStatus, ...] = ("erased", "cycle", "unknown_parent", "stale_parent", "unavailable")
     return next((status for status in ranking if status in found), None)
 
 

@@ -1,9 +1,10 @@
 """Calls to a store process."""
 
-from typing import Generic, Literal
+from typing import Generic
 
 from msgspec import Struct
 
+from efface.api.schemas import WriteStatus
 from efface.control.model import Move
 from efface.items import Chunk, Item
 from efface.net.rpc import Call, Reply
@@ -75,8 +76,7 @@ class Weigh(Call[Weights]):
 
 # To a primary
 
-Status = Literal["stored", "erased", "conflict", "unknown_parent", "stale_parent", "cycle", "unavailable"]
-Outcome = tuple[Status, int | None]  # and the version
+Outcome = tuple[WriteStatus, int | None]  # and the version
 
 
 class ToPrimary(ToShard[Reply], Generic[Reply]):

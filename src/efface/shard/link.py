@@ -16,6 +16,7 @@ from efface.net.rpc import Call
 from efface.shard import calls
 from efface.shard.catalog import BUCKETS, stamp_in
 from efface.shard.replica import BATCH_BYTES, Replica, export_batch
+from efface.shard.slice import size_of
 from efface.tasks import Signal, now_s
 
 T = TypeVar("T")
@@ -145,6 +146,6 @@ class Link:
         while at < len(keys) and not replica.state.tenants[tenant].gone:
             with replica.guard(tenant):
                 items, used = export_batch(replica.slice(tenant), keys[at : at + 512])
-            self.push(calls.Change(tenant, items, []), BATCH_BYTES // 2)
+            self.push(calls.Change(tenant, items, []), sum(map(size_of, items)))
             at += used
             await self.drain()

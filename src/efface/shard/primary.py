@@ -17,7 +17,7 @@ from efface.shard import calls
 from efface.shard.catalog import TERM_SHIFT
 from efface.shard.link import Link
 from efface.shard.replica import Replica
-from efface.shard.slice import Slice, size_of
+from efface.shard.slice import Slice, size_of, steps
 from efface.shard.steering import merged_from, steer
 from efface.tasks import Signal, attempt, attempt_all, every, insist, together
 
@@ -209,8 +209,8 @@ class Primary:
         self.check()
         with self.replica.guard(held.tenant):
             sent = [*again, *(held.admit(items) if items else ())]
-        if sent:
-            self._send(held, calls.Change(held.tenant, sent, []), sum(map(size_of, sent)))
+        for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
+            self._send(held, calls.Change(held.tenant, sent[step], []), sum(map(size_of, sent[step])))
 
     def _send(self, held: Slice, change: calls.Change, size: int) -> None:
         self._ticket += 1

@@ -4,8 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
+from efface.api.limits import SUBJECTS_IN_ALL
 from efface.control.mirror import Mirror
-from efface.digests import unpack
+from efface.digests import DIGEST_BYTES, unpack
 from efface.items import Body, Head, Item, Kind, encode_detail, record_detail
 from efface.shard import calls
 from efface.shard.door import covers
@@ -84,6 +85,8 @@ class _Plan:
             return "conflict", version or None
         if old:
             draft = _over(old, draft)
+            if len(draft.head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:
+                return "too_many_subjects", None
             if _same_content(old, draft):
                 if head.key not in self.changed:
                     self.repeated.append(old)

@@ -18,7 +18,7 @@ from efface.items import Item
 from efface.shard import calls
 from efface.shard.catalog import BUCKETS, bucket_of, mark_of
 from efface.shard.purge import purge
-from efface.shard.slice import STEP_ITEMS, Fittings, Slice, size_of, steps
+from efface.shard.slice import STEP_ITEMS, Fittings, Slice, steps
 from efface.storage.errors import Corrupt
 from efface.storage.shelf import Shelf
 from efface.tasks import Signal, insist, paced
@@ -31,14 +31,16 @@ FAILED_DISK_PAUSE_S = 2.0
 
 def export_batch(held: Slice, keys: list[bytes]) -> tuple[list[Item], int]:
     """The items of as many of the first keys as make a batch, and how many keys that used."""
-    items: list[Item] = []
+    present: list[bytes] = []
     size = used = 0
-    while used < len(keys) and size < BATCH_BYTES and used < 8 * STEP_ITEMS:
-        more = held.export([key for key in keys[used : used + 16] if key in held.catalog.heads])
-        items += more
-        size += sum(map(size_of, more))
-        used += 16
-    return items, min(used, len(keys))
+    for key in keys[: 8 * STEP_ITEMS]:
+        if size >= BATCH_BYTES:  # looked at for each key, since one record may fill half a frame
+            break
+        used += 1
+        if head := held.catalog.heads.get(key):
+            present.append(key)
+            size += held.shelf.stored_bytes(key) + len(head.subjects)
+    return held.export(present), used
 
 
 class Replica:

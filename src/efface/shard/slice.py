@@ -27,7 +27,7 @@ STEP_BYTES = 256 << 10
 
 def size_of(item: Item) -> int:
     """About how many bytes the item takes on the wire."""
-    size, body = 64 + len(item.head.sources), item.body
+    size, body = 64 + len(item.head.subjects) + len(item.head.sources), item.body
     if body:
         size += len(body.detail)
         for chunk in body.chunks:
@@ -90,6 +90,8 @@ class Slice:
                 building = asyncio.ensure_future(self.index.maintain())
         if building:
             await building
+        while await self.index.maintain():  # a search of rows that wait for training scans them all
+            pass
 
     def admit(self, items: Sequence[Item]) -> list[Item]:
         """Stores each item, or its buried form, in place of the one with its key. Not yet synced."""

@@ -1,0 +1,88 @@
+"""Requests that are each within the limits, and add up to something that is not."""
+
+import asyncio
+
+import numpy as np
+
+from efface.api import limits
+from efface.api import schemas as s
+from efface.control.calls import Stats
+from efface.net import wire
+from efface.net.rpc import Address
+from efface.shard.replica import BATCH_BYTES
+from efface.tasks import insist
+from tests.simulation.faults import Faults
+from tests.simulation.scenarios import is_a, scenario
+from tests.simulation.settling import unwhole
+
+LARGE = "large"
+CHUNKS = 32
+RECORD_BYTES = CHUNKS * limits.DIMENSIONS * 4
+
+
+async def put(clients, records):
+    reply = await insist(lambda: clients.world.ask("write_records", LARGE, s.WriteRecords(records)))
+    return [result.status for result in reply.results]
+
+
+async def erase_tenant(clients):
+    await insist(lambda: clients.world.ask("erase", LARGE, s.Erase([s.Target(everything=True)])))
+
+
+def watch_batches(clients):
+    sizes = []
+    clients.world.wires.taps.append(
+        lambda _, __, call: sizes.append(len(wire.encode(call))) if is_a(call, "Replicate") else None
+    )
+    return sizes
+
+
+@scenario()
+async def test_large_records_are_copied_in_batches_that_fit_a_frame(clients):
+    chunks = [s.Chunk("", np.ones(limits.DIMENSIONS, "<f4").tobytes())] * CHUNKS
+    async with Faults(clients).down(clients.world.machines["n3"]):
+        await put(clients, [s.Record(f"r{n}", ["u"], chunks) for n in range(12)])
+        sizes = watch_batches(clients)
+    await clients.world.until(lambda: unwhole(clients.world), 60)
+    assert sum(sizes) > 12 * RECORD_BYTES
+    assert max(sizes) < 2 * (BATCH_BYTES + RECORD_BYTES)
+    await erase_tenant(clients)
+
+
+@scenario()
+async def test_a_repeated_write_of_records_that_embedding_has_made_large_goes_in_such_batches(clients):
+    await clients.world.ask("put_tenant", LARGE, s.TenantSettings(dim=limits.DIMENSIONS))
+    records = [s.Record(f"r{n}", ["u"], [s.Chunk("word")] * CHUNKS) for n in range(12)]
+    await put(clients, records)
+    await asyncio.sleep(5)
+    sizes = watch_batches(clients)
+    await put(clients, records)
+    assert sum(sizes) > 12 * RECORD_BYTES
+    assert max(sizes) < 2 * (BATCH_BYTES + RECORD_BYTES)
+    await erase_tenant(clients)
+
+
+@scenario()
+async def test_a_record_with_all_the_subjects_it_can_hold_gets_no_more_and_holds_up_no_other(clients):
+    names = [f"u{n}" for n in range(limits.SUBJECTS_IN_ALL)]
+    full = [s.Record("full", names[at : at + limits.SUBJECTS]) for at in range(0, len(names), limits.SUBJECTS)]
+    assert set(await put(clients, full)) == {"stored"}
+    last = [s.Record("full", ["one more"]), s.Record("other", ["u0"]), s.Record("full", ["u0"], [s.Chunk("new")])]
+    assert await put(clients, last) == ["too_many_subjects", "stored", "stored"]
+    assert (await clients.world.ask("get_record", LARGE, id="full")).subjects == names
+    await erase_tenant(clients)
+
+
+@scenario(builtin_workers=False)
+async def test_the_jobs_of_an_erased_tenant_stop_counting_as_waiting(clients):
+    world = clients.world
+    await put(clients, [s.Record("r", ["u"], [s.Chunk("word")])])
+    await erase_tenant(clients)
+    await asyncio.sleep(5)
+    primary = world.etcd.state.shards[0].primary
+    process, service = next(iter(world.machines[primary].services.values()))
+
+    async def stats():
+        return await service.env.net.call(Address(primary, "store", 0), Stats(), 1.0)
+
+    assert (await world.loop.start(process, stats()))["efface_oldest_job_seconds"] == 0
