@@ -51,10 +51,16 @@ The ledger is the simplest, but costs 2.5 times the CPU under load, and an elect
 The lease is the cheapest, and is wrong exactly when a machine is paused. It also holds every erasure for a second while any node
 is away, and with a hundred nodes one usually is. Witnesses have no leader to lose, and a slow one is passed over after 4 ms.
 
-**What they cost.** A lone search pays 0.1 to 0.3 ms and about 100 µs of CPU. At 3,000 searches/s a process the round costs 6 to
-9 µs a search, or 10 to 15% of serving CPU. The aims were 5% and 1 ms. By proportion, the first needs two to three times that rate in
-each process, since a process runs about 500 rounds a second at most. The second is met at light load only: under load the witness,
-too, works in [beats](search-path.md), and its answer waits for one. The gate's own test is about 1% of a search in a profile.
+**What they cost.** The aims were under 5% of a search's CPU, and under 1 ms at p50. No one load meets both.
+
+| Searches/s a process | Serving CPU in µs: none → witnesses | Added at p50 |
+| --- | --- | --- |
+| 100 | 269-312 → 390-397 | 0.1 ms |
+| 3,000 | 60-63 → 66-72 | 3.1 to 5.3 ms |
+| 8,000 (these two clusters alone, at a load of about 30) | 58-61 → 57-61, at most 2% in any run | 2.4 ms |
+
+A busy process runs about 500 rounds a second, however many searches share them. The witness, too, then works in
+[beats](search-path.md), so its answer waits for one. The gate's own test is about 1% of a search in a profile.
 
 ## Who answers as a witness
 

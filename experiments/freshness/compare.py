@@ -67,10 +67,13 @@ def calm(root: Path) -> None:
         for file in files:
             load = ["bench", "--cluster", file, "--stage", "load", "--summaries-per-record", "0", "--processes", "2"]
             subprocess.run([sys.executable, "-m", "efface", *load, *WORKLOAD], check=True, capture_output=True)
-        for rate in 300, 300, 9000, 9000, 9000:
+        for rate in 300, 300, 9000, 9000, 9000, 24_000:
             print(f"{rate} searches a second", flush=True)
             driver = HERE.parents[1] / "benchmarks/search_path.py"
-            subprocess.run([sys.executable, driver, *files, *WORKLOAD, f"--rate={rate}", "--generators=1"], check=True)
+            subprocess.run(
+                [sys.executable, driver, *files, *WORKLOAD, f"--rate={rate}", f"--generators={1 + rate // 20_000}"],
+                check=True,
+            )
 
 
 async def timed(call: Callable[[], Awaitable[object]], for_s: float) -> list[float]:
