@@ -41,3 +41,13 @@ async def test_fusion_that_scores_fewer_rows_keeps_the_fused_scores(node, rng, w
         alone, merged = (node.search(vector, shards, text="w1", candidates=candidates) for shards in ([0], [0, 1]))
         # The codes may misjudge a row now and then, which moves a deep rank by one.
         assert [hit["score"] for hit in alone] == pytest.approx([hit["score"] for hit in merged], abs=5e-5)
+
+
+async def test_a_slice_on_disk_is_scanned_once_a_search(make_node, rng):
+    node, vectors = make_node(memory_mb=1), clustered(rng, 6000, 128)
+    await node.load(numbered(vectors))
+    asked = query(vectors[-1])
+    assert node.reader.search([(0, TENANT)], asked)[0] != b"[]"
+    work = node.reader.work
+    assert node.reader.search_plain([((0,), TENANT, asked)]) == [b""]
+    assert node.reader.work == work

@@ -12,7 +12,7 @@ from efface.items import Head, Item, Kind
 from efface.storage import layout
 from efface.storage.cipher import Cipher
 from efface.storage.disk import Disk, RealDisk
-from efface.storage.inspect import inspect
+from efface.storage.inspect import Findings, Zeros, inspect
 from efface.storage.reader import ChunkReader
 from efface.storage.shelf import Shelf
 from tests.fakes.disk import MemoryDisk
@@ -203,3 +203,20 @@ def mangle(disk: MemoryDisk, path: str, rng: random.Random) -> None:
             fields = bytearray(disk.read(path, slot, 60).ljust(60, b"\0"))
             fields[rng.randrange(48, 60)] = rng.choice([0, 1, 127, 254, 255])
             disk.write(path, slot, layout.with_checksum(bytes(fields)))
+
+
+async def test_a_blank_range_is_read_once_and_a_new_one_is_not_taken_on_trust() -> None:
+    shelf, _ = await stocked(disk := MemoryDisk())
+    zeros: Zeros = {}
+
+    async def look() -> Findings:
+        return await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=shelf.shredded, zeros=zeros)
+
+    first, second = await look(), await look()
+    assert (first.clean, second.clean) == (True, True)
+    assert second.bytes_read < first.bytes_read
+    [(end, path)] = [(int(gaps[0, 1]), f"{FOLDER}/{layout.segment_name(n)}") for n, gaps in zeros.items()]
+    shelf.put([record(3)])  # replaces the frame after that range
+    await shelf.shred()
+    disk.write(path, end, b"left")
+    assert [(await look()).leftovers for _ in range(2)] == [1, 1]

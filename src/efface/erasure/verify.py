@@ -27,6 +27,7 @@ async def find_leftovers(held: Slice, tombstones: bytes, bytes_per_s: float | No
         deep=deep,
         upto=held.shelf.shredded,
         bytes_per_s=bytes_per_s,
+        zeros=held.zeros,
     )
     fittings.env.metrics["efface_verified_bytes_total"] += files.bytes_read
     living = await fittings.env.disk.run(lambda: Living([] if deep else files.living))

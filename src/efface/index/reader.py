@@ -59,6 +59,7 @@ class IndexReader:
         self._results = lib.ix_results(reader)
         self._chunks = chunks
         self._missed = False
+        self._on_disk: set[tuple[int, bytes]] = set()  # slices whose last search read the disk
 
     def search(self, slices: Sequence[tuple[int, bytes]], query: Query) -> tuple[bytes, bool]:
         """The JSON array of hits, and whether a row had to be left out because it could not be read."""
@@ -66,10 +67,10 @@ class IndexReader:
             return merge([self.gather(slices, query)], query)
         for _ in range(_TRIES):
             size = self._call(slices[0], query, 0)
-            if size > 0:
-                return _unpack(self._results.reply, size), False
-            if size == _NO_SLICE:
-                return b"[]", False
+            if size > 0 or size == _NO_SLICE:
+                self._on_disk.discard(slices[0])
+                return _unpack(self._results.reply, size) if size > 0 else b"[]", False
+            self._on_disk.add(slices[0])
             self._missed = False
             nearest, matches = self._nearest(query), self._ranking(self._results.matches)
             if not self._missed:
@@ -82,8 +83,10 @@ class IndexReader:
         Those are the ones that have a filter or several shards, or whose rows are on disk.
         """
         packed: list[bytes] = []
+        on_disk = self._on_disk  # they would be scanned twice
         for shards, tenant, query in searches:
-            if len(shards) == 1 and query.kinds is None and query.subject is None and not query.meta:
+            is_plain = len(shards) == 1 and query.kinds is None and query.subject is None and not query.meta
+            if is_plain and not (on_disk and (shards[0], tenant) in on_disk):
                 vector, text = query.vector or b"", _c_words(query.text) + b"\0" if query.text else b""
                 packed += (
                     _pack_plain(tenant, shards[0], len(vector), len(text), query.k, query.candidates),

@@ -17,6 +17,7 @@ from efface.shard.catalog import Catalog
 from efface.shard.door import Door, bury_artifact, bury_record
 from efface.shard.phrases import Phrases
 from efface.storage.cipher import Cipher
+from efface.storage.inspect import Zeros
 from efface.storage.shelf import Shelf
 from efface.tasks import paced
 
@@ -73,6 +74,7 @@ class Slice:
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
         self.writing = asyncio.Lock()
         self.condensing = asyncio.Lock()
+        self.zeros: Zeros = {}  # only for verification
         self.closed = False
 
     async def load(self) -> None:

@@ -1,6 +1,6 @@
 """Verification: judges a slice by its files alone, with no help from the shelf's memory or its loading code.
 
-A shallow look checks every slot, every byte that should be zero, and every artifact's lineage. A deep look also opens
+A shallow look checks every slot, the bytes that should be zero, and every artifact's lineage. A deep look also opens
 every frame. The work is done inside `disk.run`, in short steps, and changes nothing.
 """
 
@@ -24,6 +24,7 @@ from efface.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
 
 Digests = NDArray[np.uint64]  # two words a row
 Rows = NDArray[np.int64]  # ranges as (start, end), or frames as (slot, slot count, offset, length)
+Zeros = dict[int, Rows]  # by segment: the ranges between its frames at the last clean look
 
 _FRAMES_A_STEP = 64
 _GAPS_A_STEP = 256
@@ -62,11 +63,13 @@ async def inspect(
     deep: bool,
     upto: Extent | None = None,
     bytes_per_s: float | None = None,
+    zeros: Zeros | None = None,
 ) -> Findings:
     """Looks for all that should not be in a slice's folder. To repair it, load a new Shelf and shred.
 
     The shelf must not be shredded or destroyed meanwhile. It may be put to, if `upto` is its `shredded`: then only what
-    lay there at that moment is judged. `bytes_per_s` paces the reading.
+    lay there at that moment is judged. `bytes_per_s` paces the reading. `zeros` is this function's own memory from one
+    look to the next: with it, a shallow look does not reread a range that an earlier one found blank.
     """
     look = await disk.run(partial(_Look, disk, folder, cipher, tombstones, upto))
 
@@ -80,11 +83,23 @@ async def inspect(
     tables = [await disk.run(partial(look.check_table, segment, deep)) for segment in look.segments]
     await disk.run(look.check_keys)
     for table in tables:
-        await in_steps(look.check_gaps, table, table.gaps, _GAPS_A_STEP)
+        gaps = _unread(table.gaps, zeros.get(table.segment)) if zeros and not deep else table.gaps
+        await in_steps(look.check_gaps, table, gaps, _GAPS_A_STEP)
         await in_steps(look.check_lineage, table, table.artifacts, _FRAMES_A_STEP)
         await in_steps(look.check_frames, table, table.others, _FRAMES_A_STEP)
     look.findings.erased = list(dict.fromkeys(look.findings.erased))
+    if zeros is not None:
+        zeros.clear()
+        zeros |= {table.segment: table.gaps for table in tables if len(table.gaps) and look.findings.clean}
     return look.findings
+
+
+def _unread(gaps: Rows, read: Rows | None) -> Rows:
+    if read is None:
+        return gaps
+    nearest = read[np.minimum(np.searchsorted(read[:, 0], gaps[:, 0]), len(read) - 1)]
+    unread: Rows = gaps[(nearest != gaps).any(axis=1)]
+    return unread
 
 
 def _used_slots(front: bytes) -> int:
