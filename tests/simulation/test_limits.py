@@ -1,15 +1,18 @@
 """Requests that are each within the limits, and add up to something that is not."""
 
 import asyncio
+from unittest.mock import patch
 
 import numpy as np
 
 from efface.api import limits
 from efface.api import schemas as s
 from efface.control.calls import Stats
+from efface.jobs.leases import Jobs
 from efface.net import wire
 from efface.net.rpc import Address
 from efface.shard.replica import BATCH_BYTES
+from efface.storage.shelf import Shelf
 from efface.tasks import insist
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import is_a, scenario
@@ -86,3 +89,30 @@ async def test_the_jobs_of_an_erased_tenant_stop_counting_as_waiting(clients):
         return await service.env.net.call(Address(primary, "store", 0), Stats(), 1.0)
 
     assert (await world.loop.start(process, stats()))["efface_oldest_job_seconds"] == 0
+
+
+@scenario(builtin_workers=False)
+async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_is_left_out(clients):
+    world, rows = clients.world, np.eye(2).tolist()
+    records = [s.Record(f"r{n}", [f"u{n}"], [s.Chunk(f"w{n}", rows[at % 2]) for at in range(2048)]) for n in range(3)]
+    await put(clients, records)
+    summary = s.Artifact("a", "summary", [s.Parent(record.id) for record in records], "other")
+    await world.ask("write_artifacts", LARGE, s.WriteArtifacts([summary]))
+
+    read = Shelf.get_chunks
+    erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
+    slices = []
+    prepare = Jobs._prepare
+
+    def prepare_noting_the_slice(jobs, held, lease):
+        slices.append(held)
+        return prepare(jobs, held, lease)
+
+    def read_then_erase(shelf, key):
+        asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
+        return read(shelf, key)
+
+    with patch.object(Jobs, "_prepare", prepare_noting_the_slice), patch.object(Shelf, "get_chunks", read_then_erase):
+        [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs
+    assert job.inputs == [s.JobInput("\n".join([word] * 2048), [0.5, 0.5]) for word in ("w1", "w2")]
+    await erase_tenant(clients)

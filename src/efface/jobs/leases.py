@@ -13,9 +13,10 @@ from msgspec.structs import replace
 from efface.api.schemas import JobStatus
 from efface.control import commands as c
 from efface.errors import Unavailable
-from efface.items import EMBED, Chunk, Item, Kind, artifact_detail
+from efface.items import EMBED, Chunk, Head, Item, Kind, artifact_detail
 from efface.jobs.calls import Ticket
 from efface.jobs.queue import JobId, JobQueue
+from efface.jobs.recipes import as_input
 from efface.shard.artifacts import Abroad, derive, parents_of
 from efface.shard.calls import ArtifactDraft
 from efface.shard.door import bury_artifact
@@ -28,6 +29,8 @@ PREPARE_S = 30.0
 RETRY_S = 0.5
 PARENT_PENDING_S = 10.0  # a fallback: the parent's own change hastens its children
 LOOKS_A_CALL = 256
+CHUNKS_A_STEP = 2048
+FEW_CHUNKS = 8  # a record with more is held as the one input that they make
 
 
 @dataclass
@@ -158,7 +161,6 @@ class Jobs:
         self.primary.check()
         if lease.outcome or abroad.unreachable or held.closed:
             return None
-        # From here on nothing waits, so every input is alive when it is handed out.
         if abroad.items:
             records, artifacts = parents_of(held, item, body)
             records = [record for record in records if abroad.verdict(held, record) == "stored"]
@@ -172,8 +174,10 @@ class Jobs:
         heads = [far.head if far else catalog.heads[record] for record, far in zip(records, fetched, strict=True)]
         if any(head.job or head.kind is not Kind.RECORD for head in heads):  # or it has just moved away
             return None
-        read = held.shelf.get_chunks
-        inputs = [body_of(far).chunks if far else read(record) for record, far in zip(records, fetched, strict=True)]
+        inputs = await self._read_records(held, lease, heads, fetched)
+        # From here on nothing waits, so every input is alive when it is handed out.
+        if inputs is None or not all(catalog.readable(parent) for parent, _ in artifacts):
+            return None
         parents = held.shelf.get_many([parent for parent, _ in artifacts])
         recipe = artifact_detail(body.detail).recipe
         current = [(parent.head.key, parent.head.version) for parent in parents]
@@ -182,6 +186,26 @@ class Jobs:
         lease.stamps = {parent.head.key: parent.head.stamp for parent in parents}
         contents = [body_of(parent).chunks[0] for parent in parents]
         return Work(self._ticket(lease, 1), recipe, inputs, contents)
+
+    async def _read_records(
+        self, held: Slice, lease: Lease, heads: list[Head], fetched: list[Item | None]
+    ) -> list[list[Chunk]] | None:
+        """In steps, since they may hold gigabytes. None if one is erased, which fences the lease, or changes first."""
+        inputs: list[list[Chunk]] = []
+        unpaused = 0
+        for head, far in zip(heads, fetched, strict=True):
+            if unpaused >= CHUNKS_A_STEP:
+                unpaused = 0
+                await asyncio.sleep(0)
+                self.primary.check()
+                if lease.outcome or held.closed:
+                    return None
+            if not far and held.catalog.heads[head.key].stamp != head.stamp:
+                return None
+            chunks = body_of(far).chunks if far else held.shelf.get_chunks(head.key)
+            inputs.append(chunks if len(chunks) <= FEW_CHUNKS else [as_input(chunks)])
+            unpaused += len(chunks)
+        return inputs
 
     # Results
 
