@@ -30,8 +30,8 @@ On a shared 32-core machine:
 | | |
 | --- | --- |
 | one schedule | about 56 simulated seconds, 16 faults, 110 acknowledged writes and 20 erasures |
-| speed | 1,000 schedules in 157 s on 9 processes; 1,200 in 327 s at a load average of 76 |
-| failures in the first 1,400 schedules | 14 |
+| speed | 1.8 CPU-seconds a schedule: 1,500 in 403 s on 10 processes, at a load average of about 60 |
+| failures | 14 in the first 1,400 schedules; 4 in a later 4,000, of which three were bugs and one a gap in the harness |
 | the test suite | 64 schedules a core from 32 cores up, and 32 in all on two; `EFFACE_SCHEDULES` overrides |
 
 How many of the first 20 schedules catch each planted bug:
@@ -58,13 +58,14 @@ How many of the first 20 schedules catch each planted bug:
   no other has lost data: with one replica lagging, the shard otherwise waits for the one that will never return. That
   costs time and no data, but it needs an operator.
 - **Patience after the faults is 400 s,** since replicas that are level are compared again only every 300 s.
+- **A disk that has ever had a bit flipped is not called sound,** since the audit may reach that bit much later.
 - **An I/O error may end a process,** which the supervisor starts again. Any other exception fails the schedule.
 
 ## Wrong guesses
 
 - A planted bug went uncaught once because the function that it replaced had been renamed. Planting now fails on a
   missing name.
-- Four scenarios first passed without their fix, and were sharpened until they failed on the code before it.
+- Several scenarios first passed without their fix, and were sharpened until they failed on the code before it.
 
 ## Not simulated
 

@@ -225,6 +225,7 @@ class Faults:
 
     async def flip_bits(self, machine: Machine) -> None:
         if self._may_damage(machine):
+            machine.has_rotted = True
             for _ in range(self._random.choice((1, 4, 16))):
                 machine.disk.flip_bit()
 

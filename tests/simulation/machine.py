@@ -36,6 +36,7 @@ class Machine:
         self._random = random.Random(world.random.random())
         self.disk, self.databases = self.new_drive(), Databases()
         self.disk_is_current = True
+        self.has_rotted = False  # a flipped bit may lie unnoticed long after the cluster looks whole
         self.skew_ms = 0
         self.running = self.gone = False
         self.frozen = 0  # pauses of the whole machine

@@ -153,5 +153,10 @@ class _Notes(logging.Handler):
     def emit(self, record: logging.LogRecord) -> None:
         self._world.note(f"{current().name} logs: {record.getMessage()} {getattr(record, 'found', '')}")
         # The repair would hide a purge that misses something, or a verification that cries wolf.
-        if self._strict and hasattr(record, "found") and current().name.partition("/")[0] not in self._damaged:
+        node = current().name.partition("/")[0]
+        if (
+            self._strict
+            and hasattr(record, "found")
+            and not (node in self._damaged or self._world.machines[node].has_rotted)
+        ):
             self._world.loop.fail(Violation(f"verification: {current().name} found {record.found} on a sound disk"))

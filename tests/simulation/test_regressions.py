@@ -3,7 +3,10 @@
 import asyncio
 
 from efface.control.commands import ArchiveTrouble
+from efface.items import Kind
 from efface.net.rpc import Address
+from efface.storage.cipher import Cipher
+from efface.storage.shelf import Shelf
 from efface.tasks import attempt, insist
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import (
@@ -239,3 +242,18 @@ async def test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_r
         await asyncio.sleep(6)
         assert await clients.get_record(record, spare)
     assert [note for note in world.notes if "verification" in note] == []
+
+
+@scenario(nodes=1, shards=2, audit_pause_s=3600.0)
+async def test_a_summary_that_outlives_its_source_in_a_power_loss_is_not_served(clients):
+    world, machine = clients.world, clients.world.machines["n1"]
+    record = await write(clients, shard=1)
+    summary = await summarise(clients, [record])
+    tenant = world.digests.tenant(TENANT)
+    async with Faults(clients).down(machine):  # leaves what a power cut may, had the two not been synced
+        shelf = Shelf(machine.disk, f"shards/1/0/{tenant.hex()}", Cipher(machine.keys[0]))
+        shelf.drop([item.head.key for item, _ in list(shelf.load()) if item.head.kind is Kind.SOURCE])
+        await shelf.shred()
+    await world.until(lambda: unwhole(world), 30)
+    await clients.erase(record)
+    assert not await clients.get_artifact(summary)

@@ -14,6 +14,7 @@ from efface.control import commands as c
 from efface.control.mirror import Mirror
 from efface.control.model import Shard
 from efface.errors import Unavailable
+from efface.gate.gate import Gate, Verdict
 from efface.items import Item
 from efface.shard import calls
 from efface.shard.catalog import BUCKETS, bucket_of, mark_of
@@ -56,6 +57,7 @@ class Replica:
         self.withdrawn_until_s = 0.0  # it is being filled from a snapshot, and must not join its shard
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
         self._seen = (0, 0, 0)
+        self._gate = Gate(mirror)
 
     @property
     def shard(self) -> Shard:
@@ -73,6 +75,11 @@ class Replica:
     def require_open(self) -> None:
         if not self.open:
             raise Unavailable(f"shard {self.number} is loading on {self.env.node}")
+
+    def pass_gate(self, tenant: bytes) -> None:
+        """Before any content leaves for a reader, a job or a snapshot."""
+        if self._gate.check(self.state.tenants[tenant], self.number) is not Verdict.OPEN:
+            raise Unavailable(f"the replica of shard {self.number} on {self.env.node} is not in sync")
 
     def slice(self, tenant: bytes) -> Slice:
         """The tenant's slice, made if this is its first item here."""
@@ -118,6 +125,8 @@ class Replica:
             self.slices[tenant] = held = Slice(self.fittings, self.number, tenant)
             async with held.upkeep:
                 await held.load()
+                if not held.shelf.damaged:  # a power cut may keep an unsynced artifact and lose its unsynced source
+                    await held.doom_orphans()
                 await held.shelf.sync()  # what a killed process left in the page cache now counts as held
             damaged |= held.shelf.damaged
         if damaged and not suspect:

@@ -194,7 +194,7 @@ class Slice:
         return set(self.catalog.records_in(move)) if move and is_host else set()
 
     async def doom_orphans(self) -> None:
-        """Kills artifacts whose lineage names a source that every replica has lost."""
+        """Kills artifacts whose lineage names a source that is lost, so that no erasure could reach them."""
         async for keys in paced(list(self.catalog.artifact_keys), STEP_ITEMS):
             for item in self.shelf.get_many([key for key in keys if key in self.catalog.heads]):
                 if not all(map(self.catalog.key_of, decode(item.head.sources).tolist())):
