@@ -45,3 +45,6 @@
 | Review | `/v1/cluster` and `/metrics` ran no round, so a node that lagged took a revoked token and refused a new one | They wait for a round, and answer even if it fails | `test_a_call_that_can_do_without_a_round_still_learns_of_a_revocation` |
 | Review | A job read all its parent records whole, in one step. With large records that stalls tombstones and heartbeats, and the next primary takes up the same job | They are read in steps, and each large one is kept only as the input that it makes | `test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_is_left_out` |
 | Simulation: verification found a row on a sound disk | A power cut kept an unsynced summary and lost its unsynced source, so no erasure could reach it and it was served | Loading a slice kills artifacts whose sources are missing | `test_a_summary_that_outlives_its_source_in_a_power_loss_is_not_served` |
+| Review, then a test | A worker's first recipe always came first, so a backlog of embeddings kept every rebuild waiting | Recipes take turns | `test_a_backlog_of_one_recipe_or_tenant_keeps_no_other_waiting` |
+| Odd text sent to a cluster | A phrase that goes on with U+10FFFF lay past the upper bound of its prefix | The bound is longer than any phrase | `test_the_best_phrases_are_those_of_a_plain_count` |
+| The same | A node's name could end in a line break, which `$` matches before | It is refused | `test_a_node_name_cannot_end_in_a_line_break` |

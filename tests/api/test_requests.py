@@ -111,3 +111,9 @@ async def test_a_query_reads_like_a_form(site):
 async def test_a_compressed_body_is_named_as_the_cause(site):
     reply = await site.ask(request("POST", "/v1/tenants/t/search", b"\x1f\x8b", headers=["Content-Encoding: gzip"]))
     assert (reply.status, reply.error["code"]) == (415, "unsupported_encoding")
+
+
+async def test_a_node_name_cannot_end_in_a_line_break(site):
+    reply = await site.ask(request("POST", "/v1/cluster/nodes", {"name": "n4\n", "host": "host", "port": 7400}))
+    assert (reply.status, site.service.calls) == (400, [])
+    assert "line break" in reply.error["message"]

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from efface.shard import phrases
 from efface.shard.phrases import Phrases
 
-words = st.text("abAß", min_size=1, max_size=3)
+words = st.text("abAß\U0010ffff", min_size=1, max_size=3)
 steps = st.lists(st.tuples(st.integers(0, 30), st.lists(words, max_size=4)), max_size=120)
 
 

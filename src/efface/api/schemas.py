@@ -588,6 +588,10 @@ class NewNode(Request):
     zone: Annotated[str, Meta(max_length=63)] = ""
     replaces: Annotated[str, Meta(max_length=63)] = ""
 
+    def __post_init__(self) -> None:
+        if "\n" in self.name + self.host:  # which `$` lets through at the end
+            raise ValueError("`name` and `host` may not hold a line break")
+
 
 class Node(Reply):
     name: str

@@ -8,6 +8,7 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Iterable
+from functools import partial
 
 from efface.control import archive, calls
 from efface.control import commands as c
@@ -256,7 +257,7 @@ class Log:
         found = c.Found(config.founders, config.control, config.shards, config.admin_token_hash)
         rescued = env.disk.read_file(RESCUED)
         for erase in c.decode(rescued).commands if rescued else ():
-            await insist(lambda erase=erase: self.propose([erase], here=True))  # type: ignore[misc]
+            await insist(partial(self.propose, [erase], here=True))
         restarted = c.Restarted(env.node, env.boot, not self._disk_is_current or bool(rescued))
 
         async def announce() -> int:

@@ -1,4 +1,4 @@
-"""The one gate. Every read of content, in any process, asks it first.
+"""The one gate. Every search, read, job input and snapshot asks it first. What goes to a replica meets its door.
 
 A tombstone becomes dead bits in each replica's index and rows (shard/slice.py), which every read tests. The gate
 decides whether those bits are new enough to trust. The caller's state must be fresh: by a round, or by having reached

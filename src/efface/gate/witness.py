@@ -5,6 +5,7 @@ control nodes, so the round meets a witness that has heard of the erasure. No cl
 """
 
 import asyncio
+from functools import partial
 
 from efface.control.environment import Environment
 from efface.control.model import majority
@@ -62,6 +63,6 @@ class Announcer:
             reply = asyncio.ensure_future(
                 self._env.net.call(Address(node, "serve", ANY), Witness(position), ANNOUNCE_S)
             )
-            reply.add_done_callback(lambda reply, node=node: answered(node, reply))  # type: ignore[misc]
+            reply.add_done_callback(partial(answered, node))
         await done
         self.announced = max(self.announced, position)

@@ -147,6 +147,7 @@ class Jobs:
         return Ticket(primary.replica.number, primary.term, self._count, lease.job[0], lease.draft is None, outputs)
 
     async def _prepare(self, held: Slice, lease: Lease) -> Work | None:
+        self.primary.replica.pass_gate(held.tenant)
         key, catalog = lease.job[1], held.catalog
         item = held.shelf.get(key)
         body = body_of(item)

@@ -2,7 +2,7 @@
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 
 from efface.tasks import Signal, now_s
 
@@ -29,6 +29,7 @@ class JobQueue:
         self._held: dict[JobId, float] = {}
         self._put_off: dict[JobId, float] = {}
         self._timers: list[tuple[float, JobId]] = []
+        self._turn = 0
 
     def add(self, job: JobId, recipe: str, hold: bool) -> None:
         if hold and job in self._held and self._recipes[job] == recipe:
@@ -62,11 +63,12 @@ class JobQueue:
         if self._put_off.pop(job, None) is not None:
             self._make_ready(job)
 
-    def take(self, recipes: Iterable[str], tenant: bytes | None) -> JobId | None:
-        """A ready job, which the caller must then put off or remove."""
+    def take(self, recipes: Sequence[str], tenant: bytes | None) -> JobId | None:
+        """A ready job, which the caller must then put off or remove. Recipes take turns, and so do tenants."""
         self._release()
-        for recipe in recipes:
-            by_tenant = self._ready.get(recipe, {})
+        self._turn += 1
+        for at in range(len(recipes)):
+            by_tenant = self._ready.get(recipes[(self._turn + at) % len(recipes)], {})
             if (owner := tenant or next(iter(by_tenant), None)) in by_tenant:
                 keys = by_tenant[owner] = by_tenant.pop(owner)
                 job = (owner, next(iter(keys)))
@@ -86,6 +88,8 @@ class JobQueue:
             by_tenant[job[0]].pop(job[1], None)
             if not by_tenant[job[0]]:
                 del by_tenant[job[0]]
+            if not by_tenant:
+                del self._ready[self._recipes[job]]
 
     def _release(self) -> None:
         now = now_s()

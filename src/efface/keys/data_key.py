@@ -1,5 +1,7 @@
 """The key to this node's replicas. A node that finds itself revoked wipes them, and starts again as new."""
 
+from functools import partial
+
 from msgspec import Struct
 
 from efface.control import commands as c
@@ -45,7 +47,7 @@ class DataKeyHolder:
         incarnation = node.incarnation
         for name in disk.listdir(FOLDER):
             if name != str(incarnation):  # from an old disk; its key is destroyed
-                await disk.run(lambda name=name: disk.remove_tree(f"{FOLDER}/{name}"))  # type: ignore[misc]
+                await disk.run(partial(disk.remove_tree, f"{FOLDER}/{name}"))
 
         def revoked() -> bool:
             return bool(node.revoked_at) or node.incarnation != incarnation

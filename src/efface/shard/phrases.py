@@ -4,8 +4,10 @@ import heapq
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Sequence
 
+from efface.api.limits import PHRASE_BYTES
+
 _BLOCK = 512
-_LAST = "\U0010ffff"
+_LAST = "\U0010ffff" * PHRASE_BYTES  # sorts after any phrase
 
 
 class Phrases:

@@ -140,8 +140,10 @@ async def describe(primary: Primary, call: calls.Describe) -> list[Item | None]:
     await primary.writable()
     held, tenant = primary.slice(call.tenant), primary.state.tenants[call.tenant]
     async with held.writing:  # a subject that the first shard has been told of is on its record by now
+        await asyncio.sleep(0)  # a crowd of these calls takes one turn each, or the heartbeats would wait for them all
         if tenant.flipped_at and any(tenant.shard_of(key) != held.shard for key in call.keys):
             raise moved()
+        primary.replica.pass_gate(call.tenant)
         with primary.replica.guard(call.tenant):
             items, used = export_batch(primary.slice(call.tenant), call.keys)
     found = {item.head.key: item if call.with_content else as_source(item) for item in items}

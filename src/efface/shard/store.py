@@ -11,7 +11,6 @@ from efface.control.mirror import Mirror
 from efface.control.model import Shard
 from efface.digests import unpack
 from efface.errors import Unavailable
-from efface.gate.gate import Gate, Verdict
 from efface.gate.witness import Announcer
 from efface.index.writer import IndexHeap
 from efface.shard import artifacts, calls, reads, records
@@ -46,7 +45,7 @@ class Store:
         self.index_stirred = Signal()
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
-        self._announcer, self._gate = Announcer(env, self.state), Gate(mirror)
+        self._announcer = Announcer(env, self.state)
         mirror.on_command.append(self._apply)
         mirror.on_entry.append(self._publish)
         flipped_at = max((tenant.flipped_at for tenant in self.state.tenants.values()), default=0)
@@ -190,9 +189,8 @@ class Store:
     def as_reader(self, kind: type[Read], read: Callable[[Slice, Read], Any], empty: Callable[[Read], Any]) -> None:
         async def handle(call: Read) -> Any:
             await self.mirror.reach(call.position)
-            if self._gate.check(self.state.tenants[call.tenant], call.shard) is not Verdict.OPEN:
-                raise Unavailable(f"the replica of shard {call.shard} on {self.env.node} is not in sync")
             replica = self.replicas[call.shard]
+            replica.pass_gate(call.tenant)
             with replica.guard(call.tenant):
                 answer = read(held, call) if (held := replica.slices.get(call.tenant)) else empty(call)
                 answer = await answer if inspect.isawaitable(answer) else answer

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from itertools import islice
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from efface.errors import Unavailable
 from efface.items import Item, Kind
+from efface.shard.slice import size_of
 from efface.snapshots import content
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import KeyFile, SliceName, View
@@ -64,7 +66,7 @@ async def read(archive: Archive, number: int, name: SliceName) -> AsyncIterator[
         if file.name in rows:
             data = (await fetch(archive.site.content, file.name)).data
             items = content.unpack(file, data, _unpack_rows(rows[file.name], file))
-            while batch := await archive.site.offload(lambda items=items: list(islice(items, READ_BATCH))):  # type: ignore[misc]
+            while batch := await archive.site.offload(partial(list[Item], islice(items, READ_BATCH))):
                 yield batch
 
 
@@ -76,9 +78,7 @@ class _Draft:
     def add(self, item: Item) -> int:
         """Returns about how large the file has become."""
         self.items.append(item)
-        self._bytes += 100 + len(item.head.sources)
-        if item.body is not None:
-            self._bytes += len(item.body.detail) + sum([len(c.text) + len(c.vector or b"") for c in item.body.chunks])
+        self._bytes += size_of(item)
         return self._bytes
 
     def take(self) -> list[Item]:
@@ -99,7 +99,7 @@ async def _reuse(archive: Archive, files: list[ContentFile], missing: dict[bytes
             index = await content.read_index(archive.site.content, file)
         except ArchiveError:  # a new snapshot must not depend on a file that is lost or damaged
             continue
-        if current := await archive.site.offload(lambda index=index: _claim_current(index, missing)):  # type: ignore[misc]
+        if current := await archive.site.offload(partial(_claim_current, index, missing)):
             rows[file.name] = current
     return rows
 

@@ -1,0 +1,21 @@
+"""The order in which jobs are handed out."""
+
+from efface.jobs.queue import JobQueue
+
+
+async def test_a_backlog_of_one_recipe_or_tenant_keeps_no_other_waiting():
+    queue = JobQueue(purging=lambda: False)
+    for number in range(100):
+        queue.add((b"busy", b"record %d" % number), "embed", hold=False)
+    others = {(b"quiet", b"record"): "embed", (b"busy", b"summary"): "summary"}
+    for job, recipe in others.items():
+        queue.add(job, recipe, hold=False)
+    assert others.keys() <= {queue.take(["embed", "summary"], None) for _ in range(3)}
+
+
+async def test_a_worker_gets_only_its_own_recipes_and_tenant():
+    queue = JobQueue(purging=lambda: False)
+    for tenant in b"ours", b"theirs":
+        for recipe in "embed", "summary":
+            queue.add((tenant, recipe.encode()), recipe, hold=False)
+    assert [queue.take(["summary"], b"ours") for _ in range(2)] == [(b"ours", b"summary"), None]
