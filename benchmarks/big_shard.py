@@ -2,8 +2,9 @@
 
     python benchmarks/big_shard.py DIR/client.toml --chunks N --tenants N STEP...
 
-A step is a number of people to erase in one go, `leave` to erase the whole tenant, or `settle` to wait until the
-cluster is healthy. All the while a record of another tenant is read, which the store process has to answer.
+A step is a number of people to erase in one go, or `leave` to erase the whole tenant. All the while a record of
+another tenant is read, which the store process has to answer. `efface bench` counts these erasures as losses, so run
+it first.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import contextlib
 import time
 from collections.abc import AsyncIterator
 from datetime import datetime
+from itertools import islice
 from pathlib import Path
 
 import click
@@ -53,37 +55,26 @@ async def watching(client: AsyncClient) -> AsyncIterator[list[float]]:
 
 
 async def erase(client: AsyncClient, targets: list[Target]) -> str:
-    began = time.monotonic()
-    ids = (await client.erase(TENANT, *targets)).ids
-    blocked_s = time.monotonic() - began
-    while (last := await client.erasure(ids[-1])).state != "complete":
-        await asyncio.sleep(0.05)
-    complete_s = time.monotonic() - began
+    began = time.time()
+    erasing = await client.erase(TENANT, *targets)
+    blocked_s = time.time() - began
+    last = max(await erasing.wait(), key=lambda erasure: erasure.completed_at or "")
     at = {step.state: datetime.fromisoformat(step.at).timestamp() for step in last.timeline}
     purge_s, verify_s = at["verifying"] - at["purging"], at["complete"] - at["verifying"]
+    complete_s = at["complete"] - began
     return f"blocked {blocked_s:.3f} s, purge {purge_s:.2f} s, verify {verify_s:.2f} s, complete {complete_s:.1f} s"
 
 
-async def settle(client: AsyncClient) -> str:
-    began = time.monotonic()
-    while not (await client.cluster()).healthy:
-        await asyncio.sleep(0.2)
-    return f"healthy after {time.monotonic() - began:.0f} s"
-
-
 async def measure(client_toml: Path, workload: Workload, steps: tuple[str, ...]) -> None:
-    rng = np.random.default_rng()
+    people = iter((1 + np.random.default_rng().permutation(people_starts(workload)[1] - 1)).tolist())
     async with AsyncClient(client_toml) as client:
         for step in steps:
             before = await meters.read(client_toml)
             async with watching(client) as waits_s:
-                if step == "settle":
-                    told = await settle(client)
-                elif step == "leave":
+                if step == "leave":
                     told = await erase(client, [Target(everything=True)])
                 else:
-                    people = 1 + rng.choice(people_starts(workload)[1] - 1, int(step), replace=False)
-                    told = await erase(client, [Target(subject=subject_id(person)) for person in people.tolist()])
+                    told = await erase(client, [Target(subject=subject_id(n)) for n in islice(people, int(step))])
             after = await meters.read(client_toml)
             cpu_s, written, read = (
                 meters.growth(before, after, name)

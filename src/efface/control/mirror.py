@@ -13,6 +13,7 @@ from efface.tasks import Signal, insist
 FOLLOW_S = 5.0
 REACH_S = 2.0
 PROPOSE_S = 6.0
+LARGE_ENTRY_BYTES = 32 << 10
 
 
 def learn_members(env: Environment, state: ClusterState) -> None:
@@ -57,6 +58,8 @@ class Mirror:
                         on_command(entry, command)
                 for on_entry in self.on_entry:
                     on_entry()
+                if len(raw) > LARGE_ENTRY_BYTES:  # hiding thousands of people takes a second, and others wait
+                    break
             self.changed.notify()
 
     def chase(self, position: int) -> None:

@@ -22,6 +22,7 @@ from efface.storage.shelf import Shelf
 from efface.tasks import paced
 
 # How much is done between turns of the event loop, which tombstones wait for.
+PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
 
@@ -73,6 +74,7 @@ class Slice:
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
         self.writing = asyncio.Lock()
+        self.publishing = asyncio.Semaphore(PUBLISHERS)
         self.condensing = asyncio.Lock()
         self.zeros: Zeros = {}  # only for verification
         self.closed = False
@@ -168,7 +170,8 @@ class Slice:
         catalog.doom(keys)
         if self.on_job:
             for key in keys:
-                self.on_job(self, key)
+                if key in catalog.artifact_keys or catalog.heads[key].job:
+                    self.on_job(self, key)
         self.fittings.on_change(self)
 
     def export(self, keys: Sequence[bytes]) -> list[Item]:
