@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
-from efface.errors import Refused
+from efface.errors import Overloaded, Refused
 from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
 from efface.lineage.encoding import decode, encode, union
 from efface.shard import calls
@@ -24,6 +24,7 @@ from efface.shard.slice import STEP_ITEMS, Slice
 from efface.tasks import attempt_all, paced
 
 DESCRIBE_KEYS = 512
+TURN_S = 4.0
 
 
 async def add_sources(primary: Primary, call: calls.AddSources) -> int:
@@ -124,6 +125,24 @@ class Abroad:
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[calls.Outcome]:
     await primary.writable()
+    if primary.state.tenants[call.tenant].gone:
+        return [("erased", None)] * len(call.drafts)
+    publishing = primary.slice(call.tenant).publishing
+    try:
+        async with asyncio.timeout(TURN_S):
+            await publishing.acquire()
+    except TimeoutError:
+        raise Overloaded("too many of this tenant's artifacts wait to be stored") from None
+    try:
+        outcomes = await _publish_all(primary, call)
+    finally:
+        publishing.release()
+    await primary.committed()
+    return outcomes
+
+
+async def _publish_all(primary: Primary, call: calls.WriteArtifacts) -> list[calls.Outcome]:
+    await primary.writable()
     tenant = primary.state.tenants[call.tenant]
     abroad = await Abroad().ask(primary, call.tenant, (key for draft in call.drafts for key in draft.records))
     await _check_size(primary, call)
@@ -134,7 +153,6 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[
         with primary.replica.guard(call.tenant):
             outcomes.append(_publish(primary, primary.slice(call.tenant), draft, abroad))
         await asyncio.sleep(0)
-    await primary.committed()
     return outcomes
 
 

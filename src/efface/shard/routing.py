@@ -49,6 +49,9 @@ async def ask_primary(
             )
         finally:
             reply.cancel()
+        # Calls that followed every failover without end could themselves be what overloads each new primary.
+        if now_s() > deadline_s + PRIMARY_S:
+            raise Unavailable(f"the primary of shard {shard} keeps changing")
         if on_retry:
             on_retry()
 

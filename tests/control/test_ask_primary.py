@@ -1,0 +1,22 @@
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from efface.errors import Unavailable
+from efface.shard import routing
+
+
+async def test_a_call_does_not_follow_failovers_for_ever(monkeypatch):
+    monkeypatch.setattr(routing, "PRIMARY_S", 0.2)
+    monkeypatch.setattr(routing, "NEW_PRIMARY_S", 0.1)
+    shards = [SimpleNamespace(term=0, primary="n1")]
+
+    async def depose(*_):
+        shards[0] = SimpleNamespace(term=shards[0].term + 1, primary="n1")
+        await asyncio.Event().wait()
+
+    env = SimpleNamespace(net=SimpleNamespace(call=depose), store_of=lambda *_: None)
+    mirror = SimpleNamespace(env=env, state=SimpleNamespace(shards=shards, position=0))
+    with pytest.raises(Unavailable, match="keeps changing"):
+        await asyncio.wait_for(routing.ask_primary(mirror, 0, lambda *_: None), 30)
