@@ -45,4 +45,5 @@ Bytes a chunk, with a record's number counted as 8 bytes. The range runs from fr
 | 4 million | 6.4 | 7.6 to 8.0 | 12.0 to 12.4 |
 
 The index does not need the sets, so the last figure, which misses the target, applies only to a caller that keeps them.
-A record's subject digest, which search filters need as well, adds 4 bytes a chunk.
+A record's subject digest, which search filters need as well, adds 4 bytes a chunk. With the Python objects that hold
+numbers and subjects counted too, memory misses the budget: see [big-shard.md](big-shard.md).
