@@ -50,3 +50,4 @@
 | The same | A node's name could end in a line break, which `$` matches before | It is refused | `test_a_node_name_cannot_end_in_a_line_break` |
 | 6 machines: half of each node's stores were idle | With two nodes a zone, a node got only even or only odd shards | Shards are numbered so that each node's are spread over its stores | `test_a_nodes_replicas_are_spread_over_its_stores` |
 | 45 machines: 146 failovers in four minutes with no fault | Hundreds of artifact calls for one spread tenant all worked in every turn of the loop, so heartbeats were late. Their calls to other shards followed each new primary without end, and deposed it too | Four such calls of a tenant work at once and the rest wait 4 s or get 429; `Describe` takes a turn each; a call stops following failovers after 17 s | `test_only_a_few_artifact_calls_of_a_tenant_work_at_once`, `test_a_call_does_not_follow_failovers_for_ever` |
+| `efface bench`: search p99 of 135 to 600 ms in the window of the purge | The log process synced its checkpoint on its event loop, behind the purge's own syncs, and rounds waited for the next entry | A purge puts the checkpoint off, for at most two minutes or 4 MiB | none: it is a matter of time, and `efface bench` judges it |

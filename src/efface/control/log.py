@@ -32,6 +32,7 @@ SHUN_S = 5.0
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
 PEER_S = 0.5
 CHECKPOINT_S = 10.0
+PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
 
 
@@ -53,7 +54,8 @@ class Log:
         self._queued = Signal()
         self._shunned: dict[str, float] = {}
         self._store_doubted = False
-        self._trimmed = 0
+        self._trimmed = self._unsynced_bytes = 0
+        self._purged_s, self._checkpointed_s = -PURGE_S, now_s()
         learn_members(env, self.state)
 
     async def run(self) -> None:
@@ -99,8 +101,11 @@ class Log:
             # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
             self._archive.append(taken, sync=len(self.state.control) <= 1)
             self._tip = tip
-            for entry, _ in taken:
+            for entry, raw in taken:
                 self._apply(entry)
+                self._unsynced_bytes += len(raw)
+                if any(isinstance(command, c.Progress | c.Receipted) for command in entry.commands):
+                    self._purged_s = now_s()
             self.grown.notify()
         return bool(taken)
 
@@ -313,9 +318,13 @@ class Log:
     # Keeping etcd small
 
     async def _checkpoint(self) -> None:
-        if self._durable < self.state.position:
+        # An fsync among a purge's can take a second, and a round that waits for the next entry would wait as long.
+        purging = now_s() < min(self._purged_s + PURGE_S, self._checkpointed_s + LONGEST_UNSYNCED_S)
+        if self._durable < self.state.position and not (purging and self._unsynced_bytes < UNSYNCED_BYTES):
             self._archive.checkpoint(self.state)
-            self._durable = self.state.position
+            self._durable, self._unsynced_bytes = self.state.position, 0
+        if self._durable == self.state.position:
+            self._checkpointed_s = now_s()
         control = self.state.control
         if self._env.node in control:
             asked = (self._env.net.call(Address(name, "log"), calls.Durable(), PEER_S) for name in control)
