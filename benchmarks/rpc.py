@@ -18,7 +18,7 @@ from efface.errors import Unavailable
 from efface.net.rpc import Address, Call
 from efface.net.tcp import open_network
 
-CALLS = 48_000
+CALLS = 16_000
 
 
 class Echo(Call[bytes]):

@@ -124,7 +124,9 @@ class Inquiries:
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:
         node = self._state.nodes.get(name)
         if node is None:
-            return s.Waiting(name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items")
+            return s.Waiting(
+                name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items"
+            )
         if node.revoked_at:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):
