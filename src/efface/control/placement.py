@@ -1,5 +1,6 @@
 """Where replicas should be. Pure functions of the members and their load."""
 
+import hashlib
 from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -82,3 +83,11 @@ def ranked(candidates: Iterable[Member], beside: Sequence[Member], load: Mapping
         (member for member in candidates if member not in beside),
         key=lambda member: (zones[member.zone], load.get(member.name, 0)),
     )
+
+
+def spare_order(shard: int, names: Iterable[str]) -> dict[str, int]:
+    """Each shard's own shuffle of the nodes, so that primaries which all need a spare at once take different ones.
+
+    Starting each shard elsewhere in one list would not do: all that start in a lost zone end on the node after it.
+    """
+    return {name: int.from_bytes(hashlib.blake2b(f"{shard}/{name}".encode(), digest_size=8).digest()) for name in names}

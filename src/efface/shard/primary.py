@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NoReturn
 
-from efface.control.placement import ranked
+from efface.control.placement import ranked, spare_order
 from efface.errors import Overloaded, Unavailable
 from efface.gate.witness import Announcer
 from efface.items import Item
@@ -148,9 +148,8 @@ class Primary:
         outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
         candidates = [name for name in needed if name in outside]
         if answering < self.state.min_disks:
-            # Former holders have the least to copy. Other shards start elsewhere in the list, which spreads the spares.
-            order = {name: (at + self.replica.number) % len(outside) for at, name in enumerate(outside)}
-            order |= dict.fromkeys(shard.holders, -1)
+            order = spare_order(self.replica.number, outside)
+            order |= dict.fromkeys(shard.holders, -1)  # they have the least to copy
             spares = [nodes[name].member for name in outside if name not in candidates and not nodes[name].leaving]
             by_zone: dict[str, list[str]] = {}
             for member in ranked(spares, [nodes[name].member for name in shard.members], order):
