@@ -1,0 +1,87 @@
+# Running on separate machines
+
+The machines were virtual, with tunnelled networking (a round trip of up to 3 ms) and processors of varying speed. The
+figures are in [docs/scaling.md](../docs/scaling.md). This page has every run and what limited it.
+
+## Runs of `efface bench`
+
+All had 16 dimensions and TLS. The first two used an earlier search path and four serving processes a node.
+
+| Machines | What | Outcome |
+| --- | --- | --- |
+| 6 | 1,067 erasures | Valid: 505 searches a CPU-second, 892 calm |
+| 6 | Then 8,000 erasures as round 1, and the largest tenant leaving | **Not valid**: 39,413 "leaks". A round takes all earlier rounds to have erased as many people as it does, so it counted 6,933 whom nobody had erased. The options were wrong; the run proves nothing |
+| 6 | 1,067 erasures and the largest tenant leaving | Valid: 579, 908 calm |
+| 45 | Load stage | **Stopped by us** in a storm of failovers, below. The summaries were then posted with two calls at a time for each large tenant |
+| 45 | 8,000 erasures and the largest tenant leaving | Valid: 534, 585 calm |
+| 45 | The same cluster: a zone destroyed, a backlog, a rebuild | **Failed**, below |
+
+The valid runs at 579 and 534 were of the same commit, before the fixes for the failovers and the spares. A small snapshot
+existed in both, so the archive had to sign too.
+
+## Half the stores were idle
+
+With two nodes a zone, nodes took shards in turn, and a shard's store is its number modulo `stores`. Each node got only
+even or only odd shards, and two of its four stores ran at 100% while the others did nothing. Shards are now numbered
+with that in mind: no store has more than 3 of a node's 8, where one could have all 8. We expected ingest to double. It
+stayed at 0.2 million chunks a second, so something else, probably the 96 calls in flight, was the limit.
+
+## A crowd of calls deposed its own primary
+
+The 45 machines took 200 million chunks in 160 s. Then 864 callers posted summaries, 20 of 200 parents in a call. Calls
+for small tenants ended and those for the largest piled up. Each took a step in every turn of one store's loop, so a turn
+outlasted the 2 s after which a backup takes over. There were 146 failovers in four minutes, and 8,900 summaries waiting
+became 500 since almost none were accepted.
+
+It went on for 90 s after the callers were stopped. Calls for parents on other shards followed every new term with no
+deadline, arrived at each new primary together, and deposed it: two nodes took one shard from each other 58 times.
+Comparing a slice after each failover made it worse, as every 100,000 marks cost a walk over all 4 million heads.
+
+Now four such calls of a tenant work at once, the calls between shards take a turn each, and no call follows failovers
+for more than 17 s. The fix is tested in the simulation; the crowd was not repeated on 45 machines. The walk remains.
+
+## One core builds a tenant's summaries
+
+With two calls at a time, 22,000 summaries took 453 s for the largest tenant and 11,000 took 258 s for the next, while 44
+machines idled. The other 49,988 tenants' took about two minutes. This is why the runs have one summary a record: four
+would have taken half an hour. In the burst, the last rebuild came 25 s after the last certificate.
+
+## A round for nearly every search
+
+30,000 searches a second made 24,500 freshness rounds, and 4,000 made 3,540. At 220 searches a second for each serving
+process there is little to share a round with. A search then costs 1.1 ms of CPU on 6 machines and 1.7 ms on 45, where
+the index took 7% of a serving process's samples and the event loop, with its sockets and TLS, 42%. One round for a whole
+node would be shared three times as widely. It was not built.
+
+## A zone lost, with a backlog and a rebuild
+
+All 15 machines of a zone, two control nodes among them, were destroyed 10 s before the burst. 8 million chunks without
+vectors were being written, `efface chaos` ran beside the load, and a rebuild was running from a snapshot that was taken
+when the cluster held 25,000 chunks.
+
+| Seconds after the loss | |
+| --- | --- |
+| 135 | The lost nodes were being revoked (`evict_after_s` was 120) |
+| 330 | One node held 44 million chunks, where the mean was 20 million |
+| 490 | The backlog, 0.9 million jobs at its deepest, was done |
+| 510 | 366 erasures were still open, and the rebuild had done 10 of 120 shards. We stopped the run, so `efface bench` gave no figures |
+
+**Spares.** Each shard started at its own place in one list of nodes, so the third that started in the lost zone all
+ended on the first node after it. That node, which also took over the control chores, got about 40 of the 120 new
+replicas. Each shard now has its own shuffle.
+
+**Not explained.** The open erasures waited for a copy of the second largest tenant's first shard, which had not ended
+after five minutes. The overloaded node was a holder of that shard. A living node that had been catching up on it was revoked for
+the receipt that it owed, which the short `evict_after_s` allows.
+
+**`efface chaos` failed.** The cluster was not healthy 120 s after the load ended, and 536 checks found an erasure still open.
+It then also asked the destroyed nodes, and counted their silence as lost writes (127,500 = 4,250 records x 2 reads x 15
+nodes), erased bystanders and missing summaries and proofs. Of 3.2 million replies none leaked, and the 30 living nodes
+returned every kept record.
+
+**A rebuild is slow and cannot be cancelled.** It does four shards at a time whatever the cluster's size, which is 100
+minutes for 120 at this pace, and the cluster is not healthy meanwhile.
+
+## Snapshots pass through one process
+
+1.4 million chunks took 14 s. A snapshot of 200 million would have taken over half an hour, so none was made.
