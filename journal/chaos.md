@@ -53,3 +53,41 @@ is the check for it.
 The first version of the fsync bug, which skipped it only on backups, was **not** caught. The primary had synced, and a
 new primary merges from it, so no client lost anything. Only the simulation, which looks at the disks at the moment of
 the acknowledgement, sees that one. The table's version skips it everywhere.
+
+## Five longer runs, at 598f73d
+
+Each had `--seconds 660`. They ran side by side on 20 cores, at a load average of up to 150.
+
+| Seed | Nodes | Settings | Faults, without snapshots | Replies checked | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 7101 | 3 | | 178 | 2,490,480 | 4,214 false alarms |
+| 7102 | 5 | | 188 | 2,483,118 | 776 false alarms |
+| 7103 | 3 | no encryption, outside worker | 179 | 2,673,232 | passed |
+| 7104 | 5 | no encryption | 199 | 2,565,561 | 1,786 false alarms |
+| 7105 | 3 | TLS, outside worker | 79 | 1,259,994 | **a node never recovered** |
+
+**Seed 7105.** `torn_tail` cut 253 bytes off a node's `control/log.db`. The page checksums did not report it, and the
+missing bytes read as zeros, 245 of them inside a log entry. Decoding failed, and the log process crashed at each of 72
+starts. The run's other violations were questions that this node did not answer.
+
+**The false alarms.** A clock that jumps past 02:00 starts the nightly job. `only_written_data_is_served` knew only the
+artifacts that the load had posted, and took `nightly/...` for another tenant's. Judged again with a checker that
+requires every record quoted in such a summary to be the tenant's own, the same three histories pass.
+
+**In the logs only.** After partitions, the log process reports an unhandled `RuntimeError` from a TLS write to a closed
+connection. Around faults, the archivist reports `cannot use .../drafts/...: No such file or directory`, and one snapshot
+failed with those words. Copies of the bundle and snapshots from the ends of 7101 and 7104 both restored to a healthy cluster.
+
+## What chaos does not ask, checked with a script
+
+Three and then five nodes went through 24 faults each: kills of one or all, pauses, and empty and old disks.
+
+| Promise | Result |
+| --- | --- |
+| `if_version` has one winner | 31,709 conditional writes stored by eight clients; no version had two winners, none was lost, and none refused at its first try was kept |
+| The event feed resumes on any node | 22,632 events, with each page from a random node, equal to every node's whole feed |
+| The audit trail is the same everywhere | It was |
+| A revoked token works nowhere | 3,976 answers, all 401 |
+
+A suggestion can be wrong without `partial`. On two shards with 8,000 phrases of count 3, the one phrase of count 4 was
+passed over at `k=1` in six tenants of eight.
