@@ -1,5 +1,6 @@
 """Behaviour of the public calls that spans shards, jobs and the ledger."""
 
+import os
 import uuid
 from collections import Counter
 
@@ -65,6 +66,13 @@ def test_suggestions_are_counted_over_all_shards(client, tenant):
     assert [(each.text, each.count) for each in client.suggest(tenant, "P", k=1).suggestions] == [("pz", 8)]
 
 
+def test_the_best_suggestion_is_found_under_many_that_each_shard_ranks_higher(client, tenant):
+    records = [record(3 * g + n, suggest=[f"p{g}-{m}" for m in range(200)]) for g in range(40) for n in range(3)]
+    client.put_records(tenant, records + [record(1000 + n, suggest=["pz"]) for n in range(4)])
+    reply = client.suggest(tenant, "p", k=1)
+    assert ([(each.text, each.count) for each in reply.suggestions], reply.partial) == ([("pz", 4)], False)
+
+
 def test_writing_a_record_again_after_its_embedding_changes_nothing(client, tenant):
     draft = {"id": "r", "subjects": ["u"], "chunks": [{"text": "refund"}]}
     [first] = client.put_records(tenant, [draft])
@@ -89,6 +97,24 @@ def test_a_repeated_job_result_is_stored_only_while_it_stands(client, tenant):
     assert client.complete_jobs([result]) == client.complete_jobs([result]) == ["stored"]
     client.erase(tenant, "u1")
     assert client.complete_jobs([result]) == ["erased"]
+
+
+@pytest.mark.parametrize("name", ["log.db", "ledger.db"])
+def test_a_database_cut_short_is_fetched_again(tmp_path, name):
+    with LocalCluster(tmp_path, shards=1, workers=1, stores=1) as cluster:
+        with Client(cluster.client_toml) as client:
+            client.put_records("t", [record(1), record(2)])
+            erasing = client.erase("t", "u1")
+            erasing.wait()
+        cluster.stop(1)
+        path = cluster.data(1) / "control" / name
+        os.truncate(path, path.stat().st_size - 253)
+        cluster.start(1)
+        cluster.wait_healthy()
+        assert "a control database is corrupt" in cluster.log_path(1).read_text()
+        with Client(cluster.client_toml, urls=[cluster.urls[1]]) as client:
+            assert client.erasure(erasing.ids[0]).state == "complete"
+            assert [hit.record for hit in client.search("t", "ticket").hits] == ["r2"]
 
 
 def test_one_node_alone_does_the_whole_job_and_survives_a_kill(tmp_path):

@@ -10,6 +10,7 @@ FORMAT = 1
 FOLDER = "control"
 _CORRUPT = "corrupt"
 _CHECKSUM_BYTES = 8
+_PAGE_BYTES = 4096
 
 
 class Databases:
@@ -29,19 +30,22 @@ class Databases:
         (self._folder / _CORRUPT).touch()
 
     def is_condemned(self) -> bool:
-        return (self._folder / _CORRUPT).exists()
+        """SQLite fills up a page that has been cut short with zeros, and skips its checksum."""
+        torn = any(path.stat().st_size % _PAGE_BYTES for path in self._folder.glob("*.db"))
+        return torn or (self._folder / _CORRUPT).exists()
 
     def discard(self) -> None:
         """Only while no process has a database open."""
         for path in self._folder.glob("*.db*"):
             path.unlink()
-        (self._folder / _CORRUPT).unlink()
+        (self._folder / _CORRUPT).unlink(missing_ok=True)
 
     def open(self, name: str) -> apsw.Connection:
         db = apsw.Connection(str(self._folder / f"{name}.db"))
         db.set_busy_timeout(10_000)
         found = db.pragma("user_version")
         if not found:
+            db.pragma("page_size", _PAGE_BYTES)
             db.reserve_bytes("main", _CHECKSUM_BYTES)
             db.execute("VACUUM")
             db.pragma("journal_mode", "wal")

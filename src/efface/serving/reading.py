@@ -24,6 +24,7 @@ from efface.tasks import attempt_all
 T = TypeVar("T")
 
 PREVIEW_S = 30.0
+SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
 
 
 class Reading(Front):
@@ -73,10 +74,10 @@ class Reading(Front):
             shards, unseen = list(answered), sum(top[-1][1] for top in answered.values() if len(top) == depth)
             if not shards:
                 raise Unavailable("no replica of this tenant may answer now")
-            # Among phrases that one record each supports, any will do.
-            if len(shards) == 1 or not best or best[-1][1] >= unseen or depth >= 64 * request.k:
-                return s.Suggestions([s.Suggestion(*pair) for pair in best], len(shards) < asked)
-            depth *= 4
+            proven = len(shards) == 1 or not best or best[-1][1] >= unseen
+            if proven or depth >= SUGGEST_DEPTH:
+                return s.Suggestions([s.Suggestion(*pair) for pair in best], len(shards) < asked or not proven)
+            depth = min(16 * depth, SUGGEST_DEPTH)
 
     async def _totals(self, key: bytes, tops: dict[int, list[tuple[str, int]]], depth: int) -> Counter[str]:
         """Exact counts of the phrases that any shard has named. A shard that fails is taken out of `tops`."""

@@ -1,6 +1,5 @@
 """One slice's autocomplete list. A phrase is here only while a living record supports it."""
 
-import heapq
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Sequence
 
@@ -64,7 +63,7 @@ class Phrases:
             if len(best) == count and best[-1] < (-self._bounds[at], block[0]):
                 break
             matches = block[bisect_left(block, low) : bisect_right(block, high)]
-            best = heapq.nsmallest(count, best + [(-self.counts[entry[1]], entry) for entry in matches])
+            best = sorted(best + [(-self.counts[entry[1]], entry) for entry in matches])[:count]
         return [(entry[1], -negated) for negated, entry in best]
 
     def listed(self) -> list[str]:

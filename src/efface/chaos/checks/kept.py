@@ -124,6 +124,15 @@ def summaries_come_back(facts: Facts) -> Iterator[str]:
     return _unsettled(facts, "get_artifact", [a for a, w in facts.artifacts.items() if w[0].item.get("recipe")])
 
 
+def _is_of_tenant(facts: Facts, item: str, text: str, tenant: str) -> bool:
+    """The cluster names its nightly summaries itself, so those are judged by the records that they quote."""
+    if item.startswith("nightly/"):
+        words = text.split()
+        return bool(words) and all(_is_of_tenant(facts, word.partition("v")[0], "", tenant) for word in words)
+    writes = facts.records.get(item) or facts.artifacts.get(item) or []
+    return bool(writes) and writes[0].call.tenant == tenant
+
+
 def only_written_data_is_served(facts: Facts, call: Call) -> Iterator[str]:
     """A damaged file, or another tenant's item, would show here."""
     if call.status != 200:
@@ -133,8 +142,7 @@ def only_written_data_is_served(facts: Facts, call: Call) -> Iterator[str]:
             yield f"nobody wrote this record: {call}"
     elif call.op.startswith("search"):
         for hit in _found(call.reply).hits:
-            writes = facts.records.get(hit.record) if hit.record else facts.artifacts.get(hit.artifact or "")
-            if not writes or writes[0].call.tenant != call.tenant:
+            if not _is_of_tenant(facts, hit.record or hit.artifact or "", hit.text, call.tenant):
                 yield f"{hit.record or hit.artifact} is not of this tenant: {call}"
             elif hit.record and not (hit.text in facts.texts and hit.text.startswith(hit.record)):
                 yield f"nobody wrote {hit.text!r} in {hit.record}: {call}"
