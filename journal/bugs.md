@@ -49,7 +49,7 @@
 | Odd text sent to a cluster | A phrase that goes on with U+10FFFF lay past the upper bound of its prefix | The bound is longer than any phrase | `test_the_best_phrases_are_those_of_a_plain_count` |
 | The same | A node's name could end in a line break, which `$` matches before | It is refused | `test_a_node_name_cannot_end_in_a_line_break` |
 | 6 machines: half of each node's stores were idle | With two nodes a zone, a node got only even or only odd shards | Shards are numbered so that each node's are spread over its stores | `test_a_nodes_replicas_are_spread_over_its_stores` |
-| 45 machines: 146 failovers in four minutes with no fault | Hundreds of artifact calls for one spread tenant all worked in every turn of the loop, so heartbeats were late. Their calls to other shards followed each new primary without end, and deposed it too | Four such calls of a tenant work at once and the rest wait 4 s or get 429; `Describe` takes a turn each; a call stops following failovers after 17 s | `test_only_a_few_artifact_calls_of_a_tenant_work_at_once`, `test_a_call_does_not_follow_failovers_for_ever` |
+| 45 machines: 146 attempts at failover in four minutes with no fault | Hundreds of artifact calls for one spread tenant all worked in every turn of the loop, so heartbeats were late. Their calls to other shards followed each new primary without end, and deposed it too | Four such calls of a tenant work at once and the rest wait 4 s or get 429; `Describe` takes a turn each; a call stops following failovers after 17 s | `test_only_a_few_artifact_calls_of_a_tenant_work_at_once`, `test_a_call_does_not_follow_failovers_for_ever` |
 | `efface bench`: search p99 of 135 to 600 ms in the window of the purge | The log process synced its checkpoint on its event loop, behind the purge's own syncs, and rounds waited for the next entry | A purge puts the checkpoint off, for at most two minutes or 4 MiB | none: it is a matter of time, and `efface bench` judges it |
 | 45 machines, a zone lost: one node was given about 40 of the 120 new replicas | Each shard looked for a spare from its own place in one list of nodes, so all that began in the lost zone ended on the node after it | Each shard has its own shuffle of the nodes | `test_the_spares_for_a_lost_zone_are_spread_over_the_other_nodes` |
 | `efface chaos`, seed 7105: a node never came back from a torn `log.db` | SQLite fills a short page with zeros and skips its checksum | A size that is no multiple of a page counts as corruption | `test_a_database_cut_short_is_fetched_again` |

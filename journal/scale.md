@@ -15,6 +15,8 @@ All had 16 dimensions and TLS. The first two used an earlier search path and fou
 | 45 | Load stage | **Stopped by us** in a storm of failovers, below. The summaries were then posted with two calls at a time for each large tenant |
 | 45 | 8,000 erasures and the largest tenant leaving | Valid: 534, 585 calm |
 | 45 | The same cluster: a zone destroyed, a backlog, a rebuild | **Failed**, below |
+| 45 | A new cluster with both fixes and no summaries: load stage, 864 calls in flight | **Failed** at a third of the data: callers got 429 until their 20 s of retries ran out. The cause was not found; one shard's limit on uncommitted bytes is the likeliest. It loaded with 504 in flight |
+| 45 | That cluster: a zone destroyed and a backlog, with no rebuild | **Not valid**: search p99 86 ms, `blocked` p99 3.1 s. `efface chaos` passed |
 
 The valid runs at 579 and 534 were of the same commit, before the fixes for the failovers and the spares. A small snapshot
 existed in both, so the archive had to sign too.
@@ -30,11 +32,12 @@ stayed at 0.2 million chunks a second, so something else, probably the 96 calls 
 
 The 45 machines took 200 million chunks in 160 s. Then 864 callers posted summaries, 20 of 200 parents in a call. Calls
 for small tenants ended and those for the largest piled up. Each took a step in every turn of one store's loop, so a turn
-outlasted the 2 s after which a backup takes over. There were 146 failovers in four minutes, and 8,900 summaries waiting
-became 500 since almost none were accepted.
+outlasted the 2 s after which a backup takes over. There were 146 attempts to take over in four minutes, and almost no
+summary was accepted.
 
-It went on for 90 s after the callers were stopped. Calls for parents on other shards followed every new term with no
-deadline, arrived at each new primary together, and deposed it: two nodes took one shard from each other 58 times.
+It went on for over 90 s after those callers were stopped. Calls for parents on other shards followed every new term with no
+deadline, arrived at each new primary together, and deposed it: two nodes made 58 of the attempts. (This
+is our reading of profiles and the code.)
 Comparing a slice after each failover made it worse, as every 100,000 marks cost a walk over all 4 million heads.
 
 Now four such calls of a tenant work at once, the calls between shards take a turn each, and no call follows failovers
@@ -63,7 +66,7 @@ when the cluster held 25,000 chunks.
 | --- | --- |
 | 135 | The lost nodes were being revoked (`evict_after_s` was 120) |
 | 330 | One node held 44 million chunks, where the mean was 20 million |
-| 490 | The backlog, 0.9 million jobs at its deepest, was done |
+| 490 | The backlog, 1.1 million jobs at its deepest, was done |
 | 510 | 366 erasures were still open, and the rebuild had done 10 of 120 shards. We stopped the run, so `efface bench` gave no figures |
 
 **Spares.** Each shard started at its own place in one list of nodes, so the third that started in the lost zone all
@@ -81,6 +84,18 @@ returned every kept record.
 
 **A rebuild is slow and cannot be cancelled.** It does four shards at a time whatever the cluster's size, which is 100
 minutes for 120 at this pace, and the cluster is not healthy meanwhile.
+
+## A zone lost again
+
+With the spares shuffled, the fullest node held 27 million chunks where the mean was 19 million, and the cluster was healthy
+195 s after the loss. This run was lighter: no summaries, no rebuild, and half the backlog. What is left:
+
+- **Balancing holds up erasures.** 400 erasures of one spread tenant waited over two minutes after all others, for new
+  replicas of its shards, which the balancer kept starting. A new holder must sign for every open erasure. The same tenant was
+  the one left open in the failed run. Starting no move while an old erasure is open should cure it, and was not built.
+- **`blocked` took 3.1 s at p99** and 72 ms at the median. That is the client's limit for connecting, so it probably
+  kept trying machines that were gone. Searches use the benchmark's own connections, which pass over such a node.
+- **Search p99 was 86 ms** in the worst 10 s, while 30 machines copied 120 replicas and three witnesses answered every round.
 
 ## Snapshots pass through one process
 
