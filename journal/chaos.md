@@ -91,3 +91,30 @@ Three and then five nodes went through 24 faults each: kills of one or all, paus
 
 A suggestion can be wrong without `partial`. On two shards with 8,000 phrases of count 3, the one phrase of count 4 was
 passed over at `k=1` in six tenants of eight.
+
+## Eight runs, at 05534b5
+
+Each had `--seconds 660`. They ran side by side on 32 cores, at a load average of about 150. None was repeated.
+
+| Seed | Nodes | Settings | Faults, without snapshots | Replies checked | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 7105 | 3 | TLS, outside worker | 130 | 1,921,303 | **a rebuild failed; a disk stayed full** |
+| 7201 | 3 | | 168 | 2,551,671 | **a rebuild failed** |
+| 7202 | 5 | | 201 | 2,374,066 | passed |
+| 7203 | 3 | no encryption, outside worker | 161 | 2,323,414 | passed |
+| 7204 | 5 | no encryption | 195 | 2,424,252 | passed |
+| 7205 | 5 | TLS, outside worker | 185 | 2,186,947 | passed |
+| 7206 | 3 | no encryption | 162 | 2,418,821 | passed |
+| 7207 | 3 | TLS, no encryption | 167 | 2,186,662 | passed |
+
+**The rebuilds (the product).** Both overlapped a node's absence past `evict_after_s`, and ended after 16 s with `n3 could
+not be rebuilt: shard 0 does not have all its replicas in sync` (n2 and shard 3 in 7105). The manual says that a shard waits.
+
+**The full disk (the harness).** `Disk.make_room` does not sync its unlink, and a `power_loss` 0.4 s later brought the
+filler back. n1 never started again, and a stuck run reads everything only once. That left n1's questions and all
+consistency proofs unanswered, 7 certificates unfetched and 7 erasures open that were 2 s old when last seen. On the other
+nodes every record was there, but 229 summaries were not, up to 267 s after an erasure. The outside worker was still
+handing in results, so a backlog is likely, and not proven. The run's five torn tails stopped no node.
+
+**The checker for nightly summaries** flags one that is empty or quotes a foreign or unknown record. It no longer flags a
+record's id in a hit's `artifact` field; a separate pass over these eight histories found none in 3.9 million such hits.
