@@ -55,3 +55,5 @@
 | `efface chaos`, seed 7105: a node never came back from a torn `log.db` | SQLite fills a short page with zeros and skips its checksum | A size that is no multiple of a page counts as corruption | `test_a_database_cut_short_is_fetched_again` |
 | Checking the docs by hand: suggest missed the best phrase across shards | It stopped asking at 128 times `k`, and did not say so | It asks for up to 16,384 of each shard, and is `partial` if that proves nothing | `test_the_best_suggestion_is_found_under_many_that_each_shard_ranks_higher` |
 | `efface chaos` took nightly summaries for another tenant's | The checker knew only artifacts that a client had posted | It judges them by the records that they quote | three recorded histories, judged again |
+| `efface chaos`, seeds 7105 and 7201: a rebuild failed when a node was revoked during it | The earlier fix, to fail at once with too few nodes, also hit a node that was about to rejoin | Only a rebuild that starts short of nodes fails at once; a running one waits two minutes | `test_a_rebuild_waits_for_a_node_that_is_revoked_meanwhile` |
+| `efface chaos`, seed 7105: a node's disk stayed full | The harness did not sync the removal of its filler, and a power loss brought it back | It syncs the folder | none |

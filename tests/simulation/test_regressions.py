@@ -5,6 +5,7 @@ import asyncio
 from efface.control.commands import ArchiveTrouble
 from efface.items import Kind
 from efface.net.rpc import Address
+from efface.snapshots.loading import LOAD_S
 from efface.storage.cipher import Cipher
 from efface.storage.shelf import Shelf
 from efface.tasks import attempt, insist
@@ -147,6 +148,19 @@ async def test_a_rebuild_fails_at_once_when_too_few_nodes_are_left(clients):
     started = await clients.read("rebuild", id=snapshot.id)
     await asyncio.sleep(5)
     assert (await clients.read("get_operation", id=started.operation)).state == "failed"
+
+
+@scenario(evict_after_s=5.0)
+async def test_a_rebuild_waits_for_a_node_that_is_revoked_meanwhile(clients):
+    await write(clients)
+    snapshot = await clients.read("create_snapshot")
+    await asyncio.sleep(5)
+    async with Faults(clients).down(clients.world.machines["n3"]):
+        started = await insist(lambda: clients.read("rebuild", id=snapshot.id))
+        await asyncio.sleep(20)
+        assert clients.world.etcd.state.nodes["n3"].revoked_at
+    await asyncio.sleep(LOAD_S)  # a call to the dead node has to time out first
+    assert (await clients.read("get_operation", id=started.operation)).state == "done"
 
 
 @scenario(nodes=5)

@@ -70,6 +70,7 @@ class Disk:
 
     def make_room(self) -> None:
         (self.folder / "filler").unlink()
+        run("sync", self.folder)  # or a power loss would bring the filler back for good
 
     def empty(self) -> None:
         shutil.rmtree(self.data)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from efface.control import commands as c
 from efface.control import ranges
 from efface.control.model import Dealing, Node, Obsolete, Shard, Tenant, Token, majority
-from efface.control.placement import first_placement
+from efface.control.placement import REPLICAS, first_placement
 from efface.control.snapshots import CUSTODIAN, Snapshots
 
 FOUNDING_TOKEN = "admin"
@@ -135,6 +135,10 @@ class ClusterState(Struct):
                 self._stopping(command.node)
             case c.Restored():
                 self._restored(command)
+            case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
+                self.snapshots.apply(command)
+                if any(len(shard.wanted) < REPLICAS for shard in self.shards):
+                    self.snapshots.apply(c.EndRebuild(command.id, "too few nodes are left to spare a replica"))
             case _ if isinstance(command, c.SnapshotCommand):
                 self.snapshots.apply(command)
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):

@@ -20,6 +20,7 @@ from efface.tasks import attempt, now_s, together
 LOAD_S = 60.0
 PROBE_S = 2.0
 STUCK_S = 600.0
+REJOIN_S = 120.0  # for a node that was revoked meanwhile, and whose place no other can take
 PAUSE_S = 0.2
 
 
@@ -47,7 +48,7 @@ class Loader:
         await self._mirror.propose(c.EndRebuild(operation, ""))
 
     async def _rebuild_replica(self, shard: int, node: str) -> None:
-        deadline_s = now_s() + STUCK_S
+        began_s = now_s()
         while node in self._state.shards[shard].wanted:
             try:
                 await self._refill(shard, node)
@@ -55,7 +56,8 @@ class Loader:
             except ArchiveError:
                 raise
             except Unavailable as failure:
-                if now_s() > deadline_s or len(self._state.shards[shard].wanted) < REPLICAS:
+                short = len(self._state.shards[shard].wanted) < REPLICAS
+                if now_s() > began_s + (REJOIN_S if short else STUCK_S):
                     raise ArchiveError(f"{node} could not be rebuilt: {failure}") from failure
                 await asyncio.sleep(PAUSE_S)
         await self._mirror.wait_until(

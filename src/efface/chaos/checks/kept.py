@@ -142,7 +142,8 @@ def only_written_data_is_served(facts: Facts, call: Call) -> Iterator[str]:
             yield f"nobody wrote this record: {call}"
     elif call.op.startswith("search"):
         for hit in _found(call.reply).hits:
-            if not _is_of_tenant(facts, hit.record or hit.artifact or "", hit.text, call.tenant):
+            named = hit.record in facts.records if hit.record else hit.artifact not in facts.records
+            if not (named and _is_of_tenant(facts, hit.record or hit.artifact or "", hit.text, call.tenant)):
                 yield f"{hit.record or hit.artifact} is not of this tenant: {call}"
             elif hit.record and not (hit.text in facts.texts and hit.text.startswith(hit.record)):
                 yield f"nobody wrote {hit.text!r} in {hit.record}: {call}"
