@@ -118,3 +118,21 @@ handing in results, so a backlog is likely, and not proven. The run's five torn 
 
 **The checker for nightly summaries** flags one that is empty or quotes a foreign or unknown record. It no longer flags a
 record's id in a hit's `artifact` field; a separate pass over these eight histories found none in 3.9 million such hits.
+
+## Five runs, at 9b7258c
+
+They follow the fixes of 2fa09fe. Each had `--seconds 270`, side by side at a load average of about 80. None was repeated.
+
+| Seed | Nodes | Settings | Faults, without snapshots | Rebuilds | Replies checked | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7105 | 3 | TLS, outside worker | 68 | 2 | 697,720 | passed |
+| 7201 | 3 | | 71 | 2 | 819,107 | passed |
+| 7301 | 5 | no encryption | 74 | 1 | 829,068 | passed |
+| 7302 | 3 | only `rebuild`, `away`, `cut_off_past_eviction` | 13 | 0 | 756,044 | passed |
+| 7303 | 3 | the same, and `snapshot` | 14 | 5 | 785,184 | passed |
+
+Only 7303 tests the rebuild's fix: two rebuilds overlapped `cut_off_past_eviction`, and each was done after 34 s. None
+overlapped `away`. Seeds 7105 and 7201 had failed 346 s and 620 s in, which these runs do not reach. Without `snapshot`,
+`--fault rebuild` does nothing and the run still passes, as 7302 did. No run tested the fix of `full_disk`.
+
+2fa09fe weakens no check. A hit's `record` must be a written record, and its `artifact` must not be one.
