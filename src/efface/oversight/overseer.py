@@ -125,7 +125,8 @@ class Overseer:
         present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
         wants = balance.move_replicas(state, present, weights) or balance.even_primaries(state, set(present))
         commands: list[c.Command] = [*wants, *balance.spread_tenants(state, survey, self._env.settings)]
-        if not commands:
+        # A node that has just started may still count as away, and is then yet to be given its share.
+        if not commands and len(present) == len(plan.staying(state, ())):
             health.balanced_at = position
         if (
             avoided := balance.shards_to_avoid(weights)
