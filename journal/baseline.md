@@ -23,7 +23,9 @@ AMD EPYC cores. Three runs each, alternating with commit `e71cff3`, which had th
 median latency ([search-path.md](search-path.md), [control-log.md](control-log.md)) and in the slowest writes
 ([purge-batching.md](purge-batching.md)).
 
-The bad window was the purge. The first guess was that purging starved the serving processes of CPU. A timer in every
-process showed that they never stalled, and that the log process did, for 100 ms and more, in the fsync of its checkpoint.
-Searches waited because a status request had announced a position that the stalled process had yet to deliver. A purge now
-puts the checkpoint off. [docs/performance.md](../docs/performance.md) has the figures since.
+The bad window is probably the purge's. In a local run, a timer showed the log process stalling for about 100 ms in the
+fsync of its checkpoint during the purge, and a round that needs the next entry would wait as long. No round was seen to
+wait for that reason. A purge now puts the checkpoint off, and the next local runs had a worst window of 16 to 27 ms.
+
+That was not the whole cause: on a machine like the one above, five of six runs still broke the limit afterwards.
+[docs/performance.md](../docs/performance.md) has them.

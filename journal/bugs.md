@@ -50,7 +50,7 @@
 | The same | A node's name could end in a line break, which `$` matches before | It is refused | `test_a_node_name_cannot_end_in_a_line_break` |
 | 6 machines: half of each node's stores were idle | With two nodes a zone, a node got only even or only odd shards | Shards are numbered so that each node's are spread over its stores | `test_a_nodes_replicas_are_spread_over_its_stores` |
 | 45 machines: 146 attempts at failover in four minutes with no fault | Hundreds of artifact calls for one spread tenant all worked in every turn of the loop, so heartbeats were late. Their calls to other shards followed each new primary without end, and deposed it too | Four such calls of a tenant work at once and the rest wait 4 s or get 429; `Describe` takes a turn each; a call stops following failovers after 17 s | `test_only_a_few_artifact_calls_of_a_tenant_work_at_once`, `test_a_call_does_not_follow_failovers_for_ever` |
-| `efface bench`: search p99 of 135 to 600 ms in the window of the purge | The log process synced its checkpoint on its event loop, behind the purge's own syncs, and rounds waited for the next entry | A purge puts the checkpoint off, for at most two minutes or 4 MiB | none: it is a matter of time, and `efface bench` judges it |
+| `efface bench`: search p99 of 135 to 600 ms in the window of the purge | The log process synced its checkpoint on its event loop, behind the purge's own syncs. At most part of the cause: slower machines still miss the limit | A purge puts the checkpoint off, for at most two minutes or 4 MiB | none: it is a matter of time, and `efface bench` judges it |
 | 45 machines, a zone lost: one node was given about 40 of the 120 new replicas | Each shard looked for a spare from its own place in one list of nodes, so all that began in the lost zone ended on the node after it | Each shard has its own shuffle of the nodes | `test_the_spares_for_a_lost_zone_are_spread_over_the_other_nodes` |
 | `efface chaos`, seed 7105: a node never came back from a torn `log.db` | SQLite fills a short page with zeros and skips its checksum | A size that is no multiple of a page counts as corruption | `test_a_database_cut_short_is_fetched_again` |
 | Checking the docs by hand: suggest missed the best phrase across shards | It stopped asking at 128 times `k`, and did not say so | It asks for up to 16,384 of each shard, and is `partial` if that proves nothing | `test_the_best_suggestion_is_found_under_many_that_each_shard_ranks_higher` |
