@@ -7,7 +7,7 @@ from typing import Any
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
-_kernel = runpy.run_path(str(Path(__file__).parent / "src/efface/index/native/build.py"))
+_kernel = runpy.run_path(str(Path(__file__).parent / "src/efface/engine/native/build.py"))
 
 
 class KernelHook(BuildHookInterface):

@@ -20,11 +20,11 @@ import numpy as np
 import uvloop
 
 from efface.api.schemas import Chunk, Record, Target
+from efface.base.errors import Unavailable
 from efface.bench import meters
 from efface.bench.people import people_starts, subject_id
 from efface.bench.workload import Workload, tenant_name
 from efface.client import AsyncClient
-from efface.errors import Unavailable
 
 TENANT = tenant_name(0)
 NEIGHBOUR = "neighbour"

@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from efface.items import Head, Item, Kind
-from efface.shard.catalog import Catalog
-from efface.shard.link import Link
+from efface.base.items import Head, Item, Kind
+from efface.engine.catalog import Catalog
 from efface.shard.replica import Replica
+from efface.shard.replication.follower import Link
 
 TENANT = bytes(16)
 FIRST = 1 << 32

@@ -8,11 +8,11 @@ from types import SimpleNamespace
 
 import msgspec
 
-from efface.config.settings import Settings
-from efface.control import commands as c
-from efface.control.state import ClusterState
-from efface.oversight import balance, health, load, plan
-from tests.oversight.model import apply, founded, join, member, settle
+from efface.base.config.settings import Settings
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
+from efface.placement import balance, health, load, plan
+from tests.placement.model import apply, founded, join, member, settle
 
 TENANTS = 50_000
 

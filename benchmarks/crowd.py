@@ -9,11 +9,11 @@ from pathlib import Path
 import click
 import numpy as np
 
+from efface.base.errors import Unavailable
 from efface.bench.crew import each
 from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK, Workload
 from efface.bench.writes import as_requests
 from efface.client import AsyncClient
-from efface.errors import Unavailable
 from efface.node.local import LocalCluster
 
 PROCESSES = 4

@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from efface.etcd import filler
+from efface.cluster.etcd import filler
 from efface.node.ports import reserve_block
 from tests.etcd.rig import Rig
 

@@ -14,8 +14,8 @@ from pathlib import Path
 
 import uvloop
 
-from efface.config.layout import loopback_addresses
-from efface.etcd import client, process
+from efface.base.config.layout import loopback_addresses
+from efface.cluster.etcd import client, process
 from tests.etcd.rig import Node, Rig, eventually
 
 TRIALS = 10

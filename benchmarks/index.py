@@ -16,11 +16,11 @@ from typing import TypeVar
 import click
 import numpy as np
 
+from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.bench.workload import CHUNKS_PER_RECORD, Records, Workload, record_id
-from efface.index.arena import create_arena
-from efface.index.reader import IndexReader, Query, Work
-from efface.index.writer import IndexHeap, SliceIndex
-from efface.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
+from efface.engine.index.arena import create_arena
+from efface.engine.index.reader import IndexReader, Query, Work
+from efface.engine.index.writer import IndexHeap, SliceIndex
 
 T = TypeVar("T")
 DETAIL = encode_detail(RecordDetail(["person"], [], b"{}"))

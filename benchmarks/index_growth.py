@@ -14,9 +14,9 @@ import numpy as np
 from index import at_once, digest, entries, spent_s, timing, work_since
 
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
-from efface.index.arena import create_arena
-from efface.index.reader import IndexReader, Query
-from efface.index.writer import IndexHeap
+from efface.engine.index.arena import create_arena
+from efface.engine.index.reader import IndexReader, Query
+from efface.engine.index.writer import IndexHeap
 
 SLICES = [(0, digest(0))]
 QUERIES, JUDGED, K = 2000, 300, 10

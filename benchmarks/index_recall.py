@@ -13,11 +13,11 @@ from typing import TypeVar
 
 import numpy as np
 
+from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.bench.workload import Workload
-from efface.index.arena import create_arena
-from efface.index.reader import IndexReader, Query
-from efface.index.writer import IndexHeap
-from efface.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
+from efface.engine.index.arena import create_arena
+from efface.engine.index.reader import IndexReader, Query
+from efface.engine.index.writer import IndexHeap
 
 T = TypeVar("T")
 ROWS, QUERIES = 130_000, 500

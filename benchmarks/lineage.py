@@ -12,8 +12,8 @@ from typing import Any
 
 import numpy as np
 
-from efface.lineage.ancestry import Ancestry
-from efface.lineage.encoding import Numbers, decode, encode
+from efface.engine.lineage.ancestry import Ancestry
+from efface.engine.lineage.encoding import Numbers, decode, encode
 
 FIRST = 3 << 32
 

@@ -12,11 +12,11 @@ from pathlib import Path
 
 import uvloop
 
-from efface.config.layout import init_cluster, loopback_addresses
-from efface.config.settings import NodeConfig
-from efface.errors import Unavailable
-from efface.net.rpc import Address, Call
-from efface.net.tcp import open_network
+from efface.base.config.layout import init_cluster, loopback_addresses
+from efface.base.config.settings import NodeConfig
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address, Call
+from efface.base.net.tcp import open_network
 
 CALLS = 16_000
 

@@ -20,18 +20,18 @@ import click
 import psutil
 from msgspec.structs import replace
 
+from efface.base.disk import RealDisk
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload, record_id
-from efface.index.arena import create_arena
-from efface.index.writer import IndexHeap
-from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
-from efface.lineage.encoding import encode, union
-from efface.shard.door import Door
-from efface.shard.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.shard.purge import purge
-from efface.shard.slice import STEP_ITEMS, Fittings, Slice
-from efface.storage.cipher import Cipher
-from efface.storage.disk import RealDisk
+from efface.engine.door import Door
+from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
+from efface.engine.index.arena import create_arena
+from efface.engine.index.writer import IndexHeap
+from efface.engine.lineage.encoding import encode, union
+from efface.engine.purge import purge
+from efface.engine.slice import STEP_ITEMS, Fittings, Slice
+from efface.engine.storage.cipher import Cipher
 
 FIRST = 1 << 32
 ERASED_RECORDS = 100_000

@@ -16,13 +16,13 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from efface.config.layout import Credentials
-from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
-from efface.lineage.encoding import encode
+from efface.base.config.layout import Credentials
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
+from efface.bundle.stores.folder import FolderStore
+from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
 from efface.snapshots.archive import Archive, Site, for_each
 from efface.snapshots.bundle import SliceName
-from efface.snapshots.folder import FolderStore
 from efface.snapshots.section import Section, Ticket
 
 RECORDS_A_PERSON = 12

@@ -17,13 +17,13 @@ from typing import TypeVar
 
 import uvloop
 
-from efface.items import Body, Chunk, Head, Item, Kind
-from efface.lineage.encoding import encode
-from efface.storage.cipher import Cipher
-from efface.storage.disk import RealDisk
-from efface.storage.inspect import inspect
-from efface.storage.reader import ChunkReader
-from efface.storage.shelf import Shelf
+from efface.base.disk import RealDisk
+from efface.base.items import Body, Chunk, Head, Item, Kind
+from efface.engine.lineage.encoding import encode
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.inspect import inspect
+from efface.engine.storage.reader import ChunkReader
+from efface.engine.storage.segment_store import Shelf
 
 T = TypeVar("T")
 FIRST = 1 << 32

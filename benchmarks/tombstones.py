@@ -17,13 +17,13 @@ import psutil
 import uvloop
 
 from efface.api.schemas import NewNode
+from efface.base.errors import Unavailable
 from efface.bench import loading
 from efface.bench.crew import Crew, each
 from efface.bench.plan import Plan
 from efface.bench.workload import Workload, tenant_name
 from efface.bench.writes import as_requests
 from efface.client import AsyncClient
-from efface.errors import Unavailable
 from efface.node.local import LocalCluster
 
 TARGETS_A_CALL = 10_000

@@ -18,13 +18,13 @@ import click
 import uvloop
 
 from efface.api.schemas import Chunk, Record
+from efface.base.errors import Unavailable
 from efface.bench import meters
 from efface.bench.crew import Crew, each
 from efface.bench.plan import Clock
 from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK
 from efface.client import AsyncClient
-from efface.errors import Unavailable
-from efface.jobs.recipes import embed
+from efface.shard.jobs.recipes import embed
 
 DIM = 16
 TENANTS = 240

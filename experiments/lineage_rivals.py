@@ -1,4 +1,4 @@
-"""The encodings and reverse indexes that lost to efface.lineage; see journal/lineage-encoding.md.
+"""The encodings and reverse indexes that lost to efface.engine.lineage; see journal/lineage-encoding.md.
 
 pip install pyroaring; python -m experiments.lineage_rivals [RECORDS ...]
 """
@@ -11,8 +11,8 @@ import numpy as np
 from pyroaring import BitMap64
 
 from benchmarks.lineage import measure_ancestry, measure_encoding, sizes, summaries
-from efface.lineage.ancestry import Ancestry
-from efface.lineage.encoding import Numbers, decode, encode
+from efface.engine.lineage.ancestry import Ancestry
+from efface.engine.lineage.encoding import Numbers, decode, encode
 
 SHIFTS = np.arange(0, 64, 7, dtype=np.uint64)
 

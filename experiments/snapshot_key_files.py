@@ -10,8 +10,8 @@ import time
 import msgspec
 import numpy as np
 
-from efface.snapshots.keytree import KEY_BYTES, KeyTree
-from efface.snapshots.sealing import new_key, seal
+from efface.bundle.sealing import new_key, seal
+from efface.snapshots.format.keytree import KEY_BYTES, KeyTree
 
 FILES, ROWS = 122, 8192
 

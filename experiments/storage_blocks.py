@@ -11,11 +11,11 @@ from pathlib import Path
 from unittest.mock import patch
 
 from benchmarks.storage import make_records
-from efface.items import Item
-from efface.storage import frames, reader
-from efface.storage.cipher import Cipher
-from efface.storage.disk import RealDisk
-from efface.storage.shelf import Shelf
+from efface.base.disk import RealDisk
+from efface.base.items import Item
+from efface.engine.storage import frames, reader
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.segment_store import Shelf
 
 BLOCK_BYTES = {"a chunk": 500, "2 KiB": 2048, "4 KiB": 4096, "the record": 8192}
 

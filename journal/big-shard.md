@@ -87,7 +87,7 @@ took 445 s from the start of the new node, and 590 s of CPU on both. A copy does
 
 The metric counted the ancestry, the number table and the encoded sources: 7.4 bytes a chunk in memory and 1.5 on disk.
 It left out the number and the subject digests in each head, the index by subject, and the items that stand for another
-shard's records. `shard/footprint.py` now counts them, and a test holds it against `tracemalloc` and the shelf.
+shard's records. `engine/footprint.py` now counts them, and a test holds it against `tracemalloc` and the shelf.
 
 Memory was 27 bytes a chunk against a budget of 12, after sharing one digest object among a person's records. 20 of the 27
 were there with no summary at all: Python integers, lists and pointers. [catalog.md](catalog.md) has what replaced them.

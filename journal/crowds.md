@@ -11,7 +11,7 @@ record had the same chance.
 
 ## What was built
 
-`shard/turns.py` lets a write begin only while under 8 MiB are uncommitted and about four large calls are at work. The rest
+`shard/replication/turns.py` lets a write begin only while under 8 MiB are uncommitted and about four large calls are at work. The rest
 wait, for 7 s at most. Tenants alternate, and each one's calls keep their order.
 
 Order alone cannot save a caller: 864 calls at 30 a second take 29 s. So the client goes on with a write that gets 429,

@@ -57,7 +57,7 @@ check: it stops whichever member is starting, and that may be the sound one.
 | 1, 50 ms | 3.3% | 4.4 ms |
 | 2, 100 ms | 3.4% | 4.4 ms |
 
-These were single runs with the constants in `etcd/process.py` changed. We expected heartbeats to be most of it, but
+These were single runs with the constants in `cluster/etcd/process.py` changed. We expected heartbeats to be most of it, but
 halving them saves a sixth. One thread is cheapest; we keep two so that decoding a large entry cannot hold up a
 heartbeat (a precaution: we did not see it happen). Stamps, polls and the follower add 1.3% in Python.
 

@@ -20,7 +20,7 @@ Only the last was built. The others fail on a case that we must survive, so ther
 ## The stamp
 
 It rises every 200 ms, and at start and stop. It is fsynced before memory or any peer sees it, so a power cut cannot
-make a current disk look old. The verdict is a pure function in `etcd/verdict.py`, tested as a table.
+make a current disk look old. The verdict is a pure function in `cluster/etcd/verdict.py`, tested as a table.
 
 The file is written in place, two slots in turn. Writing a new file and renaming it would stop the stamp on a full
 disk. The file is made only once: a folder that is emptied under a running node must not get a fresh stamp.

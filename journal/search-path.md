@@ -24,7 +24,7 @@ Serving CPU in µs a search, before → after. "Before" is the first design in e
 The fifth step was for latency: p50 had been three beats, because a sleep cut the next batch in half. It is now about 4.5 ms,
 against 2.6 before any of this. A 1 ms beat gave 2.6 ms, and half of the saving (100 → 92).
 
-- **Beats** (`api/pacing.py`, since changed as below) began when three replies leave at once, and end 20 ms after the last such time. At 100 and 500
+- **Beats** (`server/http/pacing.py`, since changed as below) began when three replies leave at once, and end 20 ms after the last such time. At 100 and 500
   searches/s a process the new path is no cheaper (370 → 428, 257 → 271). At 1,500 it is (147 → 120).
   They cost every hop through a busy serving process up to 2 ms, a write's and an erasure's too, and they slow a few clients that each
   wait for a reply before they ask again.
@@ -92,7 +92,7 @@ That gave 137 → 106 µs for the whole request, and 59 → 52 for a vector sear
 
 ## Tenants on several nodes
 
-The first design made a call, two Tasks and an `asyncio.wait` for each shard. `serving/scatter.py` makes one call for each node, on
+The first design made a call, two Tasks and an `asyncio.wait` for each shard. `server/scatter.py` makes one call for each node, on
 callbacks, and a node that holds all the shards returns finished bytes. Five nodes, one tenant on ten small shards, µs a search
 over all nodes:
 

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from efface.errors import Unavailable
-from efface.tasks import attempt, together
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt, together
 
 
 async def fail_when(moment):

@@ -23,7 +23,7 @@ from threading import Lock
 from unittest import mock
 
 from efface import AsyncClient, Client
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
 from efface.node.local import LocalCluster
 
 HERE = Path(__file__).parent

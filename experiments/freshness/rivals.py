@@ -5,17 +5,17 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from efface.control import commands as c
-from efface.control.log import Log
-from efface.control.mirror import Mirror
-from efface.control.store import Tip
+from efface.base.net.rpc import ANY, Address, Call
+from efface.base.tasks import attempt_all, every, together
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.log import Log
+from efface.cluster.control.store import Tip
 from efface.gate import rounds
 from efface.gate.rounds import Callback, Rounds, _Round
 from efface.gate.witness import Announcer
-from efface.net.rpc import ANY, Address, Call
-from efface.serving import service
-from efface.serving.front import Front
-from efface.tasks import attempt_all, every, together
+from efface.server import service
+from efface.server.front import Front
 
 LEDGER_S = 3.0
 LEASE_S = 1.0

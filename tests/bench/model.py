@@ -7,7 +7,7 @@ from collections import defaultdict
 import numpy as np
 
 from efface.api import schemas as s
-from efface.errors import Refused
+from efface.base.errors import Refused
 from tests.proof.issuer import Issuer
 
 MISSING = Refused(404, "not_found", "no such item")

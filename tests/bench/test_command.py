@@ -11,9 +11,9 @@ import pytest
 from click.testing import CliRunner
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from efface.api import http
 from efface.bench.results import Fault
 from efface.cli.bench import bench
+from efface.server.http import server as http
 from tests.bench.model import Model
 
 SMALL = ["--chunks", 12000, "--tenants", 4, "--dim", 16, "--erasures", 24, "--rate", 100, "--write-rate", 400]

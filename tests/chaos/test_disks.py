@@ -4,10 +4,10 @@ import random
 
 import pytest
 
+from efface.base.config import layout, settings
 from efface.chaos.disks import Disk
 from efface.chaos.history import STAMP_LOST
-from efface.config import layout, settings
-from efface.etcd.notes import SLOT_BYTES, Notebook, memory_path, notes_path
+from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, memory_path, notes_path
 
 
 @pytest.mark.parametrize(("offset", "lost"), [(12, True), (SLOT_BYTES + 12, False), (SLOT_BYTES // 2, False)])

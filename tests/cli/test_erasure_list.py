@@ -4,8 +4,8 @@ import io
 
 import pytest
 
-from efface.cli.erasure_list import read_list
-from efface.cli.sheet import BadFile
+from efface.importing.erasure_list import read_list
+from efface.importing.sheet import BadFile
 
 KNOWN = {"ada", "ben", "Doe, Jo", " padded", "padded"}
 

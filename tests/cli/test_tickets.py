@@ -8,9 +8,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.cli.sheet import BadFile
-from efface.cli.tickets import Layout, read_csv, read_json_lines, split_text
 from efface.client import Chunk, Record
+from efface.importing.sheet import BadFile
+from efface.importing.tickets import Layout, read_csv, read_json_lines, split_text
 
 LAYOUT = Layout("id", ("subjects",), ("text",), (), (), None, None, 1000)
 

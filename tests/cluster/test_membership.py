@@ -7,8 +7,8 @@ import pytest
 from click.testing import CliRunner
 
 from efface import Client
+from efface.base.config import layout
 from efface.cli.main import main
-from efface.config import layout
 from efface.node.local import LocalCluster
 from tests.cluster.traffic import Traffic, wait_for
 

@@ -14,14 +14,14 @@ from click.testing import CliRunner
 
 from efface import Client
 from efface.api.schemas import Target
+from efface.base.disk import RealDisk
 from efface.cli.main import main
-from efface.keys.keeper import Share
-from efface.keys.vault import combine
+from efface.cluster.keys.keeper import Share
+from efface.cluster.keys.vault import combine
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.errors import Unreadable
+from efface.engine.storage.segment_store import Shelf
 from efface.node.local import LocalCluster
-from efface.storage.cipher import Cipher
-from efface.storage.disk import RealDisk
-from efface.storage.errors import Unreadable
-from efface.storage.shelf import Shelf
 
 PATIENCE_S = 120
 

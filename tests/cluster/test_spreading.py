@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from efface import Client
-from efface.errors import Refused
+from efface.base.errors import Refused
 from efface.node.local import LocalCluster
 from tests.cluster.traffic import Traffic, record, wait_for
 from tests.snapshots.test_restore import restored

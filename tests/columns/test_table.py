@@ -6,8 +6,8 @@ from array import array
 import pytest
 from msgspec.structs import fields, replace
 
-from efface.columns.table import Table
-from efface.items import Head, Kind
+from efface.base.items import Head, Kind
+from efface.engine.native.columns.table import Table
 
 WORD = (1 << 64) - 1
 

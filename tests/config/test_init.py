@@ -11,9 +11,9 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from efface.base.config.layout import add_node, init_cluster, loopback_addresses
+from efface.base.config.settings import ConfigError, load
 from efface.cli.main import main
-from efface.config.layout import add_node, init_cluster, loopback_addresses
-from efface.config.settings import ConfigError, load
 
 THREE = loopback_addresses(7700, 3)
 

@@ -4,7 +4,7 @@ import uuid
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.api.live import PATIENCE_S, Caller
+from tests.http.live import PATIENCE_S, Caller
 
 QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic"]
 

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
 from efface.shard import routing
 
 

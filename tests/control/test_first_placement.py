@@ -2,8 +2,8 @@ from collections import Counter
 
 import pytest
 
-from efface.config.settings import Member
-from efface.control.placement import first_placement, spare_order
+from efface.base.config.settings import Member
+from efface.cluster.control.placement import first_placement, spare_order
 
 
 @pytest.mark.parametrize(("nodes", "shards"), [(6, 16), (12, 32), (45, 120), (48, 120)])

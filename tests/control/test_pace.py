@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from efface.control.board import Board
-from efface.control.pace import LEAST_SHARE, Pace
+from efface.base.counters import Board
+from efface.base.pace import LEAST_SHARE, Pace
 from efface.node.context import BOARD_BYTES
 from tests.simulation.loop import VirtualLoop
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from efface.config.settings import Member
-from efface.control import commands as c
-from efface.control.state import ClusterState
+from efface.base.config.settings import Member
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
 from efface.proof.receipt import Receipt
 
 NODES = ("n1", "n2", "n3")

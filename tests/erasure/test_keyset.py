@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from efface.erasure.keyset import KeySet
+from efface.engine.keyset import KeySet
 
 
 @pytest.mark.parametrize("count", [0, 1, 50_000])

@@ -9,19 +9,19 @@ import signal
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from efface.config import pki
-from efface.config.layout import add_node, init_cluster
-from efface.config.settings import NodeConfig
-from efface.control.store import Tip
-from efface.errors import Unavailable
-from efface.etcd.calls import DiskRecovered, SetControl
-from efface.etcd.client import EtcdStore
-from efface.etcd.gateway import Gateway
-from efface.etcd.member import EtcdMember
-from efface.etcd.notes import memory_path
-from efface.etcd.roster import Registrar, Status, client_url
-from efface.net.rpc import Address
-from efface.net.tcp import open_network
+from efface.base.config import pki
+from efface.base.config.layout import add_node, init_cluster
+from efface.base.config.settings import NodeConfig
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.net.tcp import open_network
+from efface.cluster.control.store import Tip
+from efface.cluster.etcd.calls import DiskRecovered, SetControl
+from efface.cluster.etcd.client import EtcdStore
+from efface.cluster.etcd.gateway import Gateway
+from efface.cluster.etcd.member import EtcdMember
+from efface.cluster.etcd.notes import memory_path
+from efface.cluster.etcd.roster import Registrar, Status, client_url
 
 PATIENCE_S = 120
 

@@ -2,8 +2,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from efface.etcd import binary
-from efface.etcd.binary import NoEtcd, find_etcd
+from efface.cluster.etcd import binary
+from efface.cluster.etcd.binary import NoEtcd, find_etcd
 
 
 def fake_etcd(path, says):

@@ -6,8 +6,8 @@ import signal
 import sys
 from pathlib import Path
 
-from efface.etcd.calls import SetControl
-from efface.etcd.notes import read_notes
+from efface.cluster.etcd.calls import SetControl
+from efface.cluster.etcd.notes import read_notes
 from tests.etcd.rig import eventually
 
 
@@ -76,10 +76,10 @@ async def test_a_lost_node_is_replaced_and_wipes_its_member_when_it_returns(thre
 SUPERVISOR = """
 import asyncio, sys
 from pathlib import Path
-from efface.config.settings import load
-from efface.etcd.member import EtcdMember
-from efface.net.rpc import Address
-from efface.net.tcp import open_network
+from efface.base.config.settings import load
+from efface.cluster.etcd.member import EtcdMember
+from efface.base.net.rpc import Address
+from efface.base.net.tcp import open_network
 
 async def main():
     config = load(Path(sys.argv[1]))

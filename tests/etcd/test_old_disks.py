@@ -6,12 +6,12 @@ import signal
 
 import pytest
 
-from efface.etcd import process, upkeep
-from efface.etcd.calls import DiskRecovered
-from efface.etcd.member import DiskWentBack
-from efface.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
-from efface.etcd.process import Folder
-from efface.etcd.roster import Registrar
+from efface.cluster.etcd import process, upkeep
+from efface.cluster.etcd.calls import DiskRecovered
+from efface.cluster.etcd.member import DiskWentBack
+from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
+from efface.cluster.etcd.process import Folder
+from efface.cluster.etcd.roster import Registrar
 from tests.etcd.rig import PATIENCE_S, eventually
 
 

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from efface import Client
-from efface.etcd.binary import find_etcd, plain_environment
+from efface.cluster.etcd.binary import find_etcd, plain_environment
 from efface.node.local import LocalCluster
 from efface.node.ports import reserve_block
 from tests.snapshots.living import QUICK, erase, ticket

@@ -2,12 +2,12 @@
 
 import pytest
 
-from efface.control.store import Tip
-from efface.etcd.calls import ControlSet, Recollection
-from efface.etcd.keys import Damaged, pack, unpack
-from efface.etcd.process import Ending, diagnose
-from efface.etcd.roster import Enrolled, next_removal
-from efface.etcd.verdict import Verdict, judge, judge_alone
+from efface.cluster.control.store import Tip
+from efface.cluster.etcd.calls import ControlSet, Recollection
+from efface.cluster.etcd.keys import Damaged, pack, unpack
+from efface.cluster.etcd.process import Ending, diagnose
+from efface.cluster.etcd.roster import Enrolled, next_removal
+from efface.cluster.etcd.verdict import Verdict, judge, judge_alone
 
 FIRST, CURRENT, OLD, UNDECIDED = Verdict.FIRST_START, Verdict.CURRENT, Verdict.OLD, Verdict.UNDECIDED
 

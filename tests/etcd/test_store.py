@@ -7,14 +7,14 @@ import ssl
 
 import pytest
 
-from efface.config import pki
-from efface.control.store import Tip
-from efface.errors import Unavailable
-from efface.etcd import process, upkeep
-from efface.etcd.calls import SetControl
-from efface.etcd.filler import BYTES_A_FILLER
-from efface.etcd.gateway import Gateway
-from efface.etcd.roster import Registrar
+from efface.base.config import pki
+from efface.base.errors import Unavailable
+from efface.cluster.control.store import Tip
+from efface.cluster.etcd import process, upkeep
+from efface.cluster.etcd.calls import SetControl
+from efface.cluster.etcd.filler import BYTES_A_FILLER
+from efface.cluster.etcd.gateway import Gateway
+from efface.cluster.etcd.roster import Registrar
 from tests.etcd.rig import PATIENCE_S, eventually
 
 EMPTY = Tip(0, b"")

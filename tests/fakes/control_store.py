@@ -4,8 +4,8 @@ import asyncio
 import random
 from collections.abc import Callable
 
-from efface.control.store import Tip
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
+from efface.cluster.control.store import Tip
 
 TIMEOUT_S = 3.0
 POLL_S = 1.0

@@ -8,7 +8,7 @@ from copy import deepcopy
 from typing import TypeVar
 from zlib import crc32
 
-from efface.storage.disk import parent, write_zeros
+from efface.base.disk import parent, write_zeros
 
 T = TypeVar("T")
 

@@ -1,6 +1,6 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
-from efface.snapshots.objects import ArchiveError, Stored, TakenOver, fetch
+from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver, fetch
 
 
 class MemoryStore:

@@ -11,18 +11,18 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from efface.base.config import settings
+from efface.base.config.layout import init_cluster
+from efface.base.config.settings import ConfigError
+from efface.base.errors import Unavailable
+from efface.bundle.stores.objects import ArchiveError
 from efface.client.access import find_nodes
-from efface.config import settings
-from efface.config.layout import init_cluster
-from efface.config.settings import ConfigError
-from efface.control import commands as c
-from efface.control.archive import Archive
-from efface.errors import Unavailable
-from efface.etcd import notes
-from efface.keys import keeper
+from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import Archive
+from efface.cluster.etcd import notes
+from efface.cluster.keys import keeper
 from efface.snapshots import seed
 from efface.snapshots.bundle import HEAD, Head
-from efface.snapshots.objects import ArchiveError
 from tests.fakes.disk import MemoryDisk
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 from tests.snapshots.world import OPERATOR, SECRET, World

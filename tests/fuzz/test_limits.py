@@ -8,10 +8,10 @@ import pytest
 
 from efface.api import limits
 from efface.api import schemas as s
-from efface.errors import Refused
-from efface.jobs import inputs
-from efface.lineage.encoding import decode, encode, union
-from efface.shard import artifacts
+from efface.base.errors import Refused
+from efface.engine.lineage.encoding import decode, encode, union
+from efface.shard.jobs import inputs
+from efface.shard.writes import artifacts
 from tests.fuzz.damage import in_memory_of
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape

@@ -7,17 +7,17 @@ from itertools import pairwise
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from efface.api.capacity import Capacity
-from efface.api.connection import Connection
-from efface.api.exchange import Desk
-from efface.api.router import Router
-from efface.errors import Refused, Unavailable
-from efface.net import wire
-from efface.net.link import Link
-from efface.net.listener import Listener
-from efface.net.rpc import Call
-from tests.api.wire import Recorder, erasure, request, search
+from efface.base.errors import Refused, Unavailable
+from efface.base.net import wire
+from efface.base.net.connection import Link
+from efface.base.net.listener import Listener
+from efface.base.net.rpc import Call
+from efface.server.http.capacity import Capacity
+from efface.server.http.connection import Connection
+from efface.server.http.exchange import Desk
+from efface.server.http.router import Router
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
+from tests.http.wire import Recorder, erasure, request, search
 
 SECRET, NAME = b"s" * 32, "n1/log"
 cuts = st.sets(st.integers(0, 300), max_size=4)

@@ -5,8 +5,8 @@ import contextlib
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.columns.table import Table
-from efface.items import Head, Kind
+from efface.base.items import Head, Kind
+from efface.engine.native.columns.table import Table
 from tests.fuzz.damage import fuzz
 
 KEYS = st.sampled_from([bytes([byte]) * 16 for byte in (0, 1, 2, 255)])

@@ -6,15 +6,15 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.control import commands as c
-from efface.control.sealing import Sealer
-from efface.control.store import Tip
-from efface.errors import Refused, Unavailable
-from efface.etcd import keys
-from efface.jobs.calls import Ticket
-from efface.lineage import encoding
-from efface.serving.front import number_in
-from efface.serving.reading import _key_in
+from efface.base.errors import Refused, Unavailable
+from efface.base.sealing import Sealer
+from efface.cluster.control import commands as c
+from efface.cluster.control.store import Tip
+from efface.cluster.etcd import keys
+from efface.engine.lineage import encoding
+from efface.server.front import number_in
+from efface.server.reading import _key_in
+from efface.shard.jobs.calls import Ticket
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 
 SEALER = Sealer(b"s" * 32)

@@ -11,11 +11,11 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from efface.index.arena import create_arena
-from efface.index.reader import IndexReader, Query
-from efface.index.writer import IndexHeap, SliceIndex
-from efface.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
-from efface.storage.reader import StoredChunk
+from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
+from efface.engine.index.arena import create_arena
+from efface.engine.index.reader import IndexReader, Query
+from efface.engine.index.writer import IndexHeap, SliceIndex
+from efface.engine.storage.reader import StoredChunk
 
 T = TypeVar("T")
 

@@ -10,7 +10,7 @@ import zlib
 
 import numpy as np
 
-from efface.index.reader import IndexReader
+from efface.engine.index.reader import IndexReader
 from tests.index.harness import TENANT, Shelves, clustered, digest, query
 
 ERASED, STOP, SEARCHES = 0, 1, 2

@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from efface.index.kernel import lib
+from efface.engine.index.kernel import lib
 from tests.index.harness import clustered, digest, numbered, record, unit
 
 LISTS = 2048
@@ -14,7 +14,7 @@ LISTS = 2048
 
 @pytest.fixture
 def grouped(monkeypatch):
-    monkeypatch.setattr("efface.index.part._lists_for", lambda rows, _: LISTS if rows > 9999 else 1)
+    monkeypatch.setattr("efface.engine.index.part._lists_for", lambda rows, _: LISTS if rows > 9999 else 1)
 
 
 def group_centroids(node, width: int) -> tuple[int, int]:
@@ -124,7 +124,7 @@ async def test_a_shallow_inspection_reads_the_postings_of_a_rewritten_run(node, 
 
 
 async def test_new_topics_in_a_large_slice_get_a_part_of_their_own(node, rng, monkeypatch):
-    monkeypatch.setattr("efface.index.part._MOST_STRAYS", 600)
+    monkeypatch.setattr("efface.engine.index.part._MOST_STRAYS", 600)
     centres = np.repeat(rng.standard_normal((10, 64)), 400, axis=0)
     vectors = np.vstack([clustered(rng, 20_000, 64, noise=0.5), unit(centres + 0.5 * rng.standard_normal((4000, 64)))])
     await node.load(numbered(vectors), batch=200)

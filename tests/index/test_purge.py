@@ -5,10 +5,10 @@ import struct
 import numpy as np
 import pytest
 
-from efface.index.arena import create_arena
-from efface.index.reader import IndexReader
-from efface.index.writer import IndexHeap
-from efface.items import Head, Item, Kind
+from efface.base.items import Head, Item, Kind
+from efface.engine.index.arena import create_arena
+from efface.engine.index.reader import IndexReader
+from efface.engine.index.writer import IndexHeap
 from tests.index.harness import TENANT, Node, at_once, clustered, digest, numbered, query, record, unit
 
 
@@ -134,7 +134,7 @@ async def test_inspection_finds_what_a_broken_purge_leaves(node, rng, monkeypatc
     await node.load(numbered(clustered(rng, 3000, 64)))
     node.hide(5)
     nothing = asyncio.sleep(0) if skipped == "sweep_runs" else iter(())
-    monkeypatch.setattr(f"efface.index.part.Part.{skipped}", lambda *_: nothing)
+    monkeypatch.setattr(f"efface.engine.index.part.Part.{skipped}", lambda *_: nothing)
     await node.index.purge()
     assert (await node.index.inspect(anything)).orphans == 1
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from efface.index.kernel import lib
+from efface.engine.index.kernel import lib
 from tests.index.harness import clustered, digest, numbered, record
 from tests.index.searcher import ANCHORS, ERASED, SEARCHES, STOP, text_of
 
@@ -21,7 +21,7 @@ ROUNDS, ADDED_A_ROUND, ERASED_A_ROUND = 60, 400, 300
 
 
 async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_purge(make_node, rng, monkeypatch):
-    monkeypatch.setattr("efface.index.writer._PATIENCE_POLLS", 1)  # so that running readers are revoked too
+    monkeypatch.setattr("efface.engine.index.writer._PATIENCE_POLLS", 1)  # so that running readers are revoked too
     node = make_node(run=asyncio.to_thread, readers=2)
     board_fd = os.memfd_create("board")
     os.ftruncate(board_fd, 4096)
@@ -93,7 +93,7 @@ async def test_a_slice_closed_while_it_trains_is_wiped_afterwards(make_node, rng
 
 
 async def test_a_slice_of_several_parts(node, rng, monkeypatch):
-    monkeypatch.setattr("efface.index.writer._PART_ROWS", 3000)
+    monkeypatch.setattr("efface.engine.index.writer._PART_ROWS", 3000)
     vectors = clustered(rng, 8000, 64)
     await node.load(numbered(vectors[::-1]))
     await node.load(numbered(vectors))

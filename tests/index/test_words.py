@@ -3,7 +3,7 @@ import json
 import msgspec
 import pytest
 
-from efface.index.reader import Gathered, merge
+from efface.engine.index.reader import Gathered, merge
 from tests.index.harness import TENANT, artifact, clustered, digest, plain_bm25, query, record
 
 

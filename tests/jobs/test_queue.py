@@ -1,6 +1,6 @@
 """The order in which jobs are handed out."""
 
-from efface.jobs.queue import TENANT_QUIET_S, JobQueue
+from efface.shard.jobs.queue import TENANT_QUIET_S, JobQueue
 
 
 async def test_a_backlog_of_one_recipe_or_tenant_keeps_no_other_waiting():
@@ -24,7 +24,7 @@ async def test_a_worker_gets_only_its_own_recipes_and_tenant():
 async def test_erasures_that_never_stop_hold_only_their_own_tenants_rebuilds_for_long(monkeypatch):
     queue, taken = JobQueue(purging=lambda: False), {}
     for second in range(200):
-        monkeypatch.setattr("efface.jobs.queue.now_s", lambda second=second: second)
+        monkeypatch.setattr("efface.shard.jobs.queue.now_s", lambda second=second: second)
         if not second:
             for tenant in b"busy", b"quiet":
                 queue.add((tenant, b"summary"), "summary", hold=True)
@@ -36,7 +36,7 @@ async def test_erasures_that_never_stop_hold_only_their_own_tenants_rebuilds_for
 
 async def test_a_long_purge_holds_the_rebuilds_of_a_quiet_tenant_too(monkeypatch):
     second, purged_at = 0, 2 * TENANT_QUIET_S
-    monkeypatch.setattr("efface.jobs.queue.now_s", lambda: second)
+    monkeypatch.setattr("efface.shard.jobs.queue.now_s", lambda: second)
     queue = JobQueue(purging=lambda: second < purged_at)
     queue.add((b"quiet", b"summary"), "summary", hold=True)
     queue.note_erasure(b"quiet")

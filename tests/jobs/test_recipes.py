@@ -2,9 +2,9 @@ from itertools import repeat
 
 import numpy as np
 
-from efface.items import Chunk
-from efface.jobs.calls import Form, Input
-from efface.jobs.recipes import as_inputs, embed, fair_share, summarise
+from efface.base.items import Chunk
+from efface.shard.jobs.calls import Form, Input
+from efface.shard.jobs.recipes import as_inputs, embed, fair_share, summarise
 
 
 def vector(*values):

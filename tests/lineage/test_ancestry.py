@@ -5,8 +5,8 @@ from types import FrameType
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from efface.lineage.ancestry import Ancestry
-from efface.lineage.encoding import encode
+from efface.engine.lineage.ancestry import Ancestry
+from efface.engine.lineage.encoding import encode
 
 numbers = st.builds(lambda term, n: (term << 32) + n, st.sampled_from([0, 1, 2**32 - 1]), st.integers(4080, 4110))
 keys = st.sampled_from([bytes([index]) for index in range(8)])

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.lineage.encoding import decode, encode
+from efface.engine.lineage.encoding import decode, encode
 
 gaps = st.sampled_from([0, 1, 2, 255, 256, 257, 65535, 65536, 65537, 2**32 - 1, 2**32, 2**32 + 1]) | st.integers(0, 900)
 spaced = st.lists(gaps, max_size=60).map(lambda steps: np.cumsum(steps, dtype=np.uint64).tolist())

@@ -11,11 +11,12 @@ import msgspec
 import pytest
 import uvloop
 
-from efface.config.layout import init_cluster
-from efface.errors import Overloaded, Refused, Unavailable
-from efface.net import link, wire
-from efface.net.rpc import ANY, Address, Call
-from efface.net.tcp import open_network
+from efface.base.config.layout import init_cluster
+from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.net import connection as link
+from efface.base.net import wire
+from efface.base.net.rpc import ANY, Address, Call
+from efface.base.net.tcp import open_network
 from efface.node.logs import JsonFormatter
 from efface.node.ports import reserve_block
 

@@ -9,9 +9,9 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from efface.config.settings import load
-from efface.net.rpc import Call
-from efface.net.tcp import open_network
+from efface.base.config.settings import load
+from efface.base.net.rpc import Call
+from efface.base.net.tcp import open_network
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.supervisor import run_node
 

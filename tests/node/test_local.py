@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
 from efface.node import ports
 from efface.node.local import LocalCluster
 

@@ -12,12 +12,12 @@ import pytest
 import uvloop
 
 from efface.api import schemas as s
-from efface.config import files, pki
-from efface.config.layout import init_cluster
-from efface.control import archive
-from efface.control.state import ClusterState
-from efface.erasure.book import Book
-from efface.index import arena
+from efface.base.config import files, pki
+from efface.base.config.layout import init_cluster
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.state import ClusterState
+from efface.engine.index import arena
+from efface.erasure.ledger_store import Book
 from efface.node import logs
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape

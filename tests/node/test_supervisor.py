@@ -12,9 +12,9 @@ import sys
 import psutil
 import pytest
 
-from efface.errors import Unavailable
-from efface.net.rpc import Address
-from efface.net.tcp import TcpNetwork
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.net.tcp import TcpNetwork
 from efface.node.calls import Usage
 from efface.node.local import LocalCluster
 from tests.node import stand_in

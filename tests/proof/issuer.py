@@ -6,7 +6,7 @@ import apsw
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from efface.digests import Digests
+from efface.base.digests import Digests
 from efface.proof.certificate import issue
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
 from efface.proof.merkle import MerkleLog, leaf_hash

@@ -1,7 +1,7 @@
 import random
 
-from efface.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail
-from efface.shard.catalog import SUMMARISED, TERM_SHIFT, Catalog
+from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail
+from efface.engine.catalog import SUMMARISED, TERM_SHIFT, Catalog
 
 
 def key(number):

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from efface.items import Head, Item, Kind
-from efface.shard.catalog import BUCKETS, Catalog
-from efface.shard.comparison import KEYS_A_CELL, cell_prints, cells_a_bucket, differing_cells, marks_in
+from efface.base.items import Head, Item, Kind
+from efface.engine.catalog import BUCKETS, Catalog
+from efface.shard.replication.comparison import KEYS_A_CELL, cell_prints, cells_a_bucket, differing_cells, marks_in
 
 
 def holding(heads):

@@ -1,10 +1,10 @@
 """How copies share a node's time."""
 
-from efface.control import commands as c
-from efface.control.state import ClusterState
-from efface.oversight.balance import is_repairing
-from efface.shard.crowding import BATCHES_A_NODE, copies_a_turn
-from tests.oversight.model import apply, founded
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
+from efface.placement.balance import is_repairing
+from efface.shard.replication.crowding import BATCHES_A_NODE, copies_a_turn
+from tests.placement.model import apply, founded
 
 
 def copy(state: ClusterState, number: int, trusted: tuple[str, ...], receiver: str) -> None:

@@ -6,15 +6,15 @@ import tracemalloc
 
 import pytest
 
+from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail
 from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
-from efface.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail
-from efface.lineage.encoding import encode, union
-from efface.shard.catalog import Catalog
-from efface.shard.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.storage.cipher import Cipher
-from efface.storage.layout import SLOT_BYTES
-from efface.storage.shelf import Shelf
+from efface.engine.catalog import Catalog
+from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
+from efface.engine.lineage.encoding import encode, union
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.layout import SLOT_BYTES
+from efface.engine.storage.segment_store import Shelf
 from tests.fakes.disk import MemoryDisk
 
 COUNT = 6000

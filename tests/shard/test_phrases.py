@@ -3,8 +3,8 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from efface.shard import phrases
-from efface.shard.phrases import Phrases
+from efface.engine import phrases
+from efface.engine.phrases import Phrases
 
 words = st.text("abAß\U0010ffff", min_size=1, max_size=3)
 steps = st.lists(st.tuples(st.integers(0, 30), st.lists(words, max_size=4)), max_size=120)

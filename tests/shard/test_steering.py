@@ -1,7 +1,7 @@
 import pytest
 
-from efface.control.model import Shard
-from efface.shard.steering import heirs, steer
+from efface.cluster.control.model import Shard
+from efface.shard.replication.steering import heirs, steer
 
 
 def shard(in_sync, joining="", suspect="", wanted="abc"):

@@ -8,12 +8,12 @@ from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
-from efface.config.layout import Credentials
-from efface.keys import vault
+from efface.base.config.layout import Credentials
+from efface.bundle.stores.objects import ArchiveError, Stored
+from efface.cluster.keys import vault
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive, Site
 from efface.snapshots.bundle import read_key_file, read_manifest
-from efface.snapshots.objects import ArchiveError, Stored
 from tests.fakes.objects import MemoryStore
 from tests.simulation.words import words_in
 

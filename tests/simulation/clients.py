@@ -10,7 +10,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from efface.api import schemas as s
-from efface.errors import Refused, Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.proof import check
 from efface.proof.documents import Certificate
 from tests.simulation import inspection

@@ -2,12 +2,12 @@
 
 from typing import TYPE_CHECKING
 
-from efface.control import commands
-from efface.control.model import majority
-from efface.control.state import ClusterState
-from efface.control.store import Tip
-from efface.etcd.calls import SetControl
-from efface.net.rpc import Address
+from efface.base.net.rpc import Address
+from efface.cluster.control import commands
+from efface.cluster.control.model import majority
+from efface.cluster.control.state import ClusterState
+from efface.cluster.control.store import Tip
+from efface.cluster.etcd.calls import SetControl
 from tests.fakes.control_store import Entries, MemoryControlStore
 
 if TYPE_CHECKING:

@@ -10,8 +10,8 @@ import random
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
-from efface.control.model import majority
-from efface.net.rpc import Address, Call
+from efface.base.net.rpc import Address, Call
+from efface.cluster.control.model import majority
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
 from tests.simulation.storage import Databases, Drive

@@ -7,11 +7,11 @@ from itertools import combinations
 
 import msgspec
 
-from efface.items import Item
-from efface.keys import data_key, keeper, vault
-from efface.storage.cipher import Cipher
-from efface.storage.errors import Unreadable
-from efface.storage.shelf import Shelf
+from efface.base.items import Item
+from efface.cluster.keys import data_key, keeper, vault
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.errors import Unreadable
+from efface.engine.storage.segment_store import Shelf
 from tests.simulation.loop import Violation
 from tests.simulation.machine import Machine
 from tests.simulation.storage import Drive

@@ -12,7 +12,7 @@ from contextvars import Context, ContextVar, copy_context
 from itertools import count
 from typing import Any, TypeVar
 
-from efface.errors import Refused, Unavailable
+from efface.base.errors import Refused, Unavailable
 
 T = TypeVar("T")
 

@@ -6,18 +6,18 @@ import random
 from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING
 
-from efface.config.settings import NodeConfig
-from efface.control.board import Board
-from efface.control.environment import Environment, Reboot
-from efface.etcd.calls import DiskRecovered, SetControl
-from efface.index.arena import create_arena
-from efface.index.reader import IndexReader
-from efface.index.writer import IndexHeap
-from efface.net.rpc import Address
+from efface.base.config.settings import NodeConfig
+from efface.base.counters import Board
+from efface.base.environment import Environment, Reboot
+from efface.base.net.rpc import Address
+from efface.cluster.etcd.calls import DiskRecovered, SetControl
+from efface.engine.index.arena import create_arena
+from efface.engine.index.reader import IndexReader
+from efface.engine.index.writer import IndexHeap
+from efface.engine.storage.cipher import Cipher
 from efface.node import roles
 from efface.node.context import BOARD_BYTES
-from efface.serving.service import NodeService
-from efface.storage.cipher import Cipher
+from efface.server.service import NodeService
 from tests.fakes.disk import PowerCut
 from tests.simulation.loop import Process
 from tests.simulation.network import Endpoint

@@ -8,9 +8,9 @@ from functools import partial
 from types import CoroutineType
 from typing import Any
 
-from efface.errors import Refused, Unavailable
-from efface.net import wire
-from efface.net.rpc import ANY, Address, Call
+from efface.base.errors import Refused, Unavailable
+from efface.base.net import wire
+from efface.base.net.rpc import ANY, Address, Call
 from tests.simulation.loop import Process, VirtualLoop
 
 Answer = Callable[[int, bytes], None]

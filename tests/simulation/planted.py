@@ -6,17 +6,17 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from efface.control.state import ClusterState
+from efface.cluster.control.state import ClusterState
+from efface.cluster.keys.keeper import Keeper
+from efface.engine.door import Door
+from efface.engine.storage.segment import Segment
 from efface.erasure import custody
-from efface.erasure.inquiries import Inquiries
+from efface.erasure.queries import Inquiries
 from efface.gate.rounds import Rounds
-from efface.keys.keeper import Keeper
-from efface.serving.cache import ResultCache
-from efface.serving.erasing import Erasing
-from efface.shard import artifacts
-from efface.shard.door import Door
+from efface.server.cache import ResultCache
+from efface.server.erasing import Erasing
 from efface.shard.replica import Replica
-from efface.storage.segment import Segment
+from efface.shard.writes import artifacts
 
 
 class Bug(NamedTuple):

@@ -5,9 +5,9 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from efface.control.commands import LinkSubjects
-from efface.net.rpc import Address, Call
-from efface.tasks import attempt, insist
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt, insist
+from efface.cluster.control.commands import LinkSubjects
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
 from tests.simulation.schedule import Script, simulate

@@ -16,8 +16,8 @@ from functools import partial
 import msgspec
 from Crypto.Protocol import SecretSharing
 
-from efface.control import commands
-from efface.tasks import insist
+from efface.base.tasks import insist
+from efface.cluster.control import commands
 from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults
 from tests.simulation.loop import Violation, VirtualLoop, current

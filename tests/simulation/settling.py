@@ -2,9 +2,9 @@
 
 import asyncio
 
-from efface.control.placement import REPLICAS
-from efface.errors import Unavailable
-from efface.items import Item, Kind
+from efface.base.errors import Unavailable
+from efface.base.items import Item, Kind
+from efface.cluster.control.placement import REPLICAS
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
 from tests.simulation.history import NEVER

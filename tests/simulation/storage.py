@@ -7,7 +7,7 @@ from typing import Any
 
 import apsw
 
-from efface.keys import data_key
+from efface.cluster.keys import data_key
 from tests.fakes.disk import MemoryDisk, PowerCut
 
 

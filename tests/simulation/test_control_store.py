@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from efface.control.store import Tip
+from efface.cluster.control.store import Tip
 from tests.etcd.conftest import make_rig  # noqa: F401
 from tests.fakes.control_store import Entries, MemoryControlStore
 

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.control import commands as c
-from efface.control.store import Tip
-from efface.tasks import insist
+from efface.base.tasks import insist
+from efface.cluster.control import commands as c
+from efface.cluster.control.store import Tip
 from tests.simulation.clients import Clients
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape

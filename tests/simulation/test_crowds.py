@@ -4,11 +4,11 @@ import asyncio
 from unittest.mock import patch
 
 from efface.api import schemas as s
-from efface.net.rpc import Address
-from efface.shard import primary
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt_all
+from efface.engine.slice import PUBLISHERS
 from efface.shard.calls import GetRecord
-from efface.shard.slice import PUBLISHERS
-from efface.tasks import attempt_all
+from efface.shard.replication import primary
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario, write
 
 

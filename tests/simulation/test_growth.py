@@ -11,11 +11,11 @@ from functools import partial
 import pytest
 
 from efface.api import schemas as s
-from efface.control import ranges
-from efface.items import Kind
-from efface.oversight import balance, plan
-from efface.shard import moving
-from efface.tasks import attempt, insist
+from efface.base.items import Kind
+from efface.base.tasks import attempt, insist
+from efface.cluster.control import ranges
+from efface.placement import balance, plan
+from efface.shard.spread import moving
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults

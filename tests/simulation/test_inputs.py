@@ -4,9 +4,9 @@ import asyncio
 from unittest.mock import patch
 
 from efface.api import schemas as s
-from efface.jobs import inputs, recipes
-from efface.shard import describing
-from efface.shard.slice import Slice
+from efface.engine.slice import Slice
+from efface.shard.jobs import inputs, recipes
+from efface.shard.spread import describing
 from tests.simulation.scenarios import TENANT, is_a, scenario, summarise, write
 
 OTHER = "other"

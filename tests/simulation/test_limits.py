@@ -7,14 +7,14 @@ import numpy as np
 
 from efface.api import limits
 from efface.api import schemas as s
-from efface.control.calls import Stats
-from efface.jobs.leases import Jobs
-from efface.net import wire
-from efface.net.rpc import Address
-from efface.shard import describing
+from efface.base.net import wire
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, insist
+from efface.cluster.control.calls import Stats
+from efface.engine.storage.segment_store import Shelf
+from efface.shard.jobs.leases import Jobs
 from efface.shard.replica import BATCH_BYTES
-from efface.storage.shelf import Shelf
-from efface.tasks import attempt, insist
+from efface.shard.spread import describing
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario
 from tests.simulation.settling import unwhole

@@ -3,9 +3,9 @@
 import asyncio
 
 from efface.api import schemas as s
-from efface.control import commands as c
-from efface.net.rpc import Address
-from efface.tasks import attempt, insist
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, insist
+from efface.cluster.control import commands as c
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, TENANT, add_subject, delay, is_a, links, scenario, summarise, write
 from tests.simulation.settling import unwhole

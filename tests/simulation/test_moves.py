@@ -6,8 +6,8 @@ import itertools
 import pytest
 
 from efface.api import schemas as s
-from efface.errors import Refused
-from efface.shard import moving
+from efface.base.errors import Refused
+from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.clients import COMMON, Clients
 from tests.simulation.schedule import simulate

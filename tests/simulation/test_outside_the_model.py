@@ -5,8 +5,8 @@ from functools import partial
 
 import pytest
 
-from efface.errors import Unavailable
-from efface.tasks import insist
+from efface.base.errors import Unavailable
+from efface.base.tasks import insist
 from tests.simulation.scenarios import TENANT, scenario, write
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from efface.net.rpc import Call
+from efface.base.net.rpc import Call
 from tests.simulation.faults import STEPS
 from tests.simulation.planted import BUGS
 from tests.simulation.schedule import simulate

@@ -5,14 +5,14 @@ from unittest.mock import patch
 
 import apsw
 
-from efface.control.commands import ArchiveTrouble
-from efface.control.marks import Marks
-from efface.items import Kind
-from efface.net.rpc import Address
-from efface.snapshots.clerk import LOAD_S
-from efface.storage.cipher import Cipher
-from efface.storage.shelf import Shelf
-from efface.tasks import attempt, insist
+from efface.base.items import Kind
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, insist
+from efface.cluster.control.commands import ArchiveTrouble
+from efface.cluster.control.marks import Marks
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.segment_store import Shelf
+from efface.snapshots.worker import LOAD_S
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import (
     NEVER_S,

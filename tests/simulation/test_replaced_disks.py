@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from efface.control import commands as c
-from efface.tasks import insist
+from efface.base.tasks import insist
+from efface.cluster.control import commands as c
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, write
 from tests.simulation.settling import unwhole

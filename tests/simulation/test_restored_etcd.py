@@ -3,8 +3,8 @@
 import asyncio
 
 from efface.api import schemas as s
-from efface.net.rpc import Address
-from efface.tasks import attempt, insist
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, insist
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import scenario, write
 

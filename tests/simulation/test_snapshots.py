@@ -2,7 +2,7 @@
 
 import asyncio
 
-from efface.tasks import insist
+from efface.base.tasks import insist
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, leave_for_good, scenario, summarise, write
 

@@ -6,9 +6,9 @@ from collections import Counter
 import pytest
 
 from efface.api import schemas as s
-from efface.errors import Overloaded
-from efface.serving import scatter, search
-from efface.serving.scatter import Gather
+from efface.base.errors import Overloaded
+from efface.server import scatter, search
+from efface.server.scatter import Gather
 from tests.simulation.clients import Clients, vector_of
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape, World

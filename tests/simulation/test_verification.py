@@ -5,15 +5,15 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.erasure import verify
+from efface.base.errors import Unavailable
+from efface.engine import verify
+from efface.engine.index.writer import SliceIndex
+from efface.engine.phrases import Phrases
+from efface.engine.slice import Slice
+from efface.engine.storage.segment_store import Shelf
 from efface.erasure.custody import Custody
-from efface.errors import Unavailable
-from efface.index.writer import SliceIndex
-from efface.serving.cache import ResultCache
-from efface.serving.probe import Probe
-from efface.shard.phrases import Phrases
-from efface.shard.slice import Slice
-from efface.storage.shelf import Shelf
+from efface.server.cache import ResultCache
+from efface.server.probe import Probe
 from tests.simulation import inspection
 from tests.simulation.clients import Clients, vector_of
 from tests.simulation.loop import current

@@ -6,10 +6,10 @@ from collections import Counter
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.base.tasks import insist, now_s
 from efface.gate import rounds
-from efface.oversight import overseer, plan
+from efface.placement import overseer, plan
 from efface.shard.routing import SHUN_S
-from efface.tasks import insist, now_s
 from tests.simulation.clients import Clients
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, write
 from tests.simulation.schedule import simulate

@@ -8,7 +8,7 @@ from itertools import count
 from typing import Any
 
 from efface.api import schemas as s
-from efface.tasks import attempt, attempt_all
+from efface.base.tasks import attempt, attempt_all
 from tests.simulation.clients import Clients
 
 OUTSIDE_RECIPE = "digest"

@@ -12,10 +12,10 @@ from typing import Any
 import msgspec
 
 from efface.api.routes import ROUTES, Call
-from efface.config.settings import Member, NodeConfig, Settings
-from efface.digests import Digests
-from efface.errors import Refused, Unavailable
-from efface.serving.service import NodeService
+from efface.base.config.settings import Member, NodeConfig, Settings
+from efface.base.digests import Digests
+from efface.base.errors import Refused, Unavailable
+from efface.server.service import NodeService
 from tests.simulation.archive import SlowStore, watch_dealings
 from tests.simulation.etcd import Etcd
 from tests.simulation.loop import Violation, VirtualLoop

@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from efface.etcd.binary import plain_environment
-from efface.etcd.fetch import fetch
+from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.s3 import BucketStore
+from efface.cluster.etcd.binary import plain_environment
+from efface.cluster.etcd.fetch import fetch
 from efface.node.ports import reserve_block
-from efface.snapshots.objects import ArchiveError
-from efface.snapshots.s3 import BucketStore
 
 
 def find_weed():

@@ -3,10 +3,10 @@ import itertools
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from efface.bundle.stores.objects import ArchiveError
 from efface.snapshots import logcopy, slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import content_folder
-from efface.snapshots.objects import ArchiveError
 from tests.snapshots.world import OPERATOR, SECRET, SLICE, World, subject
 
 both_modes = pytest.mark.parametrize("plain", [False, True], ids=["encrypted", "plain"])

@@ -4,8 +4,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from efface.snapshots.objects import ArchiveError
-from efface.snapshots.s3 import BucketStore
+from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.s3 import BucketStore
 from tests.snapshots.world import World
 
 

@@ -8,8 +8,8 @@ import pytest
 
 from efface import Client
 from efface.api.schemas import Target
-from efface.config import settings
-from efface.errors import Refused
+from efface.base.config import settings
+from efface.base.errors import Refused
 from efface.node.local import LocalCluster
 from tests.snapshots.living import QUICK, erase, files_with, summary, ticket, until
 

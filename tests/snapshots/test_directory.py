@@ -2,7 +2,8 @@
 
 import pytest
 
-from efface.snapshots import directory, slices
+from efface.snapshots import slices
+from efface.snapshots.format import directory
 from tests.snapshots.world import World, subject
 
 

@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from efface.snapshots.keytree import KeyTree
+from efface.snapshots.format.keytree import KeyTree
 
 
 @settings(deadline=None)

@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from efface import Client
 from efface.cli.main import main
-from efface.etcd.notes import memory_path
+from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster, NodeGroup
 from efface.node.ports import reserve_block
 from tests.snapshots.living import QUICK, checked, erase, summary, ticket, until

@@ -4,10 +4,10 @@ import secrets
 
 import pytest
 
-from efface.config.settings import ConfigError, parse_settings
-from efface.snapshots.folder import FolderStore
-from efface.snapshots.objects import ArchiveError, TakenOver
-from efface.snapshots.s3 import BucketStore
+from efface.base.config.settings import ConfigError, parse_settings
+from efface.bundle.stores.folder import FolderStore
+from efface.bundle.stores.objects import ArchiveError, TakenOver
+from efface.bundle.stores.s3 import BucketStore
 from tests.fakes.objects import MemoryStore
 from tests.snapshots.world import World
 

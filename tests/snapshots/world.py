@@ -7,10 +7,10 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from efface.config.layout import Credentials
-from efface.digests import Digests
-from efface.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
-from efface.lineage.encoding import encode
+from efface.base.config.layout import Credentials
+from efface.base.digests import Digests
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
+from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
 from efface.snapshots.archive import Archive, Site
 from efface.snapshots.bundle import SliceName

@@ -2,8 +2,8 @@ from pathlib import Path
 
 import pytest
 
-from efface.storage.cipher import Cipher
-from efface.storage.disk import Disk, RealDisk
+from efface.base.disk import Disk, RealDisk
+from efface.engine.storage.cipher import Cipher
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import KEY
 

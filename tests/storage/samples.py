@@ -3,11 +3,11 @@
 import hashlib
 import random
 
-from efface.items import Body, Chunk, Head, Item, Kind
-from efface.lineage.encoding import encode
-from efface.storage.cipher import Cipher
-from efface.storage.disk import Disk
-from efface.storage.shelf import Shelf
+from efface.base.disk import Disk
+from efface.base.items import Body, Chunk, Head, Item, Kind
+from efface.engine.lineage.encoding import encode
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.segment_store import Shelf
 
 FOLDER = "shards/0/tenant"
 KEY = bytes(range(32))

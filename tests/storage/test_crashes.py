@@ -11,9 +11,9 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
 
-from efface.items import Item
-from efface.storage.cipher import Cipher
-from efface.storage.inspect import inspect
+from efface.base.items import Item
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.inspect import inspect
 from tests.fakes.disk import MemoryDisk, PowerCut
 from tests.storage.samples import FOLDER, PLAIN, by_key, digest, marker, record, reopen
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from efface.storage.disk import Disk, RealDisk
+from efface.base.disk import Disk, RealDisk
 from tests.fakes.disk import MemoryDisk
 
 

@@ -8,13 +8,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from efface.items import Head, Item, Kind
-from efface.storage import layout
-from efface.storage.cipher import Cipher
-from efface.storage.disk import Disk, RealDisk
-from efface.storage.inspect import Findings, inspect
-from efface.storage.reader import ChunkReader
-from efface.storage.shelf import Shelf
+from efface.base.disk import Disk, RealDisk
+from efface.base.items import Head, Item, Kind
+from efface.engine.storage import layout
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.inspect import Findings, inspect
+from efface.engine.storage.reader import ChunkReader
+from efface.engine.storage.segment_store import Shelf
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import (
     FOLDER,

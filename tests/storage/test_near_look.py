@@ -5,13 +5,13 @@ import random
 
 import pytest
 
-from efface.items import Item
-from efface.lineage.encoding import decode
-from efface.storage import shelf as shelves
-from efface.storage.disk import Disk
-from efface.storage.inspect import Findings, inspect
-from efface.storage.segment import Segment
-from efface.storage.shelf import Shelf
+from efface.base.disk import Disk
+from efface.base.items import Item
+from efface.engine.lineage.encoding import decode
+from efface.engine.storage import segment_store as shelves
+from efface.engine.storage.inspect import Findings, inspect
+from efface.engine.storage.segment import Segment
+from efface.engine.storage.segment_store import Shelf
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import FOLDER, PLAIN, buried, digest, record, reopen, segment_paths, summary
 

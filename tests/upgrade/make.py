@@ -14,9 +14,9 @@ from importlib.metadata import version
 from pathlib import Path
 
 from efface import Client
+from efface.base.config import layout
 from efface.client import Target
-from efface.config import layout
-from efface.control.log import CHECKPOINT_S, PURGE_S
+from efface.cluster.control.log import CHECKPOINT_S, PURGE_S
 from efface.node.local import NodeGroup
 from tests.snapshots.living import until
 from tests.upgrade import sample

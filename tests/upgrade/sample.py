@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 
 from efface import Client
-from efface.config import layout, pki
-from efface.etcd.notes import memory_path
+from efface.base.config import layout, pki
+from efface.cluster.etcd.notes import memory_path
 from efface.node.local import NodeGroup
 from tests.snapshots.living import until
 

@@ -6,10 +6,10 @@ import shutil
 import pytest
 
 from efface import Client
-from efface.control import archive
-from efface.control import commands as c
-from efface.control.state import ClusterState
-from efface.errors import Refused
+from efface.base.errors import Refused
+from efface.cluster.control import commands as c
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.state import ClusterState
 from efface.node.databases import Databases
 from tests.snapshots.living import checked, erase, until
 from tests.snapshots.test_restore import efface, restored

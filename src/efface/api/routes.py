@@ -9,7 +9,7 @@ from msgspec import Struct
 from efface.api import limits
 from efface.api import schemas as s
 from efface.api.service import Grant, Service
-from efface.errors import Refused, Unavailable
+from efface.base.errors import Refused, Unavailable
 
 JSON = "application/json"
 HTML = "text/html; charset=utf-8"

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
 from efface.api.schemas import StoredArtifact
+from efface.base.errors import Refused
 from efface.bench.crew import each
 from efface.bench.loading import built
 from efface.bench.people import Roster, overview_id, summary_id
@@ -17,7 +18,6 @@ from efface.bench.results import Evidence, Fault
 from efface.bench.victims import Victims, find_records
 from efface.bench.workload import CHUNKS_PER_RECORD, Ints, Records, record_id, tenant_name
 from efface.bench.writes import new_records
-from efface.errors import Refused
 from efface.proof import check
 from efface.proof.documents import Certificate
 

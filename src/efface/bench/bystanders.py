@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from efface.base.errors import Unavailable
 from efface.bench.crew import Stop
 from efface.bench.people import Roster, summary_id
 from efface.bench.plan import Clock, Plan
@@ -21,7 +22,6 @@ from efface.bench.writes import (
     time_until_searchable,
 )
 from efface.client import AsyncClient
-from efface.errors import Unavailable
 
 CALLS_PER_SAMPLE = 5
 SUMMARIES_READ = 30

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from efface.api.schemas import Hits, Target
+from efface.base.errors import Unavailable
 from efface.bench.crew import Crew, Stop
 from efface.bench.people import subject_id
 from efface.bench.plan import LEAVING_TENANT, Clock, Plan
@@ -21,7 +22,6 @@ from efface.bench.workload import (
     record_id,
     tenant_name,
 )
-from efface.errors import Unavailable
 
 AIM_AHEAD_S = 0.5
 WORD_AIM_EVERY = 4  # A search for the record's id finds the summaries that quote it too.

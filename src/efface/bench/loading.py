@@ -10,6 +10,7 @@ from typing import TypeVar
 import numpy as np
 
 from efface.api.schemas import Artifact, Parent, StoredArtifact
+from efface.base.errors import Unavailable
 from efface.bench import meters
 from efface.bench.crew import Crew, each
 from efface.bench.people import Roster, overview_id, summary_id
@@ -18,7 +19,6 @@ from efface.bench.results import Evidence, Load
 from efface.bench.workload import CHUNKS_PER_RECORD, Ints, Stream, record_id, tenant_name
 from efface.bench.writes import as_requests, time_until_searchable
 from efface.client import AsyncClient
-from efface.errors import Unavailable
 
 T = TypeVar("T")
 

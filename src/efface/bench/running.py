@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Iterator
 
 import numpy as np
 
+from efface.base.errors import Unavailable
 from efface.bench import audit, bystanders, erasing, fit, meters, recall, searching
 from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.people import RECORDS_PER_SUMMARY
@@ -21,7 +22,6 @@ from efface.bench.victims import Victims
 from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
 from efface.client import AsyncClient
 from efface.client.access import find_nodes
-from efface.errors import Unavailable
 
 SEARCHES_PER_PROCESS_S = 10_000
 OTHER_PROCESSES = 2  # One erases, and one writes.

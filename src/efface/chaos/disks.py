@@ -14,7 +14,7 @@ from pathlib import Path
 from efface.chaos import canaries
 from efface.chaos.history import STAMP_LOST
 from efface.chaos.sandbox import run
-from efface.etcd.notes import whole_notes
+from efface.cluster.etcd.notes import whole_notes
 
 _SIZE_BYTES = 2 << 30
 _UNMOUNT_TRIES = 100

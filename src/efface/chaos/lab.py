@@ -18,7 +18,7 @@ import psutil
 from efface.chaos import disks, sandbox
 from efface.chaos.disks import Disk
 from efface.chaos.sandbox import Sandbox
-from efface.etcd.notes import memory_path
+from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 from efface.node.local import LocalCluster
 

@@ -15,13 +15,13 @@ from typing import Self
 
 import uvloop
 
+from efface.base.errors import Unavailable
 from efface.chaos import worker
 from efface.chaos.history import Recorder
 from efface.chaos.reader import Reader
 from efface.chaos.wire import PATIENCE_S, Nodes, Target
 from efface.chaos.worker import Tenant
 from efface.chaos.writer import Writer
-from efface.errors import Unavailable
 
 NO_NODE = -1
 _TENANT_SHARDS = (1, 4, 8)

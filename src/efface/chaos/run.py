@@ -11,13 +11,13 @@ from pathlib import Path
 import uvloop
 from cryptography.hazmat.primitives import serialization
 
+from efface.base.errors import Unavailable
 from efface.chaos import history, nemesis
 from efface.chaos.history import Recorder, Setup
 from efface.chaos.lab import Lab
 from efface.chaos.load import Load
 from efface.chaos.sweep import sweep, wait_until
 from efface.chaos.wire import Nodes, Target
-from efface.errors import Unavailable
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from efface.base.errors import Unavailable
 from efface.chaos import canaries, requests, worker
 from efface.chaos.checks import kept, proof
 from efface.chaos.facts import NEVER, SEARCHABLE_S, Facts
@@ -19,7 +20,6 @@ from efface.chaos.judge import read_facts
 from efface.chaos.requests import Request
 from efface.chaos.wire import PATIENCE_S, Nodes, Target
 from efface.chaos.worker import Tenant
-from efface.errors import Unavailable
 
 _BATCH = 64
 _TIMEOUT_S = 20.0

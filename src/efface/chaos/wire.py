@@ -13,9 +13,9 @@ from urllib.parse import urlsplit
 
 import httptools
 
+from efface.base.errors import Unavailable
 from efface.chaos.history import NO_REPLY, UNDECIDED, Call, Recorder
 from efface.chaos.requests import Request
-from efface.errors import Unavailable
 
 TIMEOUT_S = 3.0
 PATIENCE_S = 120.0

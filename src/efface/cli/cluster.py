@@ -5,8 +5,8 @@ from pathlib import Path
 
 import click
 
-from efface.config import layout, pki
-from efface.config.settings import ConfigError, load, parse_settings
+from efface.base.config import layout, pki
+from efface.base.config.settings import ConfigError, load, parse_settings
 
 DEFAULT_NODES = 3
 DEFAULT_PORT = 7700

@@ -10,11 +10,11 @@ import click
 
 from efface.api import limits
 from efface.api.schemas import Erasure, State
+from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, json_option, with_client
 from efface.cli.output import print_json, remark, say, table
 from efface.client import Client
-from efface.errors import Refused
 
 erasure_argument = click.argument("erasure_id", type=ID, metavar="ID")
 OUTPUT = click.Path(dir_okay=False, path_type=Path)

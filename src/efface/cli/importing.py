@@ -14,13 +14,13 @@ import click
 
 from efface.api import limits
 from efface.api.schemas import Record
+from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say
-from efface.cli.sheet import BadFile, open_text
-from efface.cli.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
 from efface.client import Client
-from efface.errors import Refused
+from efface.importing.sheet import BadFile, open_text
+from efface.importing.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
 
 FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}
 # So many bad rows with no good one mean that the options are wrong, not the rows.

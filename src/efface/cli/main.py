@@ -5,8 +5,8 @@ from typing import Any
 
 import click
 
-from efface.config.settings import ConfigError
-from efface.errors import Refused, Unavailable
+from efface.base.config.settings import ConfigError
+from efface.base.errors import Refused, Unavailable
 
 COMMANDS = {
     "bench": "efface.cli.bench:bench",

@@ -10,14 +10,14 @@ from urllib.parse import urlsplit
 import click
 
 from efface.api import schemas as s
+from efface.base.config import layout
+from efface.base.config.settings import ConfigError, Member, parse_member
+from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import remark, say
 from efface.client import Client
 from efface.client.access import read_config
-from efface.config import layout
-from efface.config.settings import ConfigError, Member, parse_member
-from efface.errors import Refused
 
 POLL_S = 0.5
 

@@ -3,11 +3,11 @@
 import click
 
 from efface.api.schemas import State
+from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, confirm, json_option, tenant_argument, with_client, yes_option
 from efface.cli.output import counted, print_json, printable, remark, say, table
 from efface.client import Client
-from efface.errors import Refused, Unavailable
 
 OPEN_STATES: tuple[State, ...] = ("blocked", "purging", "verifying")
 

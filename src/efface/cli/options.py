@@ -10,9 +10,9 @@ from typing import Any
 import click
 
 from efface.api import limits
+from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.client import Client
-from efface.errors import Refused, Unavailable
 
 TOKEN_VARIABLE = "EFFACE_TOKEN"
 RETRY_S = 20.0

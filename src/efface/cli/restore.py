@@ -8,8 +8,8 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from efface.base.config.layout import CLIENT_FILE
 from efface.cli.cluster import split_settings
-from efface.config.layout import CLIENT_FILE
 from efface.proof.documents import rfc3339
 from efface.snapshots import restore as restoring
 

@@ -8,7 +8,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
-from efface.digests import Digests, Named
+from efface.base.digests import Digests, Named
 from efface.proof import check
 from efface.proof.documents import Certificate, Consistency, SignedHead
 

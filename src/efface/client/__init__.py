@@ -1,11 +1,11 @@
 """The Python client. Every call is written once, in calls.py; `Client` runs the same code without an event loop."""
 
 from efface.api.schemas import Artifact, Chunk, Parent, Record, Target
+from efface.base.errors import Refused, Unavailable
 from efface.client.blocking import Client, Erasing
 from efface.client.calls import AsyncClient
 from efface.client.encoding import pack_vector
 from efface.client.erasing import AsyncErasing
-from efface.errors import Refused, Unavailable
 
 __all__ = [
     "Artifact",

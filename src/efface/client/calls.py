@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from efface.api import limits, schemas
 from efface.api.schemas import Artifact, Record, Role, State, Target
+from efface.base.errors import Refused
 from efface.client.access import StrPath, find_nodes
 from efface.client.encoding import batches, encode, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing
 from efface.client.session import READ_PATIENCE_S, Session
 from efface.client.transport import AsyncioTransport, Transport
-from efface.errors import Refused
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray

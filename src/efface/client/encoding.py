@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from efface.api import limits
-from efface.errors import Refused
+from efface.base.errors import Refused
 
 # Far below the server's limit, so that one batch never holds up a node's other calls for long.
 BATCH_BYTES = 2 * limits.MIB

@@ -17,12 +17,12 @@ import msgspec
 
 from efface.api import limits
 from efface.api.schemas import Failure, TenantInfo
+from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.client.access import Node
 from efface.client.encoding import batches, tenant_path
 from efface.client.lookout import Lookout
 from efface.client.routing import Router
 from efface.client.transport import Response, Transport
-from efface.errors import Overloaded, Refused, Unavailable
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0

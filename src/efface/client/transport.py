@@ -17,8 +17,8 @@ from typing import Any, Protocol, cast
 
 import httptools
 
+from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
-from efface.net.reset import reset_on_close
 
 CONNECT_TIMEOUT_S = 3.0
 ASYNC_CONNECTIONS = 128

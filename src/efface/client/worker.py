@@ -17,9 +17,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from efface.api.schemas import Job, JobInput, JobOutput, JobResult, JobStatus
+from efface.base.errors import Refused, Unavailable
 from efface.client.blocking import Client
 from efface.client.encoding import pack_vector
-from efface.errors import Refused, Unavailable
 
 log = logging.getLogger(__name__)
 

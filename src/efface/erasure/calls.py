@@ -3,7 +3,7 @@
 from typing import Any, Generic
 
 from efface.api import schemas as s
-from efface.net.rpc import Call, Reply
+from efface.base.net.rpc import Call, Reply
 from efface.shard.calls import ToShard
 
 

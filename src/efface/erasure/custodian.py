@@ -7,14 +7,14 @@ A shard that is slow or stuck is signed for later, and holds up no other.
 import asyncio
 from typing import Literal, NoReturn
 
-from efface.control import commands as c
-from efface.control.mirror import Mirror
-from efface.digests import unpack
+from efface.base.digests import unpack
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, every, now_s, together
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
 from efface.erasure import calls
 from efface.erasure.ledger import Ledger
-from efface.net.rpc import Address
 from efface.proof.receipt import Receipt, Signer
-from efface.tasks import attempt, every, now_s, together
 
 QUIET_S = 0.5
 TICK_S = 0.1

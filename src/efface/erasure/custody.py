@@ -5,18 +5,18 @@ import logging
 from collections import deque
 from typing import NoReturn
 
-from efface.control import commands as c
-from efface.digests import unpack
+from efface.base.digests import unpack
+from efface.base.errors import Unavailable
+from efface.base.items import Kind
+from efface.base.tasks import Signal, attempt, paced, together
+from efface.cluster.control import commands as c
+from efface.engine.purge import purge, purge_locked
+from efface.engine.slice import Slice
+from efface.engine.verify import find_leftovers
 from efface.erasure import calls
-from efface.erasure.verify import find_leftovers
-from efface.errors import Unavailable
-from efface.items import Kind
-from efface.shard.purge import purge, purge_locked
 from efface.shard.replica import Replica
 from efface.shard.routing import flush
-from efface.shard.slice import Slice
 from efface.shard.store import Store
-from efface.tasks import Signal, attempt, paced, together
 
 log = logging.getLogger(__name__)
 

@@ -14,10 +14,10 @@ from typing import Literal
 
 from msgspec import Struct
 
-from efface.control import commands as c
-from efface.control.snapshots import CUSTODIAN
-from efface.control.state import ClusterState
-from efface.erasure.book import STATES, Batch, Book
+from efface.cluster.control import commands as c
+from efface.cluster.control.snapshots import CUSTODIAN
+from efface.cluster.control.state import ClusterState
+from efface.erasure.ledger_store import STATES, Batch, Book
 from efface.proof.completion import Custodian
 from efface.proof.receipt import Receipt
 

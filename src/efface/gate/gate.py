@@ -1,6 +1,6 @@
 """The one gate. Every search, read, job input and snapshot asks it first. What goes to a replica meets its door.
 
-A tombstone becomes dead bits in each replica's index and rows (shard/slice.py), which every read tests. The gate
+A tombstone becomes dead bits in each replica's index and rows (engine/slice.py), which every read tests. The gate
 decides whether those bits are new enough to trust. The caller's state must be fresh: by a round, or by having reached
 the position of another process's round.
 """
@@ -8,8 +8,8 @@ the position of another process's round.
 from collections.abc import Sequence
 from enum import Enum
 
-from efface.control.mirror import Mirror
-from efface.control.model import Tenant
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import Tenant
 
 
 class Verdict(Enum):

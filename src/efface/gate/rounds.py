@@ -11,13 +11,13 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from efface.control import archive
-from efface.control.marks import Marks, position_of
-from efface.control.mirror import Mirror
-from efface.control.model import majority
-from efface.errors import Overloaded
+from efface.base.errors import Overloaded
+from efface.base.net.rpc import ANY, Address
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.marks import Marks, position_of
+from efface.cluster.control.model import majority
 from efface.gate.witness import Witness
-from efface.net.rpc import ANY, Address
 
 WAITING = 4096
 WAITING_URGENT = 4096

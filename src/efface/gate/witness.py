@@ -1,4 +1,4 @@
-"""Witnesses remember the highest position announced to them, as a mark (control/marks.py).
+"""Witnesses remember the highest position announced to them, as a mark (cluster/control/marks.py).
 
 An erasure is reported only after `announce`, and a read starts with a round (rounds.py). Both reach a majority of the
 control nodes, so the round meets a witness that has heard of the erasure. No clock or leader takes part.
@@ -7,13 +7,13 @@ control nodes, so the round meets a witness that has heard of the erasure. No cl
 import asyncio
 from functools import partial
 
-from efface.control import archive
-from efface.control.environment import Environment
-from efface.control.marks import Marks
-from efface.control.model import majority
-from efface.control.state import ClusterState
-from efface.errors import Unavailable
-from efface.net.rpc import ANY, Address, Call
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import ANY, Address, Call
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.marks import Marks
+from efface.cluster.control.model import majority
+from efface.cluster.control.state import ClusterState
 
 ANNOUNCE_S = 1.0
 

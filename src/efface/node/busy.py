@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
-from efface.control.board import Board
+from efface.base.counters import Board
 
 EVERY_S = 0.2
 _SCHEDULER = Path("/proc/self/schedstat")

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from efface.net.rpc import Call
+from efface.base.net.rpc import Call
 
 
 class Used(Struct, array_like=True):

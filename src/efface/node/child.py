@@ -10,7 +10,7 @@ from typing import Any
 
 import uvloop
 
-from efface import prctl
+from efface.base import prctl
 from efface.node import logs
 
 Main = Callable[[], Coroutine[Any, Any, None]]

@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from efface.config.settings import NodeConfig
-from efface.net.rpc import Address
+from efface.base.config.settings import NodeConfig
+from efface.base.net.rpc import Address
 
 BOARD_BYTES = 1 << 20
 

@@ -16,9 +16,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
-from efface.config import layout
-from efface.errors import Unavailable
-from efface.etcd.notes import memory_path
+from efface.base.config import layout
+from efface.base.errors import Unavailable
+from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 
 PATIENCE_S = 120.0

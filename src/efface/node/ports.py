@@ -3,7 +3,7 @@
 import random
 import socket
 
-from efface.config.settings import MAX_STORES, NODE_PORTS, ROLE_PORTS, ConfigError
+from efface.base.config.settings import MAX_STORES, NODE_PORTS, ROLE_PORTS, ConfigError
 
 USED_PORTS = ROLE_PORTS["store"] + MAX_STORES
 THROW_AWAY_BLOCKS = range(10_000, 20_000, NODE_PORTS)  # below the range from which the kernel picks source ports

@@ -11,25 +11,25 @@ import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-from efface import console
-from efface.api import http
-from efface.api.pacing import Rest
-from efface.config.pki import expiry, public_context
-from efface.control import archive
-from efface.control.board import Board
-from efface.control.environment import Environment, Reboot
-from efface.control.state import ClusterState
-from efface.etcd.client import EtcdStore
-from efface.index.reader import IndexReader
-from efface.index.writer import IndexHeap
-from efface.net.tcp import open_network
+from efface.base.config.pki import expiry, public_context
+from efface.base.counters import Board
+from efface.base.disk import RealDisk
+from efface.base.environment import Environment, Reboot
+from efface.base.net.tcp import open_network
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.state import ClusterState
+from efface.cluster.etcd.client import EtcdStore
+from efface.engine.index.reader import IndexReader
+from efface.engine.index.writer import IndexHeap
 from efface.node import roles
 from efface.node.busy import publish_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
-from efface.serving.service import NodeService
+from efface.server import console
+from efface.server.http import server as http
+from efface.server.http.pacing import Rest
+from efface.server.service import NodeService
 from efface.snapshots import seed
-from efface.storage.disk import RealDisk
 
 log = logging.getLogger(__name__)
 

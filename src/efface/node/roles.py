@@ -6,42 +6,42 @@ from contextlib import AbstractAsyncContextManager
 
 import msgspec
 
-from efface.control.calls import Stats
-from efface.control.environment import Environment
-from efface.control.log import Log
-from efface.control.mirror import Mirror
-from efface.control.state import ClusterState
-from efface.control.store import ControlStore
-from efface.erasure import book
+from efface.base.environment import Environment
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, every, insist, together
+from efface.bundle.stores import places
+from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.control.calls import Stats
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.log import Log
+from efface.cluster.control.state import ClusterState
+from efface.cluster.control.store import ControlStore
+from efface.cluster.etcd.calls import DiskRecovered
+from efface.cluster.keys.data_key import DataKey, DataKeyHolder, GetDataKey
+from efface.cluster.keys.keeper import Keeper
+from efface.cluster.keys.vault import Vault
+from efface.engine.index.reader import Chunks, IndexReader
+from efface.engine.index.writer import IndexHeap
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.reader import ChunkReader, StoredChunk
+from efface.erasure import ledger_store as book
 from efface.erasure.custodian import NodeCustodian
 from efface.erasure.custody import Custody
-from efface.erasure.inquiries import Inquiries
 from efface.erasure.ledger import Ledger, Tally
-from efface.etcd.calls import DiskRecovered
+from efface.erasure.queries import Inquiries
 from efface.gate.witness import serve_witness
-from efface.index.reader import Chunks, IndexReader
-from efface.index.writer import IndexHeap
-from efface.jobs.desk import JobDesk
-from efface.keys.data_key import DataKey, DataKeyHolder, GetDataKey
-from efface.keys.keeper import Keeper
-from efface.keys.vault import Vault
-from efface.net.rpc import Address
 from efface.node.calls import Usage
-from efface.oversight.health import Health
-from efface.oversight.overseer import Overseer
+from efface.placement.health import Health
+from efface.placement.overseer import Overseer
 from efface.proof.receipt import Signer
-from efface.serving.probe import Probe
-from efface.serving.service import NodeService
+from efface.server.probe import Probe
+from efface.server.service import NodeService
 from efface.shard import upkeep
-from efface.shard.moving import Mover
+from efface.shard.jobs.service import JobDesk
+from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
-from efface.snapshots import places
-from efface.snapshots.archivist import Archivist
-from efface.snapshots.objects import ObjectStore
+from efface.snapshots.leader import Archivist
 from efface.snapshots.replicas import SnapshotDesk
-from efface.storage.cipher import Cipher
-from efface.storage.reader import ChunkReader, StoredChunk
-from efface.tasks import attempt, every, insist, together
 
 CHECKPOINT_S = 10.0
 

@@ -21,11 +21,11 @@ from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
-from efface import prctl
-from efface.config import pki
-from efface.config.settings import ConfigError, NodeConfig
-from efface.index.arena import create_arena
-from efface.net.rpc import Address
+from efface.base import prctl
+from efface.base.config import pki
+from efface.base.config.settings import ConfigError, NodeConfig
+from efface.base.net.rpc import Address
+from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, warden
 from efface.node.context import BOARD_BYTES, Context
 

@@ -4,11 +4,11 @@ import asyncio
 import os
 from multiprocessing.connection import Connection
 
-from efface.config.settings import NodeConfig
-from efface.etcd.binary import NoEtcd
-from efface.etcd.member import EtcdMember
-from efface.net.rpc import Address
-from efface.net.tcp import open_network
+from efface.base.config.settings import NodeConfig
+from efface.base.net.rpc import Address
+from efface.base.net.tcp import open_network
+from efface.cluster.etcd.binary import NoEtcd
+from efface.cluster.etcd.member import EtcdMember
 from efface.node.calls import Usage
 from efface.node.usage import Meter
 

@@ -7,7 +7,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from efface.digests import Digests, Named
+from efface.base.digests import Digests, Named
 from efface.proof import merkle
 from efface.proof.completion import claimed_leaf
 from efface.proof.documents import (

@@ -5,9 +5,9 @@ from typing import Generic
 from msgspec import Struct
 
 from efface.api.schemas import WriteStatus
-from efface.control.model import Move
-from efface.items import Chunk, Item
-from efface.net.rpc import Call, Reply
+from efface.base.items import Chunk, Item
+from efface.base.net.rpc import Call, Reply
+from efface.cluster.control.model import Move
 
 
 class ToShard(Call[Reply], Generic[Reply]):

@@ -3,13 +3,13 @@
 import heapq
 from collections import Counter
 
-from efface.digests import unpack
-from efface.items import Item, Kind
+from efface.base.digests import unpack
+from efface.base.items import Item, Kind
+from efface.base.tasks import paced
+from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.artifacts import parents_of
-from efface.shard.records import body_of
-from efface.shard.slice import Slice
-from efface.tasks import paced
+from efface.shard.writes.artifacts import parents_of
+from efface.shard.writes.records import body_of
 
 
 def get_record(held: Slice, call: calls.GetRecord) -> Item | None:

@@ -10,20 +10,20 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from efface.control import commands as c
-from efface.control.mirror import Mirror
-from efface.control.model import Shard
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
+from efface.base.items import Item
+from efface.base.tasks import Signal, insist
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import Shard
+from efface.engine.catalog import BUCKETS
+from efface.engine.purge import purge
+from efface.engine.slice import STEP_ITEMS, Fittings, Slice, steps
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.segment_store import Shelf
 from efface.gate.gate import Gate, Verdict
-from efface.items import Item
 from efface.shard import calls
-from efface.shard.catalog import BUCKETS
-from efface.shard.comparison import differing_cells, marks_in
-from efface.shard.purge import purge
-from efface.shard.slice import STEP_ITEMS, Fittings, Slice, steps
-from efface.storage.errors import Corrupt
-from efface.storage.shelf import Shelf
-from efface.tasks import Signal, insist
+from efface.shard.replication.comparison import differing_cells, marks_in
 
 log = logging.getLogger(__name__)
 

@@ -7,14 +7,14 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from efface.control.mirror import Mirror
-from efface.control.model import Tenant
-from efface.digests import DIGEST_BYTES
-from efface.errors import Overloaded, Refused, Unavailable
+from efface.base.digests import DIGEST_BYTES
+from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.net.rpc import ANY, Address, Call
+from efface.base.tasks import now_s
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import Tenant
 from efface.gate.witness import Witness
-from efface.net.rpc import ANY, Address, Call
 from efface.shard.calls import Flush, SettleLinks
-from efface.tasks import now_s
 
 T = TypeVar("T")
 

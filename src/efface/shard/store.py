@@ -5,24 +5,26 @@ import inspect
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
-from efface.control import archive
-from efface.control import commands as c
-from efface.control.mirror import Mirror
-from efface.control.model import Shard
-from efface.digests import unpack
-from efface.errors import Unavailable
+from efface.base.digests import unpack
+from efface.base.errors import Unavailable
+from efface.base.tasks import Signal, attempt, together
+from efface.cluster.control import commands as c
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import Shard
+from efface.engine.door import Door
+from efface.engine.index.writer import IndexHeap
+from efface.engine.slice import Fittings, Slice
+from efface.engine.storage.cipher import Cipher
 from efface.gate.witness import Announcer
-from efface.index.writer import IndexHeap
-from efface.shard import artifacts, calls, describing, linking, reads, records
-from efface.shard.door import Door
-from efface.shard.link import SILENT_S
-from efface.shard.primary import TICK_S, WRITABLE_S, Primary
+from efface.shard import calls, reads
 from efface.shard.replica import Replica
+from efface.shard.replication.follower import SILENT_S
+from efface.shard.replication.primary import TICK_S, WRITABLE_S, Primary
+from efface.shard.replication.steering import heirs, steer
 from efface.shard.routing import moved
-from efface.shard.slice import Fittings, Slice
-from efface.shard.steering import heirs, steer
-from efface.storage.cipher import Cipher
-from efface.tasks import Signal, attempt, together
+from efface.shard.spread import describing, linking
+from efface.shard.writes import artifacts, records
 
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])

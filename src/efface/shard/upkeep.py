@@ -3,11 +3,11 @@
 import asyncio
 from typing import NoReturn
 
-from efface.shard.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.shard.purge import purge
-from efface.shard.slice import STEP_ITEMS, Slice
+from efface.base.tasks import attempt, every
+from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
+from efface.engine.purge import purge
+from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard.store import Store
-from efface.tasks import attempt, every
 
 SWEEP_S = 60.0
 LONG_STEP_S = 1.0

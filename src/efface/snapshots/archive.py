@@ -16,8 +16,10 @@ from typing import Protocol, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.config.layout import Credentials
-from efface.errors import Unavailable
+from efface.base.config.layout import Credentials
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
 from efface.snapshots.bundle import (
     HEAD,
     Catalog,
@@ -31,8 +33,6 @@ from efface.snapshots.bundle import (
     read_manifest,
     write_manifest,
 )
-from efface.snapshots.objects import ArchiveError, ObjectStore, TakenOver
-from efface.tasks import attempt
 
 PARALLEL_SLICES = 8
 

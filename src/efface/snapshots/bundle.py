@@ -17,10 +17,10 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec import Struct
 
-from efface.config.layout import Credentials
-from efface.snapshots.content import ContentFile
-from efface.snapshots.objects import ArchiveError, ObjectStore, fetch
-from efface.snapshots.sealing import new_key, seal, unseal
+from efface.base.config.layout import Credentials
+from efface.bundle.sealing import new_key, seal, unseal
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
+from efface.snapshots.format.content import ContentFile
 
 HEAD = "head"
 

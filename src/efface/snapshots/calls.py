@@ -4,8 +4,8 @@ from typing import Generic
 
 from msgspec import Struct
 
-from efface.items import Head, Item
-from efface.net.rpc import Call, Reply
+from efface.base.items import Head, Item
+from efface.base.net.rpc import Call, Reply
 from efface.shard.calls import Read, ToShard
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import Turn

@@ -9,21 +9,21 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from efface.control import calls as control_calls
-from efface.control import commands as c
-from efface.control.mirror import Mirror
-from efface.control.snapshots import CUSTODIAN
+from efface.base.errors import Unavailable
+from efface.base.items import Head, Kind
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt_all, now_s
+from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control import calls as control_calls
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.snapshots import CUSTODIAN
 from efface.erasure.custodian import ERASURES_A_RECEIPT
 from efface.erasure.ledger import Ledger
-from efface.errors import Unavailable
-from efface.items import Head, Kind
-from efface.net.rpc import Address
 from efface.proof.receipt import Receipt, Signer
 from efface.shard.calls import REMOVED
 from efface.snapshots import calls, logcopy, verify
-from efface.snapshots.errands import Errands
-from efface.snapshots.objects import ArchiveError
-from efface.tasks import attempt_all, now_s
+from efface.snapshots.dispatch import Errands
 
 BURIED_S = 20.0
 COPY_LOG_S = 1.0

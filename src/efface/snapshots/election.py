@@ -6,14 +6,14 @@ Two may both think so for a while. That costs time and no safety, because openin
 import secrets
 from collections.abc import Callable
 
-from efface.control.mirror import Mirror
-from efface.control.model import majority
-from efface.errors import Unavailable
-from efface.net.rpc import Address
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, attempt_all, now_s
+from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import majority
 from efface.snapshots import calls
 from efface.snapshots.archive import Site
-from efface.snapshots.objects import ArchiveError
-from efface.tasks import attempt, attempt_all, now_s
 
 ASK_S = 2.0
 TRUST_SIGHT_S = 10.0

@@ -5,13 +5,13 @@ A replica is rebuilt in place and never leaves its shard, so a rebuild may stop 
 
 import asyncio
 
-from efface.control import commands as c
-from efface.control.mirror import Mirror
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
+from efface.base.tasks import now_s, together
+from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
 from efface.snapshots import calls
-from efface.snapshots.errands import Errands
-from efface.snapshots.objects import ArchiveError
-from efface.tasks import now_s, together
+from efface.snapshots.dispatch import Errands
 
 GIVE_UP_S = 10.0  # of errors from the stores
 STUCK_S = 600.0

@@ -5,11 +5,11 @@ Small parts are merged like the carries of a binary counter, and a part of full 
 
 from collections.abc import AsyncIterator
 
-from efface.control.commands import link_of
+from efface.bundle.sealing import new_key, seal
+from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.control.commands import link_of
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import Catalog, LogPart, read_log_part
-from efface.snapshots.objects import ObjectStore
-from efface.snapshots.sealing import new_key, seal
 
 PART_BYTES = 4 << 20
 

@@ -13,13 +13,13 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.digests import DIGEST_BYTES, unpack
-from efface.items import Head
-from efface.lineage.encoding import decode
-from efface.snapshots import content, directory
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.items import Head
+from efface.bundle.stores.objects import fetch
+from efface.engine.lineage.encoding import decode
 from efface.snapshots.archive import Site
-from efface.snapshots.content import ContentFile, Index
-from efface.snapshots.objects import fetch
+from efface.snapshots.format import content, directory
+from efface.snapshots.format.content import ContentFile, Index
 from efface.snapshots.section import Section
 
 

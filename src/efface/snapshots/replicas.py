@@ -1,13 +1,13 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
-from efface.digests import unpack
-from efface.items import Head, Item
-from efface.shard.catalog import BUCKETS, bucket_of, stamp_in
+from efface.base.digests import unpack
+from efface.base.items import Head, Item
+from efface.base.tasks import paced
+from efface.engine.catalog import BUCKETS, bucket_of, stamp_in
+from efface.engine.slice import Slice, steps
 from efface.shard.replica import export_batch
-from efface.shard.slice import Slice, steps
 from efface.shard.store import Store
 from efface.snapshots import calls
-from efface.tasks import paced
 
 STAMPS_A_PAGE = 200_000
 SCAN_HEADS = 4096

@@ -16,16 +16,16 @@ from typing import Any, BinaryIO
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from efface.config import layout
-from efface.config.files import write_file
-from efface.config.settings import ConfigError, NodeConfig, parse_settings
-from efface.control import commands as c
-from efface.control.state import ClusterState
+from efface.base.config import layout
+from efface.base.config.files import write_file
+from efface.base.config.settings import ConfigError, NodeConfig, parse_settings
+from efface.bundle.stores.places import open_store
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
 from efface.snapshots import logcopy, seed
 from efface.snapshots.archive import Site, for_each
 from efface.snapshots.bundle import HEAD, Catalog, Head, SliceName, content_folder, read_key_file, read_manifest
 from efface.snapshots.election import leave_marker
-from efface.snapshots.places import open_store
 
 
 @dataclass(frozen=True)

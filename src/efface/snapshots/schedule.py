@@ -1,8 +1,8 @@
 """When the next automatic snapshot is due, and which automatic ones have been outlived. Pure rules."""
 
-from efface.config.settings import Settings
-from efface.control import commands as c
-from efface.control.snapshots import Snapshots
+from efface.base.config.settings import Settings
+from efface.cluster.control import commands as c
+from efface.cluster.control.snapshots import Snapshots
 
 RETRY_FAILED_S = 3600.0
 

@@ -8,6 +8,7 @@ from dataclasses import replace
 
 from msgspec import Struct
 
+from efface.bundle.sealing import new_key, seal
 from efface.snapshots.archive import Change, Site, for_each
 from efface.snapshots.bundle import (
     KeyFile,
@@ -22,7 +23,6 @@ from efface.snapshots.bundle import (
     read_manifest,
     write_manifest,
 )
-from efface.snapshots.sealing import new_key, seal
 
 
 class Ticket(Struct, array_like=True, frozen=True):

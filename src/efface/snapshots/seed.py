@@ -12,8 +12,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from efface.control import commands as c
-from efface.control.archive import Archive
+from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import Archive
 
 LOG_FILE = "restore.log"
 SECRET_FILE = "restore.key"

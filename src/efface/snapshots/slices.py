@@ -9,14 +9,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.errors import Unavailable
-from efface.items import Item, Kind
-from efface.shard.slice import size_of
-from efface.snapshots import content, directory
+from efface.base.errors import Unavailable
+from efface.base.items import Item, Kind
+from efface.bundle.stores.objects import ArchiveError, fetch
+from efface.engine.slice import size_of
 from efface.snapshots.archive import Site
 from efface.snapshots.bundle import KeyFile, View
-from efface.snapshots.content import ContentFile, Index
-from efface.snapshots.objects import ArchiveError, fetch
+from efface.snapshots.format import content, directory
+from efface.snapshots.format.content import ContentFile, Index
 from efface.snapshots.section import Section
 
 FILE_BYTES = 16 << 20

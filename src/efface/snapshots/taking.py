@@ -8,13 +8,13 @@ import logging
 from collections import Counter
 from itertools import islice
 
-from efface.control import commands as c
-from efface.control.mirror import Mirror
-from efface.errors import Unavailable
+from efface.base.errors import Unavailable
+from efface.base.tasks import now_s
+from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
 from efface.snapshots import calls
-from efface.snapshots.errands import Errands
-from efface.snapshots.objects import ArchiveError
-from efface.tasks import now_s
+from efface.snapshots.dispatch import Errands
 
 log = logging.getLogger(__name__)
 

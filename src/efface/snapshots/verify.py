@@ -7,8 +7,8 @@ that the directory names, which was made from their indexes and is as authentic 
 from bisect import bisect_right
 from collections.abc import Mapping
 
-from efface.lineage.encoding import decode
-from efface.snapshots import content, directory
+from efface.bundle.stores.objects import ArchiveError, fetch
+from efface.engine.lineage.encoding import decode
 from efface.snapshots.archive import Site, for_each
 from efface.snapshots.bundle import (
     KeyFile,
@@ -19,8 +19,8 @@ from efface.snapshots.bundle import (
     read_key_file,
     read_manifest,
 )
-from efface.snapshots.content import ContentFile, Index
-from efface.snapshots.objects import ArchiveError, fetch
+from efface.snapshots.format import content, directory
+from efface.snapshots.format.content import ContentFile, Index
 from efface.snapshots.purge import Erased
 
 

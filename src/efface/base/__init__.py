@@ -1,0 +1,1 @@
+"""What every other package builds on: errors, digests, items, tasks, disk, network and settings."""

@@ -1,0 +1,205 @@
+"""Writes a cluster's folder: one folder for each node, the operator's keys, and last of all client.toml."""
+
+import hashlib
+import itertools
+import math
+import os
+import secrets
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from efface.base.config import pki
+from efface.base.config.files import write_file
+from efface.base.config.settings import (
+    MAX_SHARDS,
+    NODE_FILE,
+    NODE_PORTS,
+    ConfigError,
+    Member,
+    NodeConfig,
+    load,
+    parse_member,
+    parse_settings,
+    save,
+)
+
+CLIENT_FILE = "client.toml"
+REMOVED_FILE = "removed.txt"
+DEFAULT_SHARDS = 8
+
+
+class Credentials(msgspec.Struct, array_like=True, frozen=True):
+    """What digests, sealed names and certificates depend on, and so what a restored cluster must inherit."""
+
+    cluster_secret: bytes
+    audit_key: bytes
+    signing_key: bytes
+
+    def __repr__(self) -> str:
+        return "Credentials()"
+
+
+class Ancestor(msgspec.Struct, frozen=True):
+    """A lost cluster."""
+
+    cluster_id: str
+    credentials: Credentials
+    recovery_public_key: bytes
+    node_names: list[str]
+
+
+def init_cluster(
+    root: Path,
+    addresses: Sequence[str],
+    shards: int | None = None,
+    settings: Mapping[str, Any] | None = None,
+    ancestor: Ancestor | None = None,
+) -> list[NodeConfig]:
+    """Founds a cluster of the nodes at `addresses` (HOST:PORT[@ZONE]). Writes nothing unless all input is good."""
+    root = Path(os.path.abspath(root))
+    used = ancestor.node_names if ancestor else []
+    names = (name for number in itertools.count(1) if (name := f"n{number}") not in used)
+    members = [parse_member(name, address) for name, address in zip(names, addresses, strict=False)]
+    _check_ports(members)
+    shards = DEFAULT_SHARDS if shards is None else shards
+    if not 1 <= shards <= MAX_SHARDS:
+        raise ConfigError(f"a cluster has 1 to {MAX_SHARDS} shards")
+    chosen = parse_settings(_defaults(members, shards) | dict(settings or {}))
+    for name in (CLIENT_FILE, "ca.key", "recovery.key", "audit.key", "cluster.pub", *(one.name for one in members)):
+        if (root / name).exists():
+            raise ConfigError(
+                f"{root} already holds {name}, and init never overwrites a cluster: choose another folder"
+            )
+
+    token = "efface_" + secrets.token_urlsafe(32)
+    recovery_key = X25519PrivateKey.generate()
+    credentials = ancestor.credentials if ancestor else Credentials(*(secrets.token_bytes(32) for _ in range(3)))
+    signing_key = Ed25519PrivateKey.from_private_bytes(credentials.signing_key)
+    template = NodeConfig(
+        cluster_id=ancestor.cluster_id if ancestor else secrets.token_hex(8),
+        me=members[0],
+        founders=members,
+        control=_control_nodes(members),
+        shards=shards,
+        settings=chosen,
+        folder=root,
+        data=root,
+        cluster_secret=credentials.cluster_secret,
+        audit_key=credentials.audit_key,
+        admin_token_hash=hashlib.sha256(token.encode()).digest(),
+        cluster_signing_key=credentials.signing_key,
+        node_signing_key=b"",
+        recovery_public_key=ancestor.recovery_public_key if ancestor else recovery_key.public_key().public_bytes_raw(),
+    )
+    root.mkdir(parents=True, exist_ok=True)
+    pki.create_authority(root, template.cluster_id)
+    if not ancestor:
+        pki.write_private_key(root / "recovery.key", recovery_key)
+    write_file(root / "audit.key", template.audit_key.hex().encode() + b"\n", secret=True)
+    pem = signing_key.public_key().public_bytes(
+        serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    write_file(root / "cluster.pub", pem)
+    configs = [_write_node(root, template, member) for member in members]
+    client = {"urls": [member.url(chosen.tls) for member in members], "token": token}
+    write_file(root / CLIENT_FILE, msgspec.toml.encode(client | ({"ca": "ca.pem"} if chosen.tls else {})), secret=True)
+    return configs
+
+
+def add_node(root: Path, address: str, control: Sequence[Member] = ()) -> NodeConfig:
+    """Writes the folder of one more node, with the next name. The running cluster still has to be told of it.
+
+    The node finds the cluster through its present `control` nodes, or else through those that founded it.
+    """
+    nodes = load_nodes(root)
+    template = nodes[0]
+    if control:
+        template = msgspec.structs.replace(template, founders=list(control), control=[one.name for one in control])
+    known = [*template.founders, *(node.me for node in nodes)]
+    names = [*(member.name for member in known), *_removed(root)]
+    member = parse_member(f"n{max(int(name[1:]) for name in names if name[1:].isdecimal()) + 1}", address)
+    _check_ports([*(node.me for node in nodes), member])
+    if not template.settings.tls and not member.is_loopback and all(one.is_loopback for one in known):
+        raise ConfigError(f"this cluster runs on loopback without TLS, so a node at {member.host} cannot join it")
+    return _write_node(template.folder.parent, template, member)
+
+
+def mark_removed(root: Path, name: str) -> None:
+    """The node's folder stays, since it may still be running from it. Its name is never used again."""
+    write_file(root / REMOVED_FILE, "".join(f"{one}\n" for one in sorted({*_removed(root), name})).encode())
+
+
+def set_urls(root: Path, urls: Sequence[str]) -> None:
+    client = msgspec.toml.decode((root / CLIENT_FILE).read_text("utf-8-sig"))
+    write_file(root / CLIENT_FILE, msgspec.toml.encode(client | {"urls": list(dict.fromkeys(urls))}), secret=True)
+
+
+def load_nodes(root: Path) -> list[NodeConfig]:
+    """Every node that has a folder under `root` and has not been removed, in order."""
+    removed = _removed(root)
+    folders = [path.parent for path in root.glob(f"n*/{NODE_FILE}") if path.parent.name[1:].isdecimal()]
+    folders = [folder for folder in folders if folder.name not in removed]
+    if not folders:
+        raise ConfigError(f"{root} holds no node folders: give the folder that `efface init` wrote")
+    return [load(folder) for folder in sorted(folders, key=lambda folder: int(folder.name[1:]))]
+
+
+def _removed(root: Path) -> list[str]:
+    return (root / REMOVED_FILE).read_text().split() if (root / REMOVED_FILE).exists() else []
+
+
+def loopback_addresses(first_port: int, count: int) -> list[str]:
+    return [f"127.0.0.1:{first_port + NODE_PORTS * index}" for index in range(count)]
+
+
+def _write_node(root: Path, template: NodeConfig, member: Member) -> NodeConfig:
+    folder = root / member.name
+    folder.mkdir(mode=0o700, exist_ok=True)
+    pki.issue(root, member)
+    seed = Ed25519PrivateKey.generate().private_bytes_raw()
+    save(msgspec.structs.replace(template, me=member, folder=folder, node_signing_key=seed))
+    return load(folder)
+
+
+def _machine(member: Member) -> str:
+    return "localhost" if member.is_loopback else member.host
+
+
+def _defaults(members: Sequence[Member], shards: int) -> dict[str, Any]:
+    """The settings whose defaults depend on the nodes. Their machines are taken to be like this one."""
+    cores = len(os.sched_getaffinity(0)) / max(Counter(map(_machine, members)).values())
+    return {
+        "tls": not all(member.is_loopback for member in members),
+        # Few and busy: a search costs about half as much in a process that is seldom woken for it alone.
+        "workers": min(8, math.ceil(cores / 3)),
+        "stores": max(1, min(8, shards, int(cores * 0.8))),
+    }
+
+
+def _check_ports(members: Sequence[Member]) -> None:
+    if not members:
+        raise ConfigError("a cluster needs at least one node")
+    ordered = sorted(members, key=lambda member: (member.host, member.port))
+    for low, high in itertools.pairwise(ordered):
+        if low.host == high.host and high.port - low.port < NODE_PORTS:
+            raise ConfigError(
+                f"ports {low.port} and {high.port} on {low.host} are too close: a node uses {NODE_PORTS} ports in a row"
+            )
+
+
+def _control_nodes(members: Sequence[Member]) -> list[str]:
+    """Takes the zones in turn, so that losing one zone costs as few control nodes as it can."""
+    count = 5 if len(members) >= 5 else 3 if len(members) >= 3 else 1
+    seen: Counter[str] = Counter()
+    turns = []
+    for index, member in enumerate(members):
+        turns.append((seen[member.zone], index))
+        seen[member.zone] += 1
+    return [members[index].name for index in sorted(index for _, index in sorted(turns)[:count])]

@@ -1,0 +1,217 @@
+"""A node's configuration and its form on disk. Whatever `load` returns has been checked, and its paths are absolute."""
+
+import hashlib
+import ipaddress
+import os
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from efface.base.config.files import write_file
+
+FORMAT = 1
+NODE_FILE = "node.toml"
+SECRETS_FILE = "secrets.toml"
+
+# A node's ports, as offsets from its public one.
+ETCD_CLIENT_PORT = 1
+ETCD_PEER_PORT = 2
+ROLE_PORTS = {"supervisor": 3, "log": 4, "steward": 5, "serve": 6, "store": 10}
+NODE_PORTS = 50
+
+MAX_STORES = 16
+MAX_SHARDS = 1024
+
+_CENTURY_S = 100 * 365 * 86400.0
+_PLACE_KEYS = ("snapshot_dir", "bundle_path")  # a folder, or s3://BUCKET/PREFIX
+_PATH_KEYS = (*_PLACE_KEYS, "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
+_BUCKET_URL = r"s3://[a-z0-9][a-z0-9.-]{1,62}(/[A-Za-z0-9_-][A-Za-z0-9_.-]*)*/?"
+_LABEL = r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}\Z"
+
+T = TypeVar("T")
+
+
+class ConfigError(Exception):
+    """Something that the operator gave is wrong. The message says what."""
+
+
+class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Every key of `--set`. In a file, a relative path starts at the node's folder."""
+
+    evict_after_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
+    purge_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 120.0
+    snapshot_dir: str = "../snapshots"
+    snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
+    snapshot_keep: Annotated[int, Meta(ge=1)] = 7
+    bundle_path: str = "../recovery/bundle"
+    builtin_workers: bool = True
+    nightly_at: str = "02:00"  # UTC; empty: only on request
+    workers: Annotated[int, Meta(ge=1, le=64)] = 1
+    stores: Annotated[int, Meta(ge=1, le=MAX_STORES)] = 1  # the same on every node, and fixed at init
+    index_memory_mb: Annotated[int, Meta(ge=0)] = 0  # 0: a share of the machine's memory
+    spread_at_chunks: Annotated[int, Meta(ge=1)] = 8_000_000
+    audit_pause_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
+    encrypt: bool = True
+    tls: bool = False
+    etcd_bin: Path | None = None
+    etcd_endpoints: list[str] = []
+    etcd_ca: Path | None = None
+    etcd_cert: Path | None = None
+    etcd_key: Path | None = None
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"(([01][0-9]|2[0-3]):[0-5][0-9])?", self.nightly_at):
+            raise ValueError("nightly_at is a UTC time such as 02:00, or empty for never")
+        if not all(re.fullmatch(r"https?://[^/\s]+/?", url) for url in self.etcd_endpoints):
+            raise ValueError("etcd_endpoints are URLs such as https://HOST:2379")
+        if (self.etcd_cert is None) != (self.etcd_key is None):
+            raise ValueError("etcd_cert and etcd_key go together")
+        for key in _PLACE_KEYS:
+            if "://" in (place := getattr(self, key)) and not re.fullmatch(_BUCKET_URL, place):
+                raise ValueError(f"{key} is a folder or s3://BUCKET/PREFIX")
+        if Path(os.path.normpath(self.bundle_path)).is_relative_to(os.path.normpath(self.snapshot_dir)):
+            raise ValueError("bundle_path must lie outside snapshot_dir, so that a copy of the snapshots holds no keys")
+
+    def paths(self) -> dict[str, Path]:
+        given = {key: getattr(self, key) for key in _PATH_KEYS}
+        return {key: Path(path) for key, path in given.items() if path is not None and "://" not in str(path)}
+
+
+class Member(Struct, frozen=True):
+    name: str
+    host: str
+    port: int
+    zone: str = ""
+
+    @property
+    def is_loopback(self) -> bool:
+        try:
+            return ipaddress.ip_address(self.host).is_loopback
+        except ValueError:
+            return self.host == "localhost"
+
+    def url(self, tls: bool, offset: int = 0) -> str:
+        """The public API, or with an offset another of the node's ports."""
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"{'https' if tls else 'http'}://{host}:{self.port + offset}"
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True):
+    cluster_id: str
+    me: Member
+    founders: list[Member]
+    control: list[str]  # the founding control nodes
+    shards: int
+    settings: Settings
+    folder: Path
+    data: Path
+    cluster_secret: bytes
+    audit_key: bytes
+    admin_token_hash: bytes  # SHA-256 of the token's text
+    cluster_signing_key: bytes  # Ed25519 seed
+    node_signing_key: bytes  # Ed25519 seed
+    recovery_public_key: bytes  # X25519
+
+    def __repr__(self) -> str:
+        return f"NodeConfig({self.me.name} of {self.cluster_id})"
+
+
+_PUBLIC_KEYS = ("cluster_id", "shards", "control", "me", "founders", "settings")
+_SECRET_KEYS = (
+    "cluster_secret",
+    "audit_key",
+    "admin_token_hash",
+    "cluster_signing_key",
+    "node_signing_key",
+    "recovery_public_key",
+)
+
+
+def load(folder: Path, data: Path | None = None) -> NodeConfig:
+    folder = Path(os.path.abspath(folder))
+    if not os.path.exists(folder / NODE_FILE):
+        raise ConfigError(f"{folder} has no {NODE_FILE}: give a node's folder, such as DIR/n1 after `efface init DIR`")
+    places = {"folder": str(folder), "data": os.path.abspath(data or folder / "data")}
+    fields = _read(folder / NODE_FILE) | _read(folder / SECRETS_FILE) | places
+    config = _convert(fields, NodeConfig, f"{folder}: ")
+    if fields.get("checksum", _checksum(config)) != _checksum(config):
+        raise ConfigError(f"{folder / SECRETS_FILE} is damaged: put back a copy, or replace this node")
+    absolute = {key: os.path.abspath(folder / path) for key, path in config.settings.paths().items()}
+    paths = {key: path if key in _PLACE_KEYS else Path(path) for key, path in absolute.items()}
+    return msgspec.structs.replace(config, settings=msgspec.structs.replace(config.settings, **paths))
+
+
+def save(config: NodeConfig) -> None:
+    """Writes what `load` reads. Paths inside the cluster's folder become relative, so that it can be moved."""
+    fields = msgspec.to_builtins(config, enc_hook=str)
+    settings = {key: value for key, value in fields["settings"].items() if value is not None}
+    for key, path in config.settings.paths().items():
+        if path.is_relative_to(config.folder.parent):
+            settings[key] = os.path.relpath(path, config.folder)
+    fields |= {"settings": settings, "checksum": _checksum(config)}
+    for name, keys in ((SECRETS_FILE, (*_SECRET_KEYS, "checksum")), (NODE_FILE, _PUBLIC_KEYS)):
+        content = msgspec.toml.encode({"format": FORMAT} | {key: fields[key] for key in keys})
+        write_file(config.folder / name, content, secret=name == SECRETS_FILE)
+
+
+def parse_settings(given: Mapping[str, Any]) -> Settings:
+    """Checks values given as text or as themselves. A relative path starts at the working directory."""
+    known = Settings.__struct_fields__
+    if unknown := sorted(given.keys() - set(known)):
+        raise ConfigError(f"unknown setting {unknown[0]!r}; the settings are {', '.join(sorted(known))}")
+    values = dict(given)
+    for key in given.keys() & set(_PATH_KEYS):
+        if not given[key]:
+            raise ConfigError(f"{key} needs a path")
+        if key not in _PLACE_KEYS or "://" not in str(given[key]):
+            values[key] = os.path.abspath(os.path.expanduser(given[key]))
+    if isinstance(urls := values.get("etcd_endpoints"), str):
+        values["etcd_endpoints"] = [url.strip() for url in urls.split(",")]
+    return _convert(values, Settings, "bad setting: ")
+
+
+def parse_member(name: str, text: str) -> Member:
+    """Reads HOST:PORT[@ZONE]. An IPv6 host goes in brackets."""
+    match = re.fullmatch(r"(?:\[([^\]]+)\]|([^:@]+)):([0-9]{1,5})(?:@(.*))?", text)
+    if not match:
+        raise ConfigError(f"{text!r} is not HOST:PORT or HOST:PORT@ZONE")
+    host, port, zone = match[1] or match[2], int(match[3]), match[4]
+    try:
+        if ipaddress.ip_address(host).is_unspecified:
+            raise ConfigError(f"{text!r}: give the address at which other nodes and clients reach this node")
+    except ValueError:
+        if not re.match(_LABEL, host):
+            raise ConfigError(f"{host!r} is neither a host name nor an IP address") from None
+    if not 1 <= port <= 65536 - NODE_PORTS:
+        raise ConfigError(f"{text!r}: the port must be 1 to {65536 - NODE_PORTS}, as a node uses {NODE_PORTS} ports")
+    if zone is not None and not re.match(_LABEL, zone):
+        raise ConfigError(f"{text!r}: a zone is made of letters, digits, dots, dashes and underscores")
+    return Member(name, host, port, zone or "")
+
+
+def _checksum(config: NodeConfig) -> str:
+    """Under a changed audit key a node would digest every id differently, and its erasures would match nothing."""
+    return hashlib.sha256(b"".join(getattr(config, key) for key in _SECRET_KEYS)).hexdigest()[:16]
+
+
+def _read(path: Path) -> dict[str, Any]:
+    try:
+        fields: dict[str, Any] = msgspec.toml.decode(path.read_bytes())
+    except OSError as error:
+        raise ConfigError(f"cannot read {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise ConfigError(f"{path} is not valid TOML: {error}") from error
+    if (found := fields.pop("format", None)) != FORMAT:
+        raise ConfigError(f"{path} has format {found}, and this release reads format {FORMAT}")
+    return fields
+
+
+def _convert(fields: Mapping[str, Any], kind: type[T], prefix: str) -> T:
+    try:
+        return msgspec.convert(fields, kind, strict=False, dec_hook=lambda path_type, text: path_type(text))
+    except msgspec.ValidationError as error:
+        raise ConfigError(prefix + str(error).replace("`$.", "`")) from error

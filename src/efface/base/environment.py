@@ -1,0 +1,62 @@
+"""All that the rules of one process may touch. Production and the simulation each make their own."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import apsw
+
+from efface.base.config.settings import NodeConfig, Settings
+from efface.base.counters import Board
+from efface.base.digests import Digests
+from efface.base.disk import Disk
+from efface.base.net.rpc import Address, Network
+from efface.base.pace import Pace
+from efface.base.sealing import Sealer
+from efface.base.tasks import now_s
+
+
+@dataclass
+class Environment:
+    config: NodeConfig
+    me: Address
+    boot: int
+    net: Network
+    disk: Disk  # rooted at the node's data folder
+    board: Board
+    wall_ms: Callable[[], int]
+    open_database: Callable[[str], apsw.Connection]
+    cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
+    metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+
+    @cached_property
+    def node(self) -> str:
+        return self.me.node
+
+    @cached_property
+    def settings(self) -> Settings:
+        return self.config.settings
+
+    @cached_property
+    def digests(self) -> Digests:
+        return Digests(self.config.audit_key)
+
+    @cached_property
+    def sealer(self) -> Sealer:
+        return Sealer(self.config.cluster_secret)
+
+    @cached_property
+    def pace(self) -> Pace:
+        return Pace(self.board, self.me.slot, self.settings.stores, self.cpu_s)
+
+    def store_of(self, node: str, shard: int) -> Address:
+        return Address(node, "store", shard % self.settings.stores)
+
+
+class Reboot(Exception):
+    """The node's processes must start again, from what is on disk."""
+
+    def __init__(self, reason: str, forget_log: bool = False) -> None:
+        super().__init__(reason)
+        self.forget_log = forget_log  # its databases are to be made again from the cluster's log

@@ -1,0 +1,122 @@
+"""The real network: TCP between nodes, with mutual TLS if the settings ask for it, and Unix sockets within a node."""
+
+import asyncio
+import functools
+import select
+import socket
+from collections.abc import Callable
+from typing import Any, cast
+
+from efface.base.config import pki
+from efface.base.config.settings import ROLE_PORTS, NodeConfig
+from efface.base.errors import Unavailable
+from efface.base.net import wire
+from efface.base.net.connection import Link
+from efface.base.net.listener import Listener
+from efface.base.net.rpc import ANY, Address, C, Call, Reply
+
+BACKLOG = 1024
+
+
+async def open_network(config: NodeConfig, me: Address) -> "TcpNetwork":
+    """Starts to listen as `me`. A call that comes before its handler is registered ends as Unavailable."""
+    network = TcpNetwork(config, me)
+    try:
+        await network.listen()
+    except OSError:
+        await network.close()
+        raise
+    return network
+
+
+class TcpNetwork:
+    def __init__(self, config: NodeConfig, me: Address) -> None:
+        self._config, self._me = config, me
+        self._loop = asyncio.get_running_loop()
+        self._places = {member.name: (member.host, member.port) for member in (*config.founders, config.me)}
+        self._caller_tls = pki.peer_context(config.folder, server=False) if config.settings.tls else None
+        self._listener = Listener(_name(me), config.cluster_secret)
+        self._servers: list[asyncio.Server] = []
+        self._links: dict[Address, Link] = {}
+        self._sockets = select.epoll()  # one that is closed leaves it by itself
+        self._is_closed = False
+
+    async def listen(self) -> None:
+        config, me, accept = self._config, self._me, functools.partial(self._watched, self._listener.accept)
+        tls = pki.peer_context(config.folder, server=True) if config.settings.tls else None
+        between_nodes = await self._loop.create_server(
+            accept,
+            config.me.host,
+            config.me.port + _port_offset(me),
+            backlog=BACKLOG,
+            reuse_port=me.role == "serve",
+            ssl=tls,
+            ssl_handshake_timeout=wire.HANDSHAKE_S if tls else None,
+        )
+        self._servers.append(between_nodes)
+        self._servers.append(await self._loop.create_unix_server(accept, self._local_path(me), backlog=BACKLOG))
+
+    def call(self, to: Address, request: Call[Reply], timeout_s: float) -> asyncio.Future[Reply]:
+        link = self._links.get(to)
+        if link is None:
+            if self._is_closed or to.node not in self._places:
+                future = self._loop.create_future()
+                future.set_exception(Unavailable(f"there is no way to {to.node} from here"))
+                return future
+            link = self._links[to] = Link(_name(to), self._config.cluster_secret, functools.partial(self._dial, to))
+        return link.call(request, timeout_s)
+
+    def handle(self, kind: type[C], handler: Callable[[C], Any]) -> None:
+        self._listener.handle(kind, handler)
+
+    def learn(self, node: str, host: str, port: int) -> None:
+        if self._places.get(node) != (host, port):
+            self._places[node] = (host, port)
+            for address in [address for address in self._links if address.node == node]:
+                self._links.pop(address).close()
+
+    def block_until_traffic(self, timeout_s: float) -> bool:
+        """Whether any came. For a process that wants to be woken by these connections and by nothing else."""
+        return bool(self._sockets.poll(timeout_s, 1))
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for server in self._servers:
+            server.close()
+        ending = [task for link in self._links.values() if (task := link.close())]
+        await asyncio.gather(self._listener.close(), *ending, return_exceptions=True)
+        self._sockets.close()
+
+    def _watched(self, make: Callable[[], asyncio.Protocol]) -> asyncio.Protocol:
+        connection = cast(wire.Framed, make())
+        connection.on_socket = self._watch
+        return connection
+
+    def _watch(self, fd: int) -> None:
+        if fd >= 0 and not self._sockets.closed:  # either may have been closed while the connection was made
+            self._sockets.register(fd, select.EPOLLIN)
+
+    async def _dial(self, to: Address, make: Callable[[], asyncio.Protocol]) -> None:
+        connection = functools.partial(self._watched, make)
+        if to.node == self._me.node and to.slot != ANY:
+            # uvloop cannot dial an abstract name. A Unix socket connects, or fails, at once.
+            with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as local:
+                local.connect(self._local_path(to))
+                connected = local.dup()
+            await self._loop.create_unix_connection(connection, sock=connected)
+        else:
+            host, port = self._places[to.node]
+            await self._loop.create_connection(connection, host, port + _port_offset(to), ssl=self._caller_tls)
+
+    def _local_path(self, address: Address) -> str:
+        """An abstract socket: it has no file, and goes when its process does."""
+        return f"\0efface/{self._config.cluster_id}/{address.node}/{address.role}/{address.slot}"
+
+
+def _port_offset(address: Address) -> int:
+    return ROLE_PORTS[address.role] + (address.slot if address.role == "store" else 0)
+
+
+def _name(address: Address) -> str:
+    """What a listener proves itself to be. The serving processes of a node stand in for one another."""
+    return f"{address.node}/{address.role}" + (str(address.slot) if address.role == "store" else "")

@@ -1,0 +1,133 @@
+"""The wire format: frames, the handshake's proofs, and how replies and failures are encoded.
+
+A frame is a header (body length, call number, code) and a msgpack body. In a request the code names the call, in a
+reply it is the outcome, and in the handshake it is the version of this format.
+"""
+
+import asyncio
+import functools
+import hmac
+import os
+import socket
+import struct
+import zlib
+from collections.abc import Callable
+from typing import Any, NamedTuple, cast, get_args, get_origin
+
+import msgspec
+
+from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.net.rpc import Call
+
+VERSION = 0xEFFA_0002
+HEADER = struct.Struct("<III")
+_PEER = struct.Struct("4xI4x")  # the user in a struct ucred
+NONCE_BYTES = 16
+HANDSHAKE_S = 4.0
+MAX_HANDSHAKE_BYTES = 64
+MAX_FRAME_BYTES = 128 << 20
+MAX_UNSENT_BYTES = 128 << 20  # a connection with more than this waiting takes no further call
+MAX_OPEN_CALLS = 65_536
+
+PING = 0  # as a call number and as a request's code: belongs to no call, and only shows that the peer is there
+OK, REFUSED, OVERLOADED, UNAVAILABLE = range(4)
+
+encode = msgspec.msgpack.Encoder().encode
+_decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str]).decode
+_decode_text = msgspec.msgpack.Decoder(str).decode
+
+
+class Codec(NamedTuple):
+    code: int
+    request: msgspec.msgpack.Decoder[Any]
+    reply: msgspec.msgpack.Decoder[Any]
+
+
+@functools.cache
+def codec(kind: type[Call[Any]]) -> Codec:
+    bases = (base for parent in kind.__mro__ for base in vars(parent).get("__orig_bases__", ()))
+    replies = [get_args(base)[0] for base in bases if issubclass(get_origin(base) or base, Call) and get_args(base)]
+    if not replies:
+        raise TypeError(f"{kind.__name__} does not declare its reply, as in Call[int]")
+    return Codec(zlib.crc32(kind.__name__.encode()), msgspec.msgpack.Decoder(kind), msgspec.msgpack.Decoder(replies[0]))
+
+
+def frame(number: int, code: int, body: bytes = b"") -> bytes:
+    return HEADER.pack(len(body), number, code) + body
+
+
+def failure_frame(number: int, error: Refused | Unavailable) -> bytes:
+    if isinstance(error, Refused):
+        return frame(number, REFUSED, encode((error.status, error.code, error.message)))
+    return frame(number, OVERLOADED if isinstance(error, Overloaded) else UNAVAILABLE, encode(str(error)))
+
+
+def decode_failure(outcome: int, body: bytes) -> Refused | Unavailable:
+    if outcome == REFUSED:
+        return Refused(*_decode_refusal(body))
+    return (Overloaded if outcome == OVERLOADED else Unavailable)(_decode_text(body))
+
+
+def proof(secret: bytes, side: bytes, listener: str, nonces: bytes) -> bytes:
+    """Shows that one side knows the cluster's secret, and which process it takes the listener to be."""
+    return hmac.digest(secret, b"%x\0%b\0%b\0%b" % (VERSION, side, listener.encode(), nonces), "sha256")
+
+
+class Framed(asyncio.Protocol):
+    """Cuts a byte stream into frames, and hangs up on one that is longer than `limit_bytes`."""
+
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.limit_bytes = MAX_HANDSHAKE_BYTES
+        self.reads = 0
+        self.on_socket: Callable[[int], object] | None = None
+        self._parts: list[bytes] = []
+        self._missing_bytes = 0
+
+    def frame_received(self, number: int, code: int, body: bytes) -> None:
+        raise NotImplementedError
+
+    def part_received(self) -> None:
+        """More of a long frame has come, and it is still not whole."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        connection = transport.get_extra_info("socket")
+        if self.on_socket:
+            self.on_socket(connection.fileno())
+        if connection.family != socket.AF_UNIX:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
+        elif _PEER.unpack(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)) != (os.geteuid(),):
+            # Any user may take an abstract name while its process restarts, and relay the handshake to read on.
+            self.transport.abort()
+
+    def data_received(self, data: bytes) -> None:
+        self.reads += 1
+        if self._parts:
+            self._parts.append(data)
+            self._missing_bytes -= len(data)
+            if self._missing_bytes > 0:
+                self.part_received()
+                return
+            data = b"".join(self._parts)
+            self._parts.clear()
+        start, size = 0, len(data)
+        while start < size and not self.transport.is_closing():
+            end = body_start = start + HEADER.size
+            if end <= size:
+                length, number, code = HEADER.unpack_from(data, start)
+                if length > self.limit_bytes:
+                    self.transport.abort()
+                    return
+                end += length
+                if end <= size:
+                    self.frame_received(number, code, data[body_start:end])
+                    start = end
+                    continue
+            self._parts.append(data[start:])
+            self._missing_bytes = end - size
+            return

@@ -1,0 +1,108 @@
+"""The few shapes of concurrency that the rules use. All time comes from the event loop, so a simulation can own it."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from itertools import islice
+from typing import Any, NoReturn, TypeVar, cast
+
+from efface.base.errors import Unavailable
+
+T = TypeVar("T")
+
+
+def now_s() -> float:
+    return asyncio.get_running_loop().time()
+
+
+class Signal:
+    """Wakes everyone who waits. They look again at whatever they were waiting for."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[asyncio.Future[None], None] = {}
+
+    def notify(self) -> None:
+        for waiter in self._waiters:
+            _wake(waiter)
+
+    async def wait(self, timeout_s: float) -> None:
+        loop = asyncio.get_running_loop()
+        waiter = loop.create_future()
+        self._waiters[waiter] = None
+        timer = loop.call_later(timeout_s, _wake, waiter)
+        try:
+            await waiter
+        finally:
+            timer.cancel()
+            del self._waiters[waiter]
+
+    async def until(self, holds: Callable[[], object], timeout_s: float, otherwise: str) -> None:
+        """Returns with the condition true, or raises Unavailable at the time-out."""
+        if holds():
+            return
+        deadline_s = now_s() + timeout_s
+        while not holds():
+            if (left_s := deadline_s - now_s()) <= 0:
+                raise Unavailable(otherwise)
+            await self.wait(max(left_s, 0.001))
+
+
+def _wake(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
+
+
+async def every(interval_s: float, step: Callable[[], Awaitable[object]], wake: Signal | None = None) -> NoReturn:
+    """Repeats an idempotent step, sooner when woken. A step that finds something unavailable is left to the next."""
+    while True:
+        with contextlib.suppress(Unavailable):
+            await step()
+        await (wake.wait(interval_s) if wake else asyncio.sleep(interval_s))
+
+
+async def insist(step: Callable[[], Awaitable[T]], pause_s: float = 0.1) -> T:
+    """Repeats a step until it is available."""
+    while True:
+        with contextlib.suppress(Unavailable):
+            return await step()
+        await asyncio.sleep(pause_s)
+
+
+async def attempt(work: Awaitable[T]) -> T | None:
+    """The result, or None if it is unavailable."""
+    try:
+        return await work
+    except Unavailable:
+        return None
+
+
+async def attempt_all(work: Iterable[Awaitable[T]]) -> list[T | None]:
+    """The results, obtained side by side, with None for each that is unavailable."""
+    pending = list(work)
+    if len(pending) == 1:
+        return [await attempt(pending[0])]
+    return list(await asyncio.gather(*map(attempt, pending)))
+
+
+async def together(*work: Coroutine[Any, Any, object]) -> None:
+    """Runs all side by side. The first to fail cancels the rest, and its own exception is raised."""
+    caller = cast("asyncio.Task[object]", asyncio.current_task())
+    cancellations = caller.cancelling()
+    try:
+        async with asyncio.TaskGroup() as group:
+            if tasks := [group.create_task(one) for one in work]:
+                await asyncio.wait(tasks)  # in here, so that the group takes its own cancellation of the caller back
+    except ExceptionGroup as failures:
+        # A group hides a cancellation that comes with a failure, and a caller that tries again would never end.
+        if caller.cancelling() > cancellations and isinstance(failures.exceptions[0], Unavailable):
+            raise asyncio.CancelledError from None
+        raise failures.exceptions[0] from None
+
+
+async def paced(things: Iterable[T], size: int) -> AsyncIterator[list[T]]:
+    """Batches, with a turn for the rest of the process between them."""
+    rest = iter(things)
+    while batch := list(islice(rest, size)):
+        yield batch
+        if len(batch) == size:
+            await asyncio.sleep(0)

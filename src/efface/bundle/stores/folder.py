@@ -1,0 +1,147 @@
+"""An object store in a folder, which may be on a network file system.
+
+A file system has no compare-and-swap, and a lock would be held for ever by a frozen process. So each writer drafts
+its files in a folder of its own and renames them into place, and a new writer takes the earlier ones' folders away:
+their renames then fail, however late they come.
+"""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+from efface.base.config.files import sync_folder
+from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
+
+T = TypeVar("T")
+
+
+class FolderStore:
+    def __init__(self, root: Path, drafts: Path | None = None) -> None:
+        self.place = str(root)
+        self._root, self._drafts = root, drafts
+
+    async def claim(self) -> None:
+        self._drafts = await self._run(lambda: self._claim(self._root / "drafts"))
+
+    async def claim_part(self, part: str) -> "FolderStore":
+        return FolderStore(self._root, await self._run(lambda: self._claim(self._root / "drafts" / part)))
+
+    async def get(self, name: str) -> Stored | None:
+        def read() -> Stored | None:
+            try:
+                return Stored((self._root / name).read_bytes(), "")
+            except FileNotFoundError:
+                return None
+
+        return await self._run(read)
+
+    async def get_range(self, name: str, start: int, end: int) -> bytes:
+        def read() -> bytes:
+            with open(self._root / name, "rb") as file:
+                file.seek(start)
+                return file.read(end - start)
+
+        return await self._run(read)
+
+    async def put(self, name: str, data: bytes) -> None:
+        if (drafts := self._drafts) is None:
+            raise ArchiveError(f"{self.place} was opened for reading only")
+
+        def write() -> None:
+            with self._unless_taken(drafts):
+                _publish(drafts / secrets.token_hex(8), self._root / name, data)
+
+        await self._run(write)
+
+    async def replace(self, name: str, data: bytes, tag: str | None) -> str:
+        await self.put(name, data)
+        return ""
+
+    async def names(self, folder: str) -> list[str]:
+        def walk() -> list[str]:
+            tree = os.walk(self._root / folder, onerror=_raise_unless_absent)
+            return [os.path.relpath(f"{path}/{file}", self._root) for path, _, files in tree for file in files]
+
+        return await self._run(walk)
+
+    async def delete(self, names: list[str]) -> None:
+        def unlink() -> None:
+            paths = [self._root / name for name in names]
+            for path in paths:
+                path.unlink(missing_ok=True)
+            for folder in {path.parent for path in paths}:
+                with contextlib.suppress(FileNotFoundError):
+                    sync_folder(folder)
+
+        await self._run(unlink)
+
+    def _claim(self, writers: Path) -> Path:
+        _make_folder(writers)
+        turn = 1 + max(_turns(writers), default=0)
+        mine = writers / str(turn)
+        try:
+            mine.mkdir()
+        except FileExistsError:
+            raise TakenOver(self.place) from None
+        others = _turns(writers) - {turn}
+        if any(other > turn for other in others):
+            raise TakenOver(self.place)
+        # Renaming first shuts the earlier writer out at one stroke; removing a tree would race with its drafts.
+        for other in others:
+            with contextlib.suppress(FileNotFoundError):  # a rival took it, or has taken this one
+                (writers / str(other)).rename(mine / f"taken-{other}")
+        with self._unless_taken(mine):
+            for taken in os.listdir(mine):
+                shutil.rmtree(mine / taken)
+        sync_folder(writers)
+        return mine
+
+    @contextlib.contextmanager
+    def _unless_taken(self, drafts: Path) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError:
+            if drafts.parent.is_dir() and not drafts.is_dir():
+                raise TakenOver(self.place) from None
+            raise
+
+    async def _run(self, action: Callable[[], T]) -> T:
+        try:
+            return await asyncio.to_thread(action)
+        except OSError as error:
+            raise ArchiveError(f"cannot use {error.filename or self.place}: {error.strerror}") from error
+
+
+def _publish(draft: Path, path: Path, data: bytes) -> None:
+    try:
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        _make_folder(path.parent)
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+    sync_folder(path.parent)
+
+
+def _turns(writers: Path) -> set[int]:
+    return {int(name) for name in os.listdir(writers) if name.isdecimal()}
+
+
+def _make_folder(folder: Path) -> None:
+    if not folder.is_dir():
+        _make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        sync_folder(folder.parent)
+
+
+def _raise_unless_absent(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError):
+        raise error

@@ -1,0 +1,55 @@
+"""What the archive knows of the place that holds it: named objects that are written whole."""
+
+from typing import NamedTuple, Protocol
+
+from efface.base.errors import Unavailable
+
+
+class ArchiveError(Unavailable):
+    """The archive cannot be read or changed now. The message tells the operator why, and holds no personal data."""
+
+
+class TakenOver(ArchiveError):
+    """A later writer has shut this one out. That is how the archive changes hands, and no fault."""
+
+    def __init__(self, place: str) -> None:
+        super().__init__(f"another node has taken over {place}")
+
+
+class Stored(NamedTuple):
+    data: bytes
+    tag: str  # what `replace` needs to know that nobody has written since
+
+
+class ObjectStore(Protocol):
+    """Every failure is an ArchiveError. A write is atomic, and durable when it returns."""
+
+    place: str
+
+    async def claim(self) -> None:
+        """Makes this the one writer: once it has replaced an object, no earlier writer can."""
+
+    async def claim_part(self, part: str) -> "ObjectStore":
+        """The same for some objects that the caller sets apart: whoever claimed this part earlier is shut out."""
+
+    async def get(self, name: str) -> Stored | None: ...
+
+    async def get_range(self, name: str, start: int, end: int) -> bytes: ...
+
+    async def put(self, name: str, data: bytes) -> None:
+        """Writes an object under a name that has never been used."""
+
+    async def replace(self, name: str, data: bytes, tag: str | None) -> str:
+        """Overwrites the object read with `tag` (None: it was absent), keeping no old version. Returns the new tag."""
+
+    async def names(self, folder: str) -> list[str]:
+        """The full names of the objects under a folder, at any depth."""
+
+    async def delete(self, names: list[str]) -> None:
+        """Ignores those that do not exist."""
+
+
+async def fetch(store: ObjectStore, name: str) -> Stored:
+    if (stored := await store.get(name)) is None:
+        raise ArchiveError(f"{name} is missing from {store.place}")
+    return stored

@@ -1,0 +1,53 @@
+"""Calls to a node's log process, and to any process for its metrics."""
+
+from msgspec import Struct
+
+from efface.base.net.rpc import Call
+from efface.cluster.control.commands import Command
+
+
+class GetState(Call[bytes]):
+    pass
+
+
+class Follow(Call[list[bytes]]):
+    """The entries past a position, waiting up to `wait_s` for one."""
+
+    after: int
+    wait_s: float
+
+
+class Chase(Call[None]):
+    """The log is known to reach this position: fetch it from wherever it is."""
+
+    position: int
+
+
+class Propose(Call[int]):
+    """Appends the commands. The reply is their position."""
+
+    commands: list[Command]
+
+
+class Appended(Struct, array_like=True):
+    position: int
+    entries: list[bytes]
+
+
+class Forward(Call[Appended]):
+    """Another node's proposals, and how much of the log it has."""
+
+    commands: list[Command]
+    after: int
+
+
+class CanAppend(Call[bool]):
+    """Whether a proposal that is forwarded to this node is likely to be appended promptly."""
+
+
+class Durable(Call[int]):
+    """How much of the log this node has synced."""
+
+
+class Stats(Call[dict[str, float]]):
+    pass

@@ -1,0 +1,392 @@
+"""Everything that the control log can say. No command holds an id or content.
+
+A proposal that times out may be appended late, or twice, so each command is either harmless to repeat or names the
+state that it expects and does nothing in any other.
+"""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from efface.base.config.settings import Member
+from efface.cluster.control.model import Move
+from efface.proof.receipt import Receipt
+
+FORMAT = 1
+BY_PROBE = "probe"  # in place of a token: the erasure of a canary, which has no status and no certificate
+
+TARGET_KINDS: tuple[Literal["subject", "record", "everything"], ...] = ("subject", "record", "everything")
+
+
+class Base(Struct, tag=True, array_like=True):
+    pass
+
+
+class Found(Base):
+    members: list[Member]
+    control: list[str]
+    shards: int
+    admin_token_hash: bytes
+
+
+# Tenants and erasures
+
+
+class PutTenant(Base):
+    """Creates the tenant, and fixes its `dim`, unless that has happened already."""
+
+    tenant: bytes
+    sealed_name: bytes
+    shards: int
+    dim: int  # 0 leaves it open
+
+
+class Spread(Base):
+    """Adds shards to the tenant until it has this many, the preferred ones first. Its ranges then move to them."""
+
+    tenant: bytes
+    shards: int
+    preferred: tuple[int, ...]
+
+
+class BeginMove(Base):
+    """Freezes a range, if the tenant's `shaped_at` is still this one."""
+
+    tenant: bytes
+    shaped_at: int
+    move: Move
+
+
+class FlipMove(Base):
+    """The target has committed every record of the range, and is its owner from now on."""
+
+    tenant: bytes
+    move: Move
+    flipped_at: int  # the tenant's, when the copy began
+
+
+class EndMove(Base):
+    """The source has committed the stand-ins for its copies, so the range may be written again."""
+
+    tenant: bytes
+    flipped_at: int
+
+
+class AvoidShards(Base):
+    """These shards are loaded more than the rest, and new tenants pass them over."""
+
+    shards: tuple[int, ...]
+
+
+class Erase(Base):
+    tenant: bytes
+    sealed_name: bytes
+    digests: bytes
+    kinds: bytes  # for each digest, an index into TARGET_KINDS
+    reference: str | None
+    by: str
+
+
+class LinkSubjects(Base):
+    """These records may be about to gain subjects. It does nothing if the shard has linked others since `seen`."""
+
+    tenant: bytes
+    shard: int
+    seen: int
+    links: dict[bytes, bytes]  # the new subjects of each record
+
+
+class UnlinkSubjects(Base):
+    """The first shard has committed all that came of these records' links up to position `seen`."""
+
+    tenant: bytes
+    seen: int
+    records: list[bytes]
+
+
+class Progress(Base):
+    """A custodian has begun this stage for the erasures through a position."""
+
+    stage: Literal["purging", "verifying"]
+    position: int
+
+
+class Receipted(Base):
+    receipt: Receipt
+    boot: int  # of the node that verified; its disk may be another after a restart
+    removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
+
+
+# Shards
+
+
+class Configure(Base):
+    """Changes a shard's members, if its epoch is still this one. A change of primary raises the term."""
+
+    shard: int
+    epoch: int
+    primary: str
+    in_sync: tuple[str, ...]
+    joining: tuple[str, ...]
+    suspect: tuple[str, ...]
+
+
+class Suspect(Base):
+    """This replica may have lost items."""
+
+    shard: int
+    node: str
+    synced: bool = True  # false: only items that it had not synced, as when its disk is full
+
+
+class Want(Base):
+    """Where a shard's replicas should be, the primary first."""
+
+    shard: int
+    nodes: tuple[str, ...]
+
+
+class Release(Base):
+    """A former member has deleted its replica."""
+
+    shard: int
+    epoch: int
+    receipt: Receipt
+
+
+# Nodes
+
+
+class Restarted(Base):
+    node: str
+    boot: int
+    old_disk: bool
+    stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
+
+
+class Stopping(Base):
+    """The node is about to stop, and leaves each shard that can do without it."""
+
+    node: str
+    boot: int
+
+
+class AddNode(Base):
+    member: Member
+    by: str
+    replaces: str = ""  # a node to retire when this one first starts
+
+
+class Retire(Base):
+    """The node's replicas move elsewhere, and then it is revoked for good."""
+
+    node: str
+    by: str
+
+
+class Revoke(Base):
+    node: str
+    incarnation: int
+
+
+class Rejoin(Base):
+    """A revoked node has wiped itself."""
+
+    node: str
+    incarnation: int
+
+
+class ChangeControl(Base):
+    before: tuple[str, ...]
+    after: tuple[str, ...]
+
+
+class SettleControl(Base):
+    """A majority of the former control nodes has heard of the change at this position."""
+
+    position: int
+
+
+# Keys
+
+
+class Deal(Base):
+    """Every keeper holds its share of a new dealing, which replaces the one at position `replaces`."""
+
+    secret: str
+    replaces: int
+    keepers: tuple[str, ...]
+    threshold: int
+    share_hashes: tuple[bytes, ...]
+    begun_at: int = 0  # a position; a keeper whose disk was replaced since may have its share on the earlier one
+
+
+class Swept(Base):
+    """The keeper holds no share that was obsolete at this position."""
+
+    keeper: str
+    position: int
+
+
+# Tokens
+
+
+class AddToken(Base):
+    id: str
+    token_hash: bytes
+    role: str
+    sealed_tenant: bytes | None
+    by: str
+
+
+class RemoveToken(Base):
+    id: str
+    by: str
+
+
+# Snapshots
+
+
+class TakeSnapshot(Base):
+    id: str
+    at_ms: int
+    by: str | None  # None: the schedule
+
+
+class EndSnapshot(Base):
+    id: str
+    failure: str  # empty if it is ready
+
+
+class DeleteSnapshot(Base):
+    id: str
+    by: str | None
+
+
+class OpenArchive(Base):
+    """The snapshots become a custodian of every shard."""
+
+    marker: str
+
+
+class CloseArchive(Base):
+    """The archive is empty, and stops being a custodian unless more snapshots than these have been begun."""
+
+    receipt: Receipt
+    taken: int
+
+
+class ArchiveTrouble(Base):
+    reason: str  # empty when it is over
+
+
+class Bundled(Base):
+    """The recovery bundle holds the log through this position."""
+
+    position: int
+
+
+class StartRebuild(Base):
+    id: str
+    snapshot: str
+    by: str
+
+
+class RebuiltShard(Base):
+    id: str
+    shard: int
+
+
+class EndRebuild(Base):
+    id: str
+    failure: str
+    by: str | None = None  # who cancelled it
+
+
+class Restored(Base):
+    """The cluster was lost, and goes on with these nodes. No replica answers or signs before RestoreLoaded."""
+
+    members: list[Member]
+    control: list[str]
+    admin_token_hash: bytes
+    snapshot: str
+    whole: list[str]  # the snapshots that were found whole; the others are forgotten
+    marker: str
+
+
+class RestoreLoaded(Base):
+    pass
+
+
+SnapshotCommand = (
+    TakeSnapshot
+    | EndSnapshot
+    | DeleteSnapshot
+    | OpenArchive
+    | CloseArchive
+    | ArchiveTrouble
+    | StartRebuild
+    | RebuiltShard
+    | EndRebuild
+    | RestoreLoaded
+)
+
+Command = (
+    Found
+    | PutTenant
+    | Spread
+    | BeginMove
+    | FlipMove
+    | EndMove
+    | AvoidShards
+    | Erase
+    | LinkSubjects
+    | UnlinkSubjects
+    | Progress
+    | Receipted
+    | Configure
+    | Suspect
+    | Want
+    | Release
+    | Restarted
+    | Stopping
+    | AddNode
+    | Retire
+    | Revoke
+    | Rejoin
+    | ChangeControl
+    | SettleControl
+    | Deal
+    | Swept
+    | AddToken
+    | RemoveToken
+    | SnapshotCommand
+    | Bundled
+    | Restored
+)
+
+
+class Entry(Struct, array_like=True, frozen=True):
+    format: int
+    position: int
+    previous: bytes  # the link of the entry before
+    at_ms: int  # by the appender's clock; shown to people, and no part of any safety argument
+    author: int  # the appender's boot, so that no two nodes write the same bytes
+    commands: list[Command]
+
+
+encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Entry).decode
+
+
+def decode(raw: bytes) -> Entry:
+    entry = _decode(raw)
+    if entry.format != FORMAT:
+        raise ValueError(f"the control log has format {entry.format}, and this version reads only {FORMAT}")
+    return entry
+
+
+def link_of(raw: bytes) -> bytes:
+    return hashlib.sha256(raw).digest()

@@ -1,0 +1,89 @@
+"""One process's copy of the cluster state, kept up to date from the node's log process."""
+
+import asyncio
+from collections.abc import Callable
+
+from efface.base.environment import Environment
+from efface.base.net.rpc import Address
+from efface.base.tasks import Signal, insist
+from efface.cluster.control import calls
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
+
+FOLLOW_S = 5.0
+REACH_S = 2.0
+PROPOSE_S = 6.0
+LARGE_ENTRY_BYTES = 32 << 10
+
+
+def learn_members(env: Environment, state: ClusterState) -> None:
+    for name, node in state.nodes.items():
+        env.net.learn(name, node.member.host, node.member.port)
+
+
+class Mirror:
+    def __init__(self, env: Environment, state: ClusterState) -> None:
+        self.env, self.state = env, state
+        self.changed = Signal()
+        # Called with the state just after the command, and just after the whole entry. Neither may wait.
+        self.on_command: list[Callable[[c.Entry, c.Command], None]] = []
+        self.on_entry: list[Callable[[], None]] = []
+        self._log = Address(env.node, "log")
+        self._chased = 0
+        learn_members(env, state)
+
+    @classmethod
+    async def open(cls, env: Environment) -> "Mirror":
+        raw = await insist(lambda: env.net.call(Address(env.node, "log"), calls.GetState(), 30), 0.02)
+        return cls(env, ClusterState.decode(raw))
+
+    @property
+    def booted(self) -> bool:
+        """Whether the state knows of this start of the node. Before that it may be of any age."""
+        node = self.state.nodes.get(self.env.node)
+        return node is not None and node.boot == self.env.boot
+
+    async def run(self) -> None:
+        state = self.state
+        while True:
+            page = await insist(lambda: self.env.net.call(self._log, calls.Follow(state.position, FOLLOW_S), 30))
+            for raw in page:
+                entry = c.decode(raw)
+                state.position = entry.position
+                for command in entry.commands:
+                    state.apply(command)
+                    if isinstance(command, c.Found | c.Restored | c.AddNode):
+                        learn_members(self.env, state)
+                    for on_command in self.on_command:
+                        on_command(entry, command)
+                for on_entry in self.on_entry:
+                    on_entry()
+                if len(raw) > LARGE_ENTRY_BYTES:  # hiding thousands of people takes a second, and others wait
+                    break
+            self.changed.notify()
+
+    def chase(self, position: int) -> None:
+        if position > self._chased:
+            self._chased = position
+            asked = asyncio.ensure_future(self.env.net.call(self._log, calls.Chase(position), REACH_S))
+            asked.add_done_callback(self._chase_ended)
+
+    def _chase_ended(self, asked: asyncio.Future[None]) -> None:
+        if asked.cancelled() or asked.exception():
+            self._chased = 0
+
+    async def reach(self, position: int) -> None:
+        """Waits until the state is at least this new."""
+        if self.state.position < position:
+            self.chase(position)
+            await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
+
+    async def wait_until(self, holds: Callable[[], object]) -> None:
+        while not holds():
+            await self.changed.wait(1.0)
+
+    async def propose(self, *commands: c.Command) -> int:
+        """Appends the commands and applies them here. Whether they took effect shows in the state."""
+        position = await self.env.net.call(self._log, calls.Propose(list(commands)), PROPOSE_S)
+        await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
+        return position

@@ -1,0 +1,58 @@
+"""Lets one control node, the hub, append for all, which spares them racing for the tip. It has no authority.
+
+Each node keeps asking its hub whether it can append. So a proposal seldom pays for finding that a hub has gone, and
+never for finding that it is still gone.
+"""
+
+import asyncio
+from typing import NoReturn
+
+from efface.base.environment import Environment
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, attempt_all
+from efface.cluster.control import calls
+from efface.cluster.control.state import ClusterState
+
+FORWARD_S = 0.4
+LOOK_S = 0.5
+LOOKS_PER_S = 250  # from all nodes together
+
+
+class Hubs:
+    def __init__(self, env: Environment, state: ClusterState) -> None:
+        self._env, self._state = env, state
+        self._shunned: set[str] = set()
+
+    def _before_me(self) -> tuple[list[str], bool]:
+        """The control nodes that rank before this node, and whether it is one itself."""
+        hubs, me = list(self._state.keepers or self._env.config.control), self._env.node
+        return (hubs[: hubs.index(me)], True) if me in hubs else (hubs, False)
+
+    async def forward(self, call: calls.Forward) -> calls.Appended | None:
+        """None if this node should append by itself.
+
+        Other nodes try every control node first: a hundred that race slow the hub, so that still more give up on it.
+        """
+        hubs, controls = self._before_me()
+        for hub in hubs:
+            if hub not in self._shunned:
+                if appended := await attempt(self._env.net.call(Address(hub, "log"), call, FORWARD_S)):
+                    return appended
+                self._shunned.add(hub)
+                if controls:
+                    break
+        return None
+
+    async def watch(self) -> NoReturn:
+        """Looks at the hub in use, and at the shunned ones that rank before it."""
+        while True:
+            await asyncio.sleep(max(LOOK_S, self._state.size / LOOKS_PER_S))
+            hubs = self._before_me()[0]
+            in_use = next((at for at, hub in enumerate(hubs) if hub not in self._shunned), len(hubs))
+            await attempt_all(map(self._look, hubs[: in_use + 1]))
+
+    async def _look(self, hub: str) -> None:
+        if await attempt(self._env.net.call(Address(hub, "log"), calls.CanAppend(), FORWARD_S)):
+            self._shunned.discard(hub)
+        else:
+            self._shunned.add(hub)

@@ -1,0 +1,102 @@
+"""A node's own copy of the whole control log, and the tombstones in it. Neither ever expires.
+
+Only the log process writes here. A power loss may take the newest entries, which are then fetched again.
+"""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+
+import apsw
+
+from efface.base.digests import unpack
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
+from efface.cluster.control.store import Tip
+
+DATABASE = "log"
+PAGE_BYTES = 1 << 20
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS tombstones (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
+"""
+
+
+class Archive:
+    def __init__(self, db: apsw.Connection) -> None:
+        self._db = db
+        db.execute(_SCHEMA)
+
+    def tip(self) -> Tip:
+        last = self._db.execute("SELECT position, raw FROM entries ORDER BY position DESC LIMIT 1").fetchone()
+        return Tip(last[0], c.link_of(last[1])) if last else Tip(0, b"")
+
+    def link(self, position: int) -> bytes:
+        """Empty for a position that the archive lacks."""
+        raw = self._db.execute("SELECT raw FROM entries WHERE position = ?", (position,)).get
+        return c.link_of(raw) if raw else b""
+
+    def append(self, entries: Sequence[tuple[c.Entry, bytes]], *, sync: bool = False) -> None:
+        with self._synced() if sync else contextlib.nullcontext(), self._db:
+            for entry, raw in entries:
+                self._db.execute("INSERT INTO entries VALUES (?, ?)", (entry.position, raw))
+                for command in entry.commands:
+                    if isinstance(command, c.Erase):
+                        self._db.execute(
+                            "INSERT OR IGNORE INTO tombstones SELECT value, ? FROM carray(?)",
+                            (entry.position, apsw.carray(tuple(sorted(unpack(command.digests))))),
+                        )
+
+    def read(self, after: int) -> list[bytes]:
+        """About a page of the entries past a position."""
+        page: list[bytes] = []
+        size = 0
+        rows = self._db.execute("SELECT raw FROM entries WHERE position > ? ORDER BY position LIMIT 1000", (after,))
+        for (raw,) in rows:
+            page.append(raw)
+            size += len(raw)
+            if size >= PAGE_BYTES:
+                break
+        rows.close()
+        return page
+
+    def checkpoint(self, state: ClusterState) -> None:
+        """Saves the state, and syncs every entry before it."""
+        with self._synced():
+            self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
+        move_under_checksums(self._db)
+
+    def last_checkpoint(self) -> ClusterState:
+        raw = self._db.execute("SELECT state FROM checkpoint").get
+        return ClusterState.decode(raw) if raw else ClusterState()
+
+    @contextlib.contextmanager
+    def _synced(self) -> Iterator[None]:
+        self._db.pragma("synchronous", "full")
+        try:
+            yield
+        finally:
+            self._db.pragma("synchronous", "normal")
+
+
+def move_under_checksums(db: apsw.Connection) -> None:
+    """SQLite reads a page from its write-ahead log unchecked, and on a quiet cluster it would lie there for weeks."""
+    db.pragma("wal_checkpoint", "passive")
+
+
+class Tombstones:
+    """The other processes' view of the archive. It is never behind what they have applied."""
+
+    def __init__(self, db: apsw.Connection) -> None:
+        self._db = db
+
+    def among(self, digests: Sequence[bytes], through: int) -> set[bytes]:
+        """Those of the digests that were erased at or before a position."""
+        if not digests:
+            return set()
+        rows = self._db.execute(
+            "SELECT digest FROM carray(?) JOIN tombstones ON digest = value WHERE position <= ?",
+            (apsw.carray(tuple(digests)), through),
+        )
+        return {digest for (digest,) in rows}

@@ -1,0 +1,349 @@
+"""The log process: appends to the control log, follows it, and feeds it to the node's other processes.
+
+Entries are immutable and hash-chained, so one may be taken from anywhere: a watch, a stale etcd member or a peer.
+Only the compare-and-swap in `ControlStore.append` decides what the next entry is.
+"""
+
+import asyncio
+import logging
+import math
+from collections import deque
+from collections.abc import Iterable
+from functools import partial
+
+from efface.base.environment import Environment, Reboot
+from efface.base.errors import Overloaded, Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
+from efface.cluster.control import calls
+from efface.cluster.control import commands as c
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.follower import learn_members
+from efface.cluster.control.hubs import FORWARD_S, Hubs
+from efface.cluster.control.marks import Marks, position_of
+from efface.cluster.control.model import majority
+from efface.cluster.control.store import ControlStore, Tip
+
+log = logging.getLogger(__name__)
+
+ENTRY_BYTES = 768 << 10
+QUEUED_PROPOSALS = 20_000
+PROPOSAL_S = 5.0
+BURST_CALLS, BURST_S = 16, 0.25  # so many erasure calls in this time are a burst
+BURST_GAP_S = 0.025
+WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
+PEER_S = 0.5
+CHECKPOINT_S = 10.0
+PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
+RESCUED = "control/rescued"  # erasures that a forked control store has lost
+
+
+class Log:
+    def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
+        self._env, self._store, self._disk_is_current = env, store, disk_is_current
+        db = env.open_database(archive.DATABASE)
+        self._archive, self._marks = archive.Archive(db), Marks(db)
+        self.state = self._archive.last_checkpoint()
+        self._durable = self.state.position
+        self._may_have_forked = False
+        while page := self._archive.read(self.state.position):
+            for raw in page:
+                self._apply(c.decode(raw))
+        self._tip = self._archive.tip()
+        self.grown = Signal()
+        self._known_head = 0
+        self._behind = Signal()
+        self._queue: deque[tuple[list[c.Command], asyncio.Future[int]]] = deque()
+        self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
+        self._queued = Signal()
+        self._hubs = Hubs(env, self.state)
+        self._appending_since_s = math.inf
+        self._store_doubted = False
+        self._trimmed = self._unsynced_bytes = 0
+        self._purged_s, self._checkpointed_s = -PURGE_S, now_s()
+        learn_members(env, self.state)
+
+    async def run(self) -> None:
+        net = self._env.net
+        net.handle(calls.GetState, lambda _: self.state.encode())
+        net.handle(calls.Follow, self._follow)
+        net.handle(calls.Chase, lambda call: self._chase(call.position))
+        net.handle(calls.Propose, lambda call: self.propose(call.commands))
+        net.handle(calls.Forward, self._forwarded)
+        net.handle(calls.CanAppend, lambda _: now_s() < self._appending_since_s + FORWARD_S)
+        net.handle(calls.Durable, lambda _: self._durable)
+        await together(
+            self._watch(),
+            self._catch_up(),
+            self._append_queued(),
+            self._hubs.watch(),
+            self._announce_boot(),
+            every(CHECKPOINT_S, self._checkpoint),
+        )
+
+    # Following
+
+    def _apply(self, entry: c.Entry) -> None:
+        self.state.position = entry.position
+        for command in entry.commands:
+            self.state.apply(command)
+            if isinstance(command, c.Found | c.Restored | c.AddNode):
+                learn_members(self._env, self.state)
+            elif isinstance(command, c.Restarted) and command.old_disk:  # as a node says after it has left a fork
+                self._may_have_forked = True
+
+    def _take(self, entries: Iterable[bytes]) -> bool:
+        """Adds those entries that continue our log. Returns whether there were any."""
+        tip, taken = self._tip, []
+        for raw in entries:
+            entry = c.decode(raw)
+            if entry.position > tip.position + 1:
+                self._chase(entry.position)
+                break
+            if entry.position == tip.position + 1:
+                if entry.previous != tip.link:
+                    self._store_doubted = True
+                    break
+                taken.append((entry, raw))
+                tip = Tip(entry.position, c.link_of(raw))
+        if taken:
+            # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
+            self._archive.append(taken, sync=len(self.state.control) <= 1)
+            self._tip = tip
+            for entry, raw in taken:
+                self._apply(entry)
+                self._unsynced_bytes += len(raw)
+                if any(isinstance(command, c.Progress | c.Receipted) for command in entry.commands):
+                    self._purged_s = now_s()
+            self.grown.notify()
+        return bool(taken)
+
+    async def _watch(self) -> None:
+        while True:
+            entries = await attempt(self._store.wait(self._tip.position, 2.0))
+            before = self._tip
+            stuck = not self._take(raw for _, raw in entries or ()) and any(
+                p > before.position for p, _ in entries or ()
+            )
+            if entries is None or stuck:
+                await asyncio.sleep(0.1)
+
+    def _chase(self, position: int) -> None:
+        if position > self._known_head:
+            self._known_head = position
+            self._behind.notify()
+
+    async def _catch_up(self) -> None:
+        """Fetches what is known to exist and has not come by the watch."""
+        turn = 0
+        while True:
+            if self._tip.position >= self._known_head:
+                await self._behind.wait(60)
+                await asyncio.sleep(WATCH_GRACE_S)
+                continue
+            turn += 1
+            peers = [name for name in self.state.control or self._env.config.control if name != self._env.node]
+            sources = [self._read_store(), *([self._read_peer(peers[turn % len(peers)])] if peers else [])]
+            before = self._tip
+            fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
+            try:
+                for fetch in asyncio.as_completed(fetches):
+                    if self._take(await fetch or ()) or self._tip != before:
+                        break
+                else:
+                    await asyncio.sleep(0.02)
+            finally:
+                for pending in fetches:
+                    pending.cancel()
+
+    async def _read_store(self) -> list[bytes]:
+        return [raw for _, raw in await self._store.read(self._tip.position)]
+
+    async def _read_peer(self, node: str) -> list[bytes]:
+        return await self._env.net.call(Address(node, "log"), calls.Follow(self._tip.position, 0), PEER_S)
+
+    async def _follow(self, call: calls.Follow) -> list[bytes]:
+        if call.wait_s and call.after >= self._tip.position:
+            await self.grown.wait(call.wait_s)
+        return self._archive.read(call.after)
+
+    async def _reach(self, position: int) -> None:
+        self._chase(position)
+        await self.grown.until(lambda: self._tip.position >= position, PROPOSAL_S, "this node lacks part of the log")
+
+    # Appending
+
+    async def propose(self, commands: list[c.Command], here: bool = False) -> int:
+        """Returns the commands' position. With `here`, this node appends them itself."""
+        if not here and (position := await self._forward(commands)):
+            return position
+        if len(self._queue) >= QUEUED_PROPOSALS:
+            raise Overloaded("too many changes wait for the control log")
+        done: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self._queue.append((commands, done))
+        if commands and isinstance(commands[0], c.Erase):
+            self._erasures_came_s.append(now_s())
+        self._queued.notify()
+        try:
+            async with asyncio.timeout(PROPOSAL_S):
+                return await done
+        except TimeoutError:
+            raise Unavailable("the control log cannot be written now") from None
+
+    async def _forwarded(self, call: calls.Forward) -> calls.Appended:
+        position = await self.propose(call.commands, here=True)
+        return calls.Appended(position, self._archive.read(call.after))
+
+    async def _append_queued(self) -> None:
+        """All that waits goes into one entry. Every process of the cluster pays for each, so a burst shares them."""
+        began_s = 0.0
+        while True:
+            if not self._queue:
+                await self._queued.wait(60)
+            if now_s() - self._erasures_came_s[0] < BURST_S:
+                await asyncio.sleep(began_s + BURST_GAP_S - now_s())
+            self._appending_since_s = began_s = now_s()
+            batch: list[c.Command] = []
+            waiting, size = [], 0
+            while self._queue:
+                commands, done = self._queue[0]
+                size += len(c.encode(commands))
+                if batch and size > ENTRY_BYTES:
+                    break
+                self._queue.popleft()
+                if not done.done():
+                    batch += commands
+                    waiting.append(done)
+            position = None
+            while position is None and not all(done.done() for done in waiting):
+                position = await attempt(self._append(batch))
+                if position is None:
+                    await asyncio.sleep(0.05)
+            self._appending_since_s = math.inf
+            for done in waiting:
+                if position and not done.done():
+                    done.set_result(position)
+
+    async def _forward(self, commands: list[c.Command]) -> int | None:
+        before = self._tip.position
+        appended = await self._hubs.forward(calls.Forward(commands, before))
+        # Only an append of our own mends a control store that is behind our log.
+        if not appended or appended.position <= before:
+            return None
+        self._take(appended.entries)
+        self._chase(appended.position)
+        return appended.position
+
+    async def _append(self, commands: list[c.Command]) -> int:
+        while True:
+            after = self._tip
+            raw = c.encode(
+                c.Entry(c.FORMAT, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands)
+            )
+            ours = Tip(after.position + 1, c.link_of(raw))
+            tip = await self._store.append(after, raw, ours.link)
+            if tip == ours:
+                self._take([raw])
+            elif tip.position > after.position:
+                await attempt(self._reach(tip.position))
+                if self._tip.position < tip.position:
+                    await self._check_continues(after)
+                    raise Unavailable("this node lacks part of the log")
+            else:
+                await self._restore_store(tip)
+            # Also true when the store tried again after a time-out, and others have appended since.
+            if self._archive.link(ours.position) == ours.link:
+                return ours.position
+
+    async def _announce_boot(self) -> None:
+        """The node's witness and replicas wait for this write: its position bounds all that they have forgotten."""
+        env, config = self._env, self._env.config
+        found = c.Found(config.founders, config.control, config.shards, config.admin_token_hash)
+        rescued = env.disk.read_file(RESCUED)
+        for erase in c.decode(rescued).commands if rescued else ():
+            await insist(partial(self.propose, [erase], here=True))
+        replaced = not self._disk_is_current
+        restarted = c.Restarted(env.node, env.boot, replaced or bool(rescued), replaced and env.settings.encrypt)
+
+        async def announce() -> int:
+            controls = env.node in (self.state.control or config.control)
+            commands: list[c.Command] = [found, restarted] if controls and not self.state.shards else [restarted]
+            return await self.propose(commands, here=controls)
+
+        position = await insist(announce)
+        await insist(partial(self._reach, position))
+        env.board.learn_head(self._marks.at(position))
+        if rescued:
+            env.disk.shred_file(RESCUED)
+
+        async def stay_known() -> None:
+            node = self.state.nodes.get(env.node)
+            if node and node.boot != env.boot:  # a proposal of an earlier boot came late
+                await self.propose([restarted])
+            if self._store_doubted:
+                self._store_doubted = False
+                await self._check_continues(self._tip)
+            if self._may_have_forked:
+                await self._check_witness()
+
+        await every(1.0, stay_known)
+
+    # A control store that has gone back, as after a restore of etcd
+
+    async def _restore_store(self, tip: Tip) -> None:
+        """Appends again, byte for byte, the entries that the store has lost."""
+        if self._archive.link(tip.position) != tip.link:
+            self._abandon_fork()
+        log.error("the control store is behind this node's log; appending the missing entries again")
+        for raw in self._archive.read(tip.position):
+            ours = Tip(tip.position + 1, c.link_of(raw))
+            if (tip := await self._store.append(tip, raw, ours.link)) != ours:
+                break
+
+    async def _check_continues(self, tip: Tip) -> None:
+        for position, raw in await self._store.read(tip.position):
+            if position == tip.position + 1 and c.decode(raw).previous != tip.link:
+                self._abandon_fork()
+
+    async def _check_witness(self) -> None:
+        """A witness that has heard of an entry of the lost log would fail every round. Only a boot makes it forget."""
+        if position_of(mark := self._env.board.witnessed()) > self._tip.position:
+            await self.propose([], here=True)
+        if position_of(mark) > self._tip.position or not self._marks.is_ours(mark):
+            raise Reboot("this node has witnessed a log that was lost")
+        self._may_have_forked = False
+
+    def _abandon_fork(self) -> None:
+        """Others have written on top of the loss. Their log wins, and every tombstone of ours is added to it."""
+        log.critical("the control store has forked from this node's log; adopting it and keeping every tombstone")
+        earlier = self._env.disk.read_file(RESCUED)
+        erasures = c.decode(earlier).commands if earlier else []
+        after = 0
+        while page := self._archive.read(after):
+            after += len(page)
+            erasures += [command for raw in page for command in c.decode(raw).commands if isinstance(command, c.Erase)]
+        tenants = self.state.links.items()
+        striking = [link for tenant, links in tenants for link in links.striking_again(tenant)]
+        pending = [link for tenant, links in tenants for link in links.pending_again(tenant)]
+        self._env.disk.write_file(RESCUED, c.encode(c.Entry(c.FORMAT, 0, b"", 0, 0, [*striking, *erasures, *pending])))
+        raise Reboot("the control store has forked", forget_log=True)
+
+    # Keeping etcd small
+
+    async def _checkpoint(self) -> None:
+        # An fsync among a purge's can take a second, and a round that waits for the next entry would wait as long.
+        purging = now_s() < min(self._purged_s + PURGE_S, self._checkpointed_s + LONGEST_UNSYNCED_S)
+        if self._durable < self.state.position and not (purging and self._unsynced_bytes < UNSYNCED_BYTES):
+            self._archive.checkpoint(self.state)
+            self._durable, self._unsynced_bytes = self.state.position, 0
+        if self._durable == self.state.position:
+            self._checkpointed_s = now_s()
+        control = self.state.control
+        if self._env.node in control:
+            asked = (self._env.net.call(Address(name, "log"), calls.Durable(), PEER_S) for name in control)
+            durable = sorted((position or 0 for position in await attempt_all(asked)), reverse=True)
+            # The last entry stays, so that a node far behind sees a gap and turns to its peers.
+            through = durable[majority(len(control)) - 1] - 1
+            if through >= self._trimmed + 64:
+                await self._store.trim(through)
+                self._trimmed = through

@@ -1,0 +1,36 @@
+"""A *mark* is a position of the log with a checksum of its entry, in one number that sorts by position.
+
+After etcd has been restored from a backup, two nodes may hold different entries at one position. Witnesses deal in
+marks, so that a node on one side of such a fork cannot take itself to be as fresh as the other.
+"""
+
+import zlib
+from functools import lru_cache
+
+import apsw
+
+from efface.base.errors import Unavailable
+
+CHECKSUM_BITS = 24
+_HEAD_BYTES = 64  # of an entry: they hold the link to the one before, its time and its author
+
+
+def position_of(mark: int) -> int:
+    return mark >> CHECKSUM_BITS
+
+
+class Marks:
+    """Of the entries that this node's archive holds."""
+
+    def __init__(self, db: apsw.Connection) -> None:
+        self._db = db
+        self.at = lru_cache(16)(self._at)
+
+    def _at(self, position: int) -> int:
+        head = self._db.execute("SELECT substr(raw, 1, ?) FROM entries WHERE position = ?", (_HEAD_BYTES, position)).get
+        if head is None:  # after a power cut, the ledger's checkpoint may be ahead of the archive
+            raise Unavailable("this node lacks part of the log")
+        return position << CHECKSUM_BITS | zlib.crc32(head) >> 32 - CHECKSUM_BITS
+
+    def is_ours(self, mark: int) -> bool:
+        return self.at(position_of(mark)) == mark

@@ -1,0 +1,124 @@
+"""The nouns of the cluster state."""
+
+from bisect import bisect_right
+from typing import Literal
+
+from msgspec import Struct
+
+from efface.base.config.settings import Member
+
+SLOTS = 1 << 16
+
+
+def slot_of(key: bytes) -> int:
+    return key[0] << 8 | key[1]
+
+
+def majority(count: int) -> int:
+    return count // 2 + 1
+
+
+class Node(Struct):
+    member: Member
+    incarnation: int = 1  # rises when a revoked node comes back
+    boot: int = 0  # of its latest start; 0 before the first
+    started: bool = True  # false for an added node until it first runs
+    replaces: str = ""
+    leaving: bool = False
+    revoked_at: int = 0  # a position
+    stopping: bool = False  # it has handed over its shards, until its next start
+    replaced_at: int = 0  # the position at which it last came back with an empty or an old disk
+    stray_key: bool = False  # its key also opens the disk before that, so its word counts for nothing until revoked
+
+    @property
+    def state(self) -> Literal["active", "leaving", "revoked", "removed"]:
+        if self.leaving:
+            return "removed" if self.revoked_at else "leaving"
+        return "revoked" if self.revoked_at else "active"
+
+    @property
+    def secret(self) -> str:
+        """The name under which its data key is dealt."""
+        return f"node/{self.member.name}/{self.incarnation}"
+
+
+class Shard(Struct, frozen=True):
+    """A write is acknowledged once every member has synced it."""
+
+    epoch: int  # rises with every change of members
+    term: int  # rises when the primary changes or a member may have lost something; comparable across shards
+    primary: str
+    in_sync: tuple[str, ...]  # members that have every acknowledged write, unless suspect
+    joining: tuple[str, ...]  # members that take new writes while they copy the old ones
+    suspect: tuple[str, ...]  # of `in_sync`: may have lost items, so they neither answer nor vouch for the rest
+    holders: tuple[str, ...]  # custodians: the members, and former members that may still hold a copy
+    wanted: tuple[str, ...]
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return self.in_sync + self.joining
+
+    @property
+    def trusted(self) -> tuple[str, ...]:
+        return tuple(node for node in self.in_sync if node not in self.suspect) if self.suspect else self.in_sync
+
+
+class Move(Struct, array_like=True, frozen=True):
+    """Some slots of a tenant on their way to another shard. No record in them is written meanwhile."""
+
+    first: int
+    end: int
+    source: int
+    target: int
+
+    def covers(self, record: bytes) -> bool:
+        return self.first <= slot_of(record) < self.end
+
+
+class Tenant(Struct, array_like=True, gc=False):
+    sealed_name: bytes
+    shards: tuple[int, ...] = ()  # none until its first write; the first one holds all its artifacts
+    starts: tuple[int, ...] = ()  # the first slot of each range of record keys
+    owners: tuple[int, ...] = ()  # the shard of each range
+    dim: int = 0
+    shaped_at: int = 0  # the position at which its shards or dim last changed, or a move began or ended
+    erased_at: int = 0  # the position of its latest tombstone
+    gone: bool = False
+    move: Move | None = None
+    flipped_at: int = 0  # the position at which a range last changed its owner
+    least_term: int = 0  # of new versions, so that a range's new owner repeats none that its old one gave out
+
+    def shard_of(self, record: bytes) -> int:
+        return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
+
+    @property
+    def has_flipped(self) -> bool:
+        """Whether the range that is being moved belongs to its target already."""
+        return self.move is not None and self.owners[bisect_right(self.starts, self.move.first) - 1] == self.move.target
+
+    def writer_of(self, record: bytes) -> int | None:
+        """The shard that may change this record now: none while it is being moved."""
+        return None if self.move and self.move.covers(record) else self.shard_of(record)
+
+
+class Token(Struct, frozen=True):
+    id: str
+    role: str
+    sealed_tenant: bytes | None
+
+
+class Dealing(Struct, frozen=True):
+    """One split of a secret. A destroyed secret has a dealing with no keepers."""
+
+    position: int
+    keepers: tuple[str, ...]
+    threshold: int
+    share_hashes: tuple[bytes, ...]
+
+
+class Obsolete(Struct, frozen=True):
+    """A replaced dealing, of which enough shares to open it may still exist."""
+
+    secret: str
+    since: int
+    dealing: Dealing

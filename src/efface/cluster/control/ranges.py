@@ -1,0 +1,49 @@
+"""How a tenant's range of record keys is divided among its shards, and which part moves next. Pure functions."""
+
+from bisect import bisect_right
+from collections import Counter
+
+from efface.cluster.control.model import SLOTS, Move, Tenant
+
+
+def even_starts(count: int) -> tuple[int, ...]:
+    return tuple(SLOTS * n // count for n in range(count))
+
+
+def slots_owned(tenant: Tenant) -> Counter[int]:
+    owned: Counter[int] = Counter()
+    for first, end, owner in _ranges(tenant):
+        owned[owner] += end - first
+    return owned
+
+
+def next_move(tenant: Tenant) -> Move | None:
+    """The widest move that brings the shards nearer to equal shares, or None if they have them.
+
+    A share only shrinks as shards are added, so the first shard, which starts with its whole share, never takes.
+    """
+    owned, bounds = slots_owned(tenant), (*even_starts(len(tenant.shards)), SLOTS)
+    surplus = {shard: owned[shard] - (bounds[at + 1] - bounds[at]) for at, shard in enumerate(tenant.shards)}
+    source = next((shard for shard, slots in surplus.items() if slots > 0), None)
+    target = next((shard for shard in tenant.shards[1:] if surplus[shard] < 0), None)
+    if source is None or target is None:
+        return None
+    first, end = next((first, end) for first, end, owner in reversed(_ranges(tenant)) if owner == source)
+    return Move(max(first, end - surplus[source], end + surplus[target]), end, source, target)
+
+
+def after_move(tenant: Tenant, move: Move) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """The tenant's starts and owners, with neighbours of one owner joined."""
+    starts: list[int] = []
+    owners: list[int] = []
+    for start in sorted({*tenant.starts, move.first, move.end} - {SLOTS}):
+        moved = move.first <= start < move.end
+        owner = move.target if moved else tenant.owners[bisect_right(tenant.starts, start) - 1]
+        if owners[-1:] != [owner]:
+            starts.append(start)
+            owners.append(owner)
+    return tuple(starts), tuple(owners)
+
+
+def _ranges(tenant: Tenant) -> list[tuple[int, int, int]]:
+    return list(zip(tenant.starts, (*tenant.starts[1:], SLOTS), tenant.owners, strict=True))

@@ -1,0 +1,392 @@
+"""The cluster state: a deterministic function of the control log, of which every process holds a copy.
+
+`apply` is the only place where it changes. It checks each command's conditions itself, so that a proposer with an
+old view can do no harm.
+"""
+
+from collections.abc import Container
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from efface.base.digests import unpack
+from efface.cluster.control import commands as c
+from efface.cluster.control import ranges
+from efface.cluster.control.links import Links
+from efface.cluster.control.model import Dealing, Node, Obsolete, Shard, Tenant, Token, majority
+from efface.cluster.control.placement import REPLICAS, first_placement
+from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
+
+FOUNDING_TOKEN = "admin"
+TERMS_LOST_AT_MOST = 10_000  # between the last update of the recovery bundle and the loss of the cluster
+_EVERYTHING = c.TARGET_KINDS.index("everything")
+
+
+class ClusterState(Struct):
+    position: int = 0
+    nodes: dict[str, Node] = {}
+    size: int = 0  # how many nodes have started and are not leaving
+    control: tuple[str, ...] = ()
+    former_control: tuple[str, ...] = ()  # until a majority of them has heard of the change
+    control_changed_at: int = 0
+    shards: list[Shard] = []
+    last_term: int = 0
+    tenants: dict[bytes, Tenant] = {}
+    next_shard: int = 0
+    avoided_shards: tuple[int, ...] = ()
+    spreading: dict[bytes, None] = {}  # the tenants that have ranges to move
+    tokens: dict[bytes, Token] = {}  # by the hash of their text
+    removed_tokens: list[str] = []
+    dealings: dict[str, Dealing] = {}
+    obsolete: list[Obsolete] = []
+    swept: dict[str, int] = {}
+    snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
+    links: dict[bytes, Links] = {}  # by tenant
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def decode(cls, raw: bytes) -> "ClusterState":
+        return msgspec.msgpack.decode(raw, type=cls)
+
+    @property
+    def min_disks(self) -> int:
+        """How many disks must hold a write before it is acknowledged."""
+        return 3 if self.size >= 5 else min(self.size, 2)
+
+    @property
+    def keepers(self) -> tuple[str, ...]:
+        return tuple(name for name in self.control if not self.nodes[name].revoked_at)
+
+    def usable(self, name: str) -> bool:
+        return name in self.nodes and not self.nodes[name].revoked_at
+
+    def with_struck(self, tenant: bytes, tombstones: bytes) -> bytes:
+        """The tombstones, and the records that they struck: all that their erasures take."""
+        struck_by = self.links[tenant].struck_by if tenant in self.links else None
+        return tombstones + b"".join(struck_by.get(t, b"") for t in unpack(tombstones)) if struck_by else tombstones
+
+    def is_destroyed(self, secret: str) -> bool:
+        """Whether every dealing of the secret before its current one can no longer be opened."""
+        return all(old.secret != secret for old in self.obsolete)
+
+    def has_stray_share(self, keeper: str, dealt_at: int) -> bool:
+        """Whether the keeper's share of a dealing may be on a disk that it no longer has, and so cannot sweep."""
+        return self.nodes[keeper].replaced_at > dealt_at
+
+    def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
+        """No key is destroyed while it may guard the last copies, or while the other keys need its keeper."""
+        if not self.usable(name):
+            return False
+        if name in self.control and len(self.keepers) - 1 < majority(len(self.control)):
+            return False
+        for secret, dealing in self.dealings.items():
+            left = sum(other != name and self.usable(other) for other in dealing.keepers)
+            if left < dealing.threshold and secret != self.nodes[name].secret:
+                return False
+        needed = 1 if self.nodes[name].stray_key and self.size == 2 else min(2, self.min_disks)
+        return all(
+            sum(other != name and other not in absent for other in shard.trusted) >= needed
+            for shard in self.shards
+            if name in shard.holders
+        )
+
+    def apply(self, command: c.Command) -> None:
+        """Applies one command of the entry at `self.position`."""
+        match command:
+            case c.Erase():
+                self._erase(command)
+            case c.LinkSubjects() if (known := self.tenants.get(command.tenant)) and known.shards and not known.gone:
+                self.links.setdefault(command.tenant, Links()).link(command, self.position, known.erased_at)
+            case c.UnlinkSubjects() if command.tenant in self.links:
+                self.links[command.tenant].unlink(command)
+            case c.PutTenant():
+                self._put_tenant(command)
+            case c.Found() if not self.shards:
+                self._found(command)
+            case c.Configure():
+                self._configure(command)
+            case c.Suspect():
+                # A replica with every acknowledged write steps aside only if two others have them too.
+                spared = len(self.shards[command.shard].trusted) > 2
+                self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
+            case c.Want() if all(map(self.usable, command.nodes)):
+                self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
+            case c.Release():
+                shard, node = self.shards[command.shard], command.receipt.custodian
+                if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
+                    self.shards[command.shard] = replace(shard, holders=_without(shard.holders, node))
+            case c.Restarted() if command.node in self.nodes:
+                self._restarted(command)
+            case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
+                self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
+            case c.Retire() if command.node in self.nodes:
+                self.nodes[command.node].leaving = True
+            case c.Revoke() if self.can_revoke(command.node):
+                self._revoke(command)
+            case c.Rejoin():
+                self._rejoin(command)
+            case c.ChangeControl():
+                self._change_control(command)
+            case c.SettleControl() if command.position == self.control_changed_at:
+                self.former_control = ()
+            case c.Deal():
+                self._deal(command)
+            case c.Swept():
+                self.swept[command.keeper] = max(self.swept.get(command.keeper, 0), command.position)
+                self._forget_destroyed()
+            case c.AddToken() if command.id not in self.removed_tokens:
+                self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
+            case c.RemoveToken():
+                self._remove_token(command.id)
+            case c.Spread():
+                self._spread(command)
+            case c.BeginMove() | c.FlipMove() | c.EndMove():
+                self._advance_move(command)
+            case c.AvoidShards():
+                self.avoided_shards = command.shards
+            case c.Stopping() if command.node in self.nodes and self.nodes[command.node].boot == command.boot:
+                self._stopping(command.node)
+            case c.Restored():
+                self._restored(command)
+            case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
+                self.snapshots.apply(command)
+                if any(len(shard.wanted) < REPLICAS for shard in self.shards):
+                    self.snapshots.apply(c.EndRebuild(command.id, "too few nodes are left to spare a replica"))
+            case _ if isinstance(command, c.SnapshotCommand):
+                self.snapshots.apply(command)
+        if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
+            self.size = sum(node.started and not node.leaving for node in self.nodes.values())
+
+    def _found(self, command: c.Found) -> None:
+        self.nodes = {member.name: Node(member) for member in command.members}
+        self.control = tuple(command.control)
+        self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
+        self.shards = [
+            Shard(0, 0, nodes[0], in_sync=nodes, joining=(), suspect=(), holders=nodes, wanted=nodes)
+            for nodes in first_placement(command.members, command.shards)
+        ]
+
+    def _restored(self, command: c.Restored) -> None:
+        """Versions, stamps and lineage numbers all start from the term, so skipping terms keeps lost ones unused."""
+        for node in self.nodes.values():
+            node.leaving, node.revoked_at = True, node.revoked_at or self.position
+        self.nodes |= {member.name: Node(member) for member in command.members}
+        self.control, self.former_control, self.control_changed_at = tuple(command.control), (), self.position
+        self.dealings, self.obsolete, self.swept = {}, [], {}
+        self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
+        self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
+        self.last_term += TERMS_LOST_AT_MOST
+        self.shards = [
+            Shard(
+                old.epoch + 1, self.last_term, nodes[0], nodes, joining=(), suspect=nodes, holders=nodes, wanted=nodes
+            )
+            for old, nodes in zip(self.shards, first_placement(command.members, len(self.shards)), strict=True)
+        ]
+        self.snapshots.restore(command, self.position)
+        # Each slice is loaded into the shard that it was saved from, so the ranges go back to where they were then.
+        restored = self.snapshots.by_id.get(command.snapshot)
+        earlier = dict(restored.ranges) if restored else {}
+        for key, (starts, owners) in earlier.items():
+            self._set_ranges(key, starts, owners)
+        for key in [*self.spreading, *earlier]:
+            self._reshaped(key)
+
+    def _tenant(self, key: bytes, sealed_name: bytes) -> Tenant:
+        if key not in self.tenants:
+            self.tenants[key] = Tenant(sealed_name)
+        return self.tenants[key]
+
+    def _erase(self, command: c.Erase) -> None:
+        tenant = self._tenant(command.tenant, command.sealed_name)
+        tenant.erased_at = self.position
+        if _EVERYTHING in command.kinds:
+            tenant.gone, tenant.move = True, None
+            self.spreading.pop(command.tenant, None)
+            self.links.pop(command.tenant, None)
+        elif command.tenant in self.links:
+            self.links[command.tenant].strike(command.digests)
+
+    def _put_tenant(self, command: c.PutTenant) -> None:
+        tenant = self._tenant(command.tenant, command.sealed_name)
+        if tenant.gone or (tenant.shards and (tenant.dim or not command.dim)):
+            return
+        tenant.shaped_at = self.position
+        if not tenant.shards:
+            count = min(command.shards, len(self.shards))
+            tenant.shards = tenant.owners = self._fill_up((), count)
+            tenant.starts = ranges.even_starts(count)
+        tenant.dim = tenant.dim or command.dim
+
+    def _fill_up(self, shards: tuple[int, ...], count: int) -> tuple[int, ...]:
+        """Takes shards in turn, and an avoided one only when there is no other."""
+        chosen, total = dict.fromkeys(shards), len(self.shards)
+        for avoided in self.avoided_shards, ():
+            for _ in range(total):
+                if len(chosen) >= count:
+                    break
+                if self.next_shard % total not in avoided:
+                    chosen[self.next_shard % total] = None
+                self.next_shard += 1
+        return tuple(chosen)
+
+    def _spread(self, command: c.Spread) -> None:
+        """The new shards are custodians of the tenant from here on, and have none of its records yet."""
+        tenant = self.tenants[command.tenant]
+        if not tenant.gone and 0 < len(tenant.shards) < command.shards:
+            preferred = tuple(dict.fromkeys(tenant.shards + command.preferred))[: command.shards]
+            tenant.shards, tenant.shaped_at = self._fill_up(preferred, command.shards), self.position
+            self.spreading[command.tenant] = None
+
+    def _advance_move(self, command: c.BeginMove | c.FlipMove | c.EndMove) -> None:
+        tenant = self.tenants[command.tenant]
+        if isinstance(command, c.BeginMove):
+            # A snapshot saves a tenant's slices one after another, and would miss a range that moved between them.
+            if command.shaped_at == tenant.shaped_at and not (tenant.move or tenant.gone or self.snapshots.taking):
+                tenant.move, tenant.shaped_at = command.move, self.position
+        elif tenant.move and command.flipped_at == tenant.flipped_at:
+            if isinstance(command, c.EndMove) and tenant.has_flipped:
+                self._reshaped(command.tenant)
+            elif isinstance(command, c.FlipMove) and command.move == tenant.move and not tenant.has_flipped:
+                self._set_ranges(command.tenant, *ranges.after_move(tenant, tenant.move))
+
+    def _set_ranges(self, key: bytes, starts: tuple[int, ...], owners: tuple[int, ...]) -> None:
+        tenant = self.tenants[key]
+        for snapshot in self.snapshots.by_id.values():
+            if snapshot.state == "ready":  # one that is running has waited for this move
+                snapshot.ranges.setdefault(key, (tenant.starts, tenant.owners))
+        tenant.starts, tenant.owners = starts, owners
+        tenant.flipped_at, tenant.least_term = self.position, self.last_term
+
+    def _reshaped(self, key: bytes) -> None:
+        """Ends any move. The tenant goes last among those that have more to move."""
+        tenant = self.tenants[key]
+        tenant.move, tenant.shaped_at = None, self.position
+        self.spreading.pop(key, None)
+        if not tenant.gone and ranges.next_move(tenant):
+            self.spreading[key] = None
+
+    def _next_term(self) -> int:
+        self.last_term += 1
+        return self.last_term
+
+    def _configure(self, command: c.Configure) -> None:
+        shard, members = self.shards[command.shard], command.in_sync + command.joining
+        if shard.epoch == command.epoch and all(map(self.usable, members)):
+            self.shards[command.shard] = replace(
+                shard,
+                epoch=shard.epoch + 1,
+                term=shard.term if command.primary == shard.primary else self._next_term(),
+                primary=command.primary,
+                in_sync=command.in_sync,
+                joining=command.joining,
+                suspect=command.suspect,
+                holders=tuple(dict.fromkeys(shard.holders + members)),
+            )
+
+    def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
+        """Starts a new term in these shards of the node, so that their members are compared again."""
+        term = self._next_term()
+        for number in numbers:
+            shard = self.shards[number]
+            if node in shard.members:
+                doubted = (node,) if suspect and node in shard.trusted else ()
+                shard = replace(shard, epoch=shard.epoch + 1, term=term, suspect=shard.suspect + doubted)
+                if shard.trusted and shard.primary in shard.suspect:
+                    shard = replace(shard, primary=shard.trusted[0])
+                self.shards[number] = shard
+
+    def _restarted(self, command: c.Restarted) -> None:
+        node = self.nodes[command.node]
+        if node.boot and node.boot != command.boot:
+            self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
+            # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
+            if command.stray_key and self.control != (command.node,):
+                node.replaced_at, node.stray_key = self.position, not node.revoked_at
+        if not node.started and not node.leaving and node.replaces in self.nodes:
+            self.nodes[node.replaces].leaving = True
+        node.boot, node.started, node.stopping = command.boot, True, False
+
+    def _stopping(self, name: str) -> None:
+        """What a failover would do after some seconds of silence."""
+        self.nodes[name].stopping = True
+        for number, shard in enumerate(self.shards):
+            others = sorted(_without(shard.trusted, name), key=lambda node: node not in shard.wanted)
+            if name in shard.members and len(others) >= min(2, self.min_disks):
+                primary = others[0] if shard.primary == name else shard.primary
+                rest = (_without(nodes, name) for nodes in (shard.in_sync, shard.joining, shard.suspect))
+                self._configure(c.Configure(number, shard.epoch, primary, *rest))
+
+    def _revoke(self, command: c.Revoke) -> None:
+        name, node = command.node, self.nodes[command.node]
+        if node.incarnation != command.incarnation:
+            return
+        node.revoked_at, node.stray_key = self.position, False
+        term = self._next_term()
+        for number, shard in enumerate(self.shards):
+            if name in shard.members:
+                shard = replace(
+                    shard,
+                    term=term,
+                    primary=_without(shard.trusted, name)[0] if shard.primary == name else shard.primary,
+                    in_sync=_without(shard.in_sync, name),
+                    joining=_without(shard.joining, name),
+                    suspect=_without(shard.suspect, name),
+                    epoch=shard.epoch + 1,
+                )
+            self.shards[number] = shard
+        self._replace_dealing(node.secret, Dealing(self.position, (), 0, ()))
+
+    def _rejoin(self, command: c.Rejoin) -> None:
+        node = self.nodes.get(command.node)
+        if not node or node.leaving or not node.revoked_at or node.incarnation != command.incarnation:
+            return
+        if self.is_destroyed(node.secret):
+            node.revoked_at, node.incarnation = 0, node.incarnation + 1
+
+    def _change_control(self, command: c.ChangeControl) -> None:
+        if self.control == command.before and not self.former_control and all(n in self.nodes for n in command.after):
+            self.former_control, self.control, self.control_changed_at = self.control, command.after, self.position
+
+    def _deal(self, command: c.Deal) -> None:
+        current = self.dealings.get(command.secret)
+        if any(self.has_stray_share(keeper, command.begun_at) for keeper in command.keepers):
+            return
+        if (current.position if current else 0) == command.replaces and (not current or current.keepers):
+            dealing = Dealing(self.position, command.keepers, command.threshold, command.share_hashes)
+            self._replace_dealing(command.secret, dealing)
+
+    def _replace_dealing(self, secret: str, dealing: Dealing) -> None:
+        if secret in self.dealings:
+            self.obsolete.append(Obsolete(secret, self.position, self.dealings[secret]))
+        self.dealings[secret] = dealing
+        self._forget_destroyed()
+
+    def _forget_destroyed(self) -> None:
+        """A revoked node stops being a custodian only when too few shares of its key are left to open it."""
+        self.obsolete = [old for old in self.obsolete if self._shares_left(old) >= old.dealing.threshold]
+        for name, node in self.nodes.items():
+            if node.revoked_at and self.is_destroyed(node.secret):
+                self.shards = [
+                    replace(shard, holders=_without(shard.holders, name)) if name in shard.holders else shard
+                    for shard in self.shards
+                ]
+
+    def _shares_left(self, old: Obsolete) -> int:
+        """Stray shares that are enough by themselves are beyond help, and waiting for them would never end."""
+        dealing = old.dealing
+        swept = [keeper for keeper in dealing.keepers if self.swept.get(keeper, 0) >= old.since]
+        stray = sum(self.has_stray_share(keeper, dealing.position) for keeper in swept)
+        return len(dealing.keepers) - len(swept) + min(stray, dealing.threshold - 1)
+
+    def _remove_token(self, token_id: str) -> None:
+        left = {token_hash: token for token_hash, token in self.tokens.items() if token.id != token_id}
+        if len(left) < len(self.tokens) and any(t.role == "admin" and not t.sealed_tenant for t in left.values()):
+            self.tokens = left
+            self.removed_tokens.append(token_id)
+
+
+def _without(nodes: tuple[str, ...], node: str) -> tuple[str, ...]:
+    return tuple(other for other in nodes if other != node)

@@ -1,0 +1,117 @@
+"""Calls to etcd's JSON gateway, and how to get an answer while some members are dead or frozen.
+
+On that wire bytes are base64, 64-bit numbers are strings, and a field that holds its default is left out.
+"""
+
+import asyncio
+import ssl
+from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from efface.base.errors import Unavailable
+
+T = TypeVar("T")
+
+CONNECTIONS_PER_MEMBER = 32
+
+
+class Header(Struct):
+    member_id: str = ""
+    revision: int = 0
+
+
+class Answer(Struct, kw_only=True):
+    header: Header
+
+
+class TooLarge(Unavailable):
+    """The gateway passes on no answer of more than 4 MiB."""
+
+
+class Gateway:
+    def __init__(self, tls: ssl.SSLContext) -> None:
+        connector = aiohttp.TCPConnector(ssl=tls, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER, keepalive_timeout=120)
+        self._session = aiohttp.ClientSession(
+            connector=connector,
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        )
+
+    async def post(self, url: str, path: str, request: dict[str, Any], kind: type[T], timeout_s: float) -> T:
+        """Asks one member. Every failure is Unavailable."""
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(request)) as response,
+            ):
+                body = await response.read()
+            if response.status != 200:
+                failure = TooLarge if b"message larger than max" in body else Unavailable
+                raise failure(f"etcd at {url} answered {response.status}: {body[:160]!r}")
+            return msgspec.json.decode(body, type=kind, strict=False)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise _no_answer(url, error) from error
+
+    async def stream(self, url: str, path: str, request: dict[str, Any], kind: type[T]) -> AsyncGenerator[T, None]:
+        """Yields one member's messages for as long as it sends them."""
+        try:
+            async with self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(request)) as response:
+                partial = bytearray()
+                async for received in response.content.iter_any():
+                    *ends, rest = received.split(b"\n")
+                    for end in ends:
+                        yield msgspec.json.decode(partial + end, type=kind, strict=False)
+                        partial.clear()
+                    partial += rest
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise _no_answer(url, error) from error
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+async def first_answer(
+    urls: Sequence[str], ask: Callable[[str], Coroutine[Any, Any, T]], hedge_s: float, timeout_s: float
+) -> tuple[str, T]:
+    """Asks the members in turn, and returns the first answer and who gave it. `ask` must be safe to repeat.
+
+    The next member is asked at once after a failure, and after `hedge_s` of silence. Earlier requests stay open.
+    """
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    waiting: dict[asyncio.Task[T], str] = {}
+    untried = list(urls)
+    failure: BaseException = Unavailable("no etcd member answered in time")
+    try:
+        while (untried or waiting) and (left_s := deadline - loop.time()) > 0:
+            if untried:
+                url = untried.pop(0)
+                waiting[loop.create_task(ask(url))] = url
+            patience_s = min(hedge_s, left_s) if untried else left_s
+            done, _ = await asyncio.wait(waiting, timeout=patience_s, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                url = waiting.pop(task)
+                try:
+                    return url, task.result()
+                except Unavailable as error:
+                    failure = error
+                    untried = [other for other in untried if other != url]
+        raise failure
+    finally:
+        abandon(list(waiting))
+
+
+def abandon(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    """Ends requests whose answers, or failures, no longer matter."""
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
+
+
+def _no_answer(url: str, error: Exception) -> Unavailable:
+    return Unavailable(f"no answer from etcd at {url}: {str(error) or type(error).__name__}")

@@ -1,0 +1,261 @@
+"""A node's part in etcd: it runs a member while the node is a control node, and repairs that member unaided.
+
+Two rules hold through a crash at any step. A folder that may have forgotten something is never run again. A folder
+is wiped only after a majority has committed that its identity is gone. Every step starts from etcd's current list
+and the seat on disk, so an interrupted repair is simply begun again.
+"""
+
+import asyncio
+import collections
+import logging
+from collections.abc import Mapping
+
+from efface.base.config import pki
+from efface.base.config.settings import NodeConfig
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Network
+from efface.cluster.etcd.binary import Binary, find_etcd
+from efface.cluster.etcd.calls import ControlSet, SetControl
+from efface.cluster.etcd.gateway import Gateway
+from efface.cluster.etcd.notes import Notebook, Seat
+from efface.cluster.etcd.process import Ending, Folder, Running, diagnose, run_etcd
+from efface.cluster.etcd.roster import Registrar, Roster, client_url, peer_url
+from efface.cluster.etcd.stamps import Stamper
+from efface.cluster.etcd.upkeep import Upkeep
+
+log = logging.getLogger(__name__)
+
+BUSY_STEP_S = 0.2
+CALM_STEP_S = 1.0
+BYSTANDER_STEP_S = 5.0
+RESTART_DELAY_MAX_S = 2.0
+CRASHES_TO_GIVE_UP = 3
+CRASH_MEMORY_S = 600.0
+STRANDED_AFTER_S = 5.0
+REMIND_EVERY_S = 10.0
+WITHOUT_MAJORITY = "If there will never be one, accept an old disk with --trust-disk, or restore from a snapshot"
+
+
+class DiskWentBack(Exception):
+    """The disk of a running node has turned out to be old. That verdict is recorded."""
+
+
+class EtcdMember:
+    """Call `check_disk`, then `run`."""
+
+    def __init__(self, config: NodeConfig, net: Network) -> None:
+        self._config = config
+        self._loop = asyncio.get_running_loop()
+        self._notebook = Notebook(config)
+        self._notes = self._notebook.notes
+        self._stamper = Stamper(config, net, self._notebook)
+        self._folder = Folder(config)
+        self._binary: Binary | None = None
+        self._crashes: collections.deque[float] = collections.deque(maxlen=CRASHES_TO_GIVE_UP)
+        self._voters: set[str] = set()  # peer URLs; empty while this node is not sure
+        self._remind_at = 0.0
+        self.pid: int | None = None  # of the etcd process, while one runs
+        net.handle(SetControl, self._on_set_control)
+
+    @property
+    def disk_is_current(self) -> bool:
+        return self._notes.stamp > 0 and not self._notes.is_old
+
+    async def check_disk(self, trust: bool = False) -> bool:
+        """False for an old or emptied disk. Waits for peers if it needs them; `trust` is the operator's overrule."""
+        if self._is_wanted() and not self._config.settings.etcd_endpoints:
+            await self._find_binary()  # a node that cannot run etcd should say so before it waits for anyone
+        await self._stamper.check_disk(trust)
+        return self.disk_is_current
+
+    async def run(self) -> None:
+        """Runs until cancelled, and then stops etcd. After DiskWentBack the node must start again."""
+        if self._notes.stamp == 0:
+            raise RuntimeError("check_disk must come before run")
+        gateway = Gateway(pki.peer_context(self._config.folder, server=False))
+        tasks = [asyncio.create_task(self._stamper.run())]
+        if not self._config.settings.etcd_endpoints:
+            tasks.append(
+                asyncio.create_task(self._attend(Registrar(gateway), Upkeep(gateway, self._config.cluster_id)))
+            )
+        try:
+            ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in reversed(tasks):  # etcd first, so that the last stamp follows its last write
+                task.cancel()
+                await asyncio.wait([task])
+            await gateway.close()
+        ended.pop().result()
+        raise DiskWentBack("a peer knows a later state of this node's disk")
+
+    def _on_set_control(self, call: SetControl) -> bool:
+        self._stamper.adopt(ControlSet(call.members, call.position))
+        return bool(self._config.settings.etcd_endpoints) or self._voters == set(map(peer_url, call.members))
+
+    async def _attend(self, registrar: Registrar, upkeep: Upkeep) -> None:
+        config, delay_s = self._config, BUSY_STEP_S
+        while True:
+            started = self._loop.time()
+            try:
+                if self._notes.seat is Seat.TRUSTED and not self._folder.has_log():
+                    await self._give_up_seat("its folder is empty")
+                if self._notes.seat is Seat.FOUNDING:
+                    founders = {one.name: peer_url(one) for one in config.founders if one.name in config.control}
+                    await self._serve(registrar, upkeep, founders)
+                elif self._notes.seat is Seat.TRUSTED:
+                    await self._serve(registrar, upkeep, {config.me.name: peer_url(config.me)})
+                elif self._is_wanted() or self._folder.path.exists():
+                    await self._rejoin(registrar, upkeep)
+                else:
+                    await self._stand_by(registrar)
+            except (Unavailable, OSError) as error:
+                self._voters = set()
+                self._remind(f"this node's etcd member is waiting: {error}")
+            was_steady = self._loop.time() - started > 2 * RESTART_DELAY_MAX_S
+            delay_s = BUSY_STEP_S if was_steady else min(1.3 * delay_s, RESTART_DELAY_MAX_S)
+            await asyncio.sleep(delay_s)
+
+    async def _stand_by(self, registrar: Registrar) -> None:
+        """Outside the control set there is only the list of voters to keep up with."""
+        look_at = 0.0
+        while not self._is_wanted():
+            if self._loop.time() >= look_at or self._voters != self._wanted():
+                look_at = self._loop.time() + BYSTANDER_STEP_S
+                self._note_voters(await registrar.glance(self._others()))
+            await asyncio.sleep(CALM_STEP_S)
+
+    async def _rejoin(self, registrar: Registrar, upkeep: Upkeep) -> None:
+        """Removes this node's old identity and folder. Then, if the node is wanted, runs it as a new learner."""
+        me = self._config.me
+        self._voters = set()
+        try:
+            roster = await registrar.current(self._others())
+        except Unavailable as error:
+            raise Unavailable(f"it needs a majority of the members without itself. {WITHOUT_MAJORITY}") from error
+        if old := roster.find(me):
+            log.info("removing this node's old etcd identity")
+            await registrar.remove(roster.url, old.id)
+        await self._folder.wipe()
+        if not self._is_wanted():
+            return
+        await self._find_binary()
+        if not self._folder.has_room():
+            raise Unavailable("the disk is full")
+        if any(member.is_learner and member is not old for member in roster.members):
+            raise Unavailable("another node is joining")
+        roster = await registrar.add_learner(roster.url, me)
+        log.info("joining etcd as a learner")
+        mine = roster.find(me)
+        peers = {me.name if member is mine else member.id: member.peer_url for member in roster.members}
+        await self._serve(registrar, upkeep, peers, joining_as=mine.id if mine else None)
+
+    async def _serve(
+        self, registrar: Registrar, upkeep: Upkeep, peers: Mapping[str, str], joining_as: str | None = None
+    ) -> None:
+        """Runs etcd until it ends, or is found to be a member no longer."""
+        founding = self._notes.seat is Seat.FOUNDING
+        async with run_etcd(await self._find_binary(), self._config, peers, founding) as etcd:
+            self.pid = etcd.pid
+            tending = asyncio.create_task(self._tend(registrar, upkeep, joining_as))
+            try:
+                await asyncio.wait([etcd.ended, tending], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                self.pid, self._voters = None, set()
+                tending.cancel()
+                await asyncio.wait([tending])
+        if tending.cancelled():
+            await self._judge_ending(registrar, etcd)
+        else:
+            await self._give_up_seat(tending.result())
+
+    async def _tend(self, registrar: Registrar, upkeep: Upkeep, joining_as: str | None) -> str:
+        """Looks after a running member. Returns only if the member must go, and says why."""
+        url = client_url(self._config.me)
+        led_at = self._loop.time()
+        while True:
+            is_settled = False
+            try:
+                if self._notes.seat is Seat.FOUNDING and self._folder.has_log():
+                    await self._take_seat()
+                if self._loop.time() - led_at > STRANDED_AFTER_S:
+                    led_at = self._loop.time()
+                    if await self._was_removed(registrar):
+                        return "it was removed"
+                status = await registrar.status(url)
+                if joining_as not in (None, status.header.member_id):
+                    return "a lagging peer gave it its old identity"
+                if not status.leader:
+                    raise Unavailable("etcd has no leader")
+                led_at = self._loop.time()
+                if status.is_learner:
+                    await self._take_seat()  # first, or a crash could leave a voter that never runs again
+                    await registrar.promote((await registrar.current(self._others())).url, status.header.member_id)
+                    log.info("this node's etcd member has caught up, and votes")
+                else:
+                    roster = await registrar.glance([url])
+                    self._note_voters(roster)
+                    is_settled = self._voters == self._wanted()
+                    if status.is_leader:
+                        await upkeep.step(status, roster, self._wanted())
+            except (Unavailable, OSError) as error:
+                self._voters = set()
+                log.debug("etcd is not ready: %s", error)
+            await asyncio.sleep(CALM_STEP_S if is_settled else BUSY_STEP_S)
+
+    async def _judge_ending(self, registrar: Registrar, etcd: Running) -> None:
+        if self._notes.seat is Seat.FOUNDING and self._folder.has_log():
+            await self._take_seat()
+        ending = diagnose(etcd.ended.result(), etcd.output, self._folder.has_room())
+        if ending is Ending.FORGOT:
+            await self._give_up_seat(f"it {ending.value}")
+            return
+        if ending is Ending.CRASHED and self._notes.seat is not Seat.NONE and await self._was_removed(registrar):
+            await self._give_up_seat("it was removed")
+            return
+        log.warning("etcd %s, and will be started again: %s", ending.value, etcd.last_words())
+        if ending is Ending.CRASHED and self._notes.seat is not Seat.NONE:
+            self._crashes.append(now := self._loop.time())
+            if len(self._crashes) == CRASHES_TO_GIVE_UP and now - self._crashes[0] < CRASH_MEMORY_S:
+                await registrar.current(self._others())  # unless the others can do without it, keep trying the folder
+                await self._give_up_seat("it keeps crashing")
+
+    async def _was_removed(self, registrar: Registrar) -> bool:
+        try:
+            return (await registrar.current(self._others())).find(self._config.me) is None
+        except Unavailable:
+            return False
+
+    async def _take_seat(self) -> None:
+        self._notes.seat = Seat.TRUSTED
+        await self._notebook.save()
+
+    async def _give_up_seat(self, reason: str) -> None:
+        log.log(logging.WARNING if self._is_wanted() else logging.INFO, "retiring this node's etcd member: %s", reason)
+        self._notes.seat = Seat.NONE
+        self._crashes.clear()
+        await self._notebook.save()
+
+    async def _find_binary(self) -> Binary:
+        if self._binary is None:
+            path = self._config.settings.etcd_bin
+            self._binary = await asyncio.to_thread(find_etcd, None if path is None else str(path))
+        return self._binary
+
+    def _note_voters(self, roster: Roster) -> None:
+        self._voters = {member.peer_url for member in roster.members if not member.is_learner}
+
+    def _remind(self, message: str) -> None:
+        if self._loop.time() >= self._remind_at:
+            self._remind_at = self._loop.time() + REMIND_EVERY_S
+            log.warning(message)
+
+    def _wanted(self) -> set[str]:
+        return set(map(peer_url, self._notes.control.members))
+
+    def _is_wanted(self) -> bool:
+        return peer_url(self._config.me) in self._wanted()
+
+    def _others(self) -> list[str]:
+        """Where to find etcd without this node's member."""
+        known = (*self._notes.control.members, *self._notes.former)
+        return [client_url(member) for member in known if member.name != self._config.me.name]

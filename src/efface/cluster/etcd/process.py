@@ -1,0 +1,166 @@
+"""Runs one etcd process, which never outlives its supervisor, and says why it ended."""
+
+import asyncio
+import contextlib
+import enum
+import functools
+import ipaddress
+import os
+import shutil
+from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
+
+import msgspec
+
+from efface.base import prctl
+from efface.base.config.settings import NodeConfig
+from efface.cluster.etcd.binary import Binary, plain_environment
+from efface.cluster.etcd.roster import client_url, peer_url
+
+HEARTBEAT_MS = 50
+ELECTION_MS = 500
+QUOTA_BYTES = 2 << 30
+ROOM_BYTES = 160 << 20  # etcd reserves two log files of 64 MB as it starts
+THREADS_MAX = 2
+STOP_GRACE_S = 1.0  # time to hand leadership over
+OUTPUT_BYTES_KEPT = 1 << 16
+
+_OUTSIDE_CAUSES = (
+    "no space left on device",
+    "disk quota exceeded",
+    "file too large",
+    "read-only file system",
+    "permission denied",
+    "too many open files",
+    "address already in use",
+    "cannot assign requested address",
+    "cannot allocate memory",
+    "out of memory",
+)
+
+
+class Ending(enum.Enum):
+    KILLED = "was killed"
+    HINDERED = "lacks disk space or another resource"
+    FORGOT = "has lost entries that it had acknowledged"
+    CRASHED = "stopped"
+
+
+def diagnose(returncode: int, output: str, has_room: bool) -> Ending:
+    """Only FORGOT and CRASHED are held against the member's folder."""
+    if "tocommit(" in output and "out of range" in output:
+        return Ending.FORGOT
+    if returncode < 0:
+        return Ending.KILLED
+    if not has_room or any(cause in output for cause in _OUTSIDE_CAUSES):
+        return Ending.HINDERED
+    return Ending.CRASHED
+
+
+class Folder:
+    """etcd's data folder."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self.path: Path = config.data / "etcd" / "raft"
+
+    def has_log(self) -> bool:
+        return any(self.path.glob("member/wal/*.wal"))
+
+    def has_room(self) -> bool:
+        return shutil.disk_usage(self.path.parent).free >= ROOM_BYTES
+
+    async def wipe(self) -> None:
+        if self.path.exists():
+            await asyncio.to_thread(shutil.rmtree, self.path)
+
+
+class Running:
+    def __init__(self, process: asyncio.subprocess.Process) -> None:
+        self.pid = process.pid
+        self.output = ""
+        self.ended = asyncio.create_task(self._drain(process))
+
+    def last_words(self) -> str:
+        """The line that most likely says why it ended."""
+        lines = self.output.splitlines() or ["no output"]
+        causes = (line for line in lines if line.startswith(("panic", "fatal")) or '"level":"fatal"' in line)
+        return next(causes, lines[-1]).partition(',"stacktrace"')[0][:600]
+
+    async def _drain(self, process: asyncio.subprocess.Process) -> int:
+        while process.stdout and (chunk := await process.stdout.read(OUTPUT_BYTES_KEPT)):
+            self.output = self.output[-OUTPUT_BYTES_KEPT:] + chunk.decode(errors="replace")
+        return await process.wait()
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(
+    binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool
+) -> AsyncIterator[Running]:
+    """`peers` maps names to peer URLs. etcd heeds it, and `founding`, only if its folder is empty."""
+    process = await asyncio.create_subprocess_exec(
+        binary.path,
+        *(f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding).items()),
+        stdin=asyncio.subprocess.DEVNULL,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.STDOUT,
+        env=plain_environment() | {"GOMAXPROCS": str(min(THREADS_MAX, len(os.sched_getaffinity(0))))},
+        preexec_fn=functools.partial(prctl.die_with, os.getpid()),
+    )
+    running = Running(process)
+    try:
+        yield running
+    finally:
+        try:
+            with contextlib.suppress(ProcessLookupError):
+                process.terminate()
+            await asyncio.wait([running.ended], timeout=STOP_GRACE_S)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+        await running.ended
+
+
+def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool) -> dict[str, object]:
+    me = config.me
+    listening = msgspec.structs.replace(me, host=_listening_host(me.host))
+    flags: dict[str, object] = {
+        "name": me.name,
+        "data-dir": Folder(config).path,
+        "listen-client-urls": client_url(listening),
+        "advertise-client-urls": client_url(me),
+        "listen-peer-urls": peer_url(listening),
+        "initial-advertise-peer-urls": peer_url(me),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
+        "initial-cluster-state": "new" if founding else "existing",
+        "initial-cluster-token": config.cluster_id,
+        "heartbeat-interval": HEARTBEAT_MS,
+        "election-timeout": ELECTION_MS,
+        "pre-vote": "true",  # a member that comes back from a partition does not unseat the leader
+        "strict-reconfig-check": "false",  # see roster.py
+        "quota-backend-bytes": QUOTA_BYTES,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "1m",
+        "snapshot-count": 1000,  # entries since the last snapshot stay in the write-ahead log, and some are 170 KB
+        "max-wals": 2,
+        "logger": "zap",
+        "log-outputs": "stderr",
+        "log-level": "error",
+    }
+    if binary.version < (3, 8):  # later releases keep no such files, and refuse the flag
+        flags["max-snapshots"] = 2
+    for side in ("", "peer-"):
+        flags[f"{side}cert-file"] = config.folder / "node.pem"
+        flags[f"{side}key-file"] = config.folder / "node.key"
+        flags[f"{side}trusted-ca-file"] = config.folder / "ca.pem"
+        flags[f"{side}client-cert-auth"] = "true"
+    # A peer proves itself by the cluster's authority. Its packets may leave from an address that is not its own.
+    flags[("experimental-" if binary.version < (3, 6) else "") + "peer-skip-client-san-verification"] = "true"
+    return flags
+
+
+def _listening_host(host: str) -> str:
+    """etcd listens only on an address. Behind a name, the certificates keep strangers out."""
+    try:
+        return str(ipaddress.ip_address(host))
+    except ValueError:
+        return host if host == "localhost" else "0.0.0.0"

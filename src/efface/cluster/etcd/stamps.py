@@ -1,0 +1,200 @@
+"""Keeps this node's stamp rising, remembers its peers' stamps, and gathers the evidence on its own disk."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+
+from efface.base.config.settings import NodeConfig
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address, Network
+from efface.cluster.etcd.calls import ControlSet, DiskRecovered, Recall, Recollection, Stamps, SwapStamps
+from efface.cluster.etcd.notes import Notebook, Seat
+from efface.cluster.etcd.verdict import Verdict, judge, judge_alone
+
+log = logging.getLogger(__name__)
+
+RISE_EVERY_S = 0.2
+RISES_PER_REPORT = 5  # for a node outside the control set, of which there may be hundreds
+RISES_PER_BRIEFING = 25  # how often a node passes on all that it has heard, for peers that are new or have forgotten
+FORMER_KEPT = 10
+CALL_TIMEOUT_S = 1.0
+ASK_AGAIN_S = 0.05
+REMIND_EVERY_S = 10.0
+LEAP = 1 << 32  # takes a new history of the disk past every stamp of the lost one, heard or not
+
+
+class Stamper:
+    def __init__(self, config: NodeConfig, net: Network, notebook: Notebook) -> None:
+        self._config, self._net, self._notebook = config, net, notebook
+        self._me = config.me.name
+        self._notes = notebook.notes
+        self._heard_first_hand: set[str] = set()
+        self._swapping: set[str] = set()
+        self._cannot_save = False
+        self._own_stamp_heard = 0
+        self._learn_addresses()
+        net.handle(SwapStamps, self._on_swap)
+        net.handle(Recall, self._on_recall)
+        net.handle(DiskRecovered, self._on_recovered)
+
+    def adopt(self, control: ControlSet) -> None:
+        """Takes a newer control set. It is on disk after the next rise."""
+        notes = self._notes
+        if control.position > notes.control.position and control.members:
+            former = [member for member in (*notes.control.members, *notes.former) if member not in control.members]
+            notes.control, notes.former = control, former[:FORMER_KEPT]
+            self._learn_addresses()
+
+    async def check_disk(self, trust: bool) -> None:
+        """Waits for a verdict, and records it."""
+        notes = self._notes
+        verdict, highest = await self._gather_verdict(trust)
+        if self._own_stamp_heard > notes.stamp:  # from a peer that was not asked
+            verdict = Verdict.OLD
+        if verdict is Verdict.FIRST_START:
+            if highest:
+                log.warning("this node has run before, but no node holds anything of that: starting afresh")
+            notes.seat = Seat.FOUNDING if self._me in self._config.control else Seat.NONE
+            await self._save(highest + LEAP)
+            # Peers hear of the node before it acts, or a return with an empty disk could pass for a first start.
+            await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))
+        elif trust and notes.stamp:
+            log.warning("taking the disk as current on the operator's word (the check found it %s)", verdict.value)
+            if notes.is_old:
+                notes.is_old, notes.seat = False, Seat.TRUSTED
+            await self._save(highest + LEAP)
+        elif verdict is Verdict.OLD:
+            await self._record_old(highest)
+        else:
+            await self._save(notes.stamp + 1)
+
+    async def run(self) -> None:
+        """Runs until cancelled, or until a peer shows that the disk is old after all."""
+        notes = self._notes
+        try:
+            async with asyncio.TaskGroup() as swaps:
+                for rise in itertools.count():
+                    if self._own_stamp_heard > notes.stamp:  # as when a machine is restored with its memory
+                        await self._record_old(self._own_stamp_heard)
+                        break
+                    if self._is_control() or rise % RISES_PER_REPORT == 0:
+                        about = list(notes.heard) if rise % RISES_PER_BRIEFING == 0 else self._peers()
+                        for peer in set(self._peers()) - self._swapping:
+                            swaps.create_task(self._swap(peer, about))
+                    await asyncio.sleep(RISE_EVERY_S)
+                    await self._try_to_save(notes.stamp + 1)
+        finally:
+            await self._try_to_save(notes.stamp + 1)  # every copy taken while the node ran is now behind
+
+    async def _gather_verdict(self, trust: bool) -> tuple[Verdict, int]:
+        """Also returns the highest stamp that anyone showed."""
+        loop = asyncio.get_running_loop()
+        disk, memory = self._notes.stamp, self._notebook.stamp_in_memory()
+        answers: dict[str, Recollection] = {}
+        started = loop.time()
+        remind_at = started + 2
+        verdict = judge_alone(disk, memory)
+        while verdict is Verdict.UNDECIDED:
+            # The only control node has no quorum to ask, but another founder may still know better.
+            asked = self._peers() or [member.name for member in self._config.founders if member.name != self._me]
+            await asyncio.gather(*(self._recall(peer, answers) for peer in asked))
+            peers = self._peers() or asked
+            counted = [answer for peer, answer in answers.items() if peer in peers or answer.stamp > disk]
+            verdict = judge(disk, memory, counted, len(self._notes.control.members), self._is_control())
+            if verdict is not Verdict.UNDECIDED:
+                break
+            if trust:
+                verdict = verdict if disk else Verdict.FIRST_START
+                break
+            if loop.time() >= remind_at:
+                remind_at += REMIND_EVERY_S
+                log.warning(
+                    "waiting for %s, to learn whether %s. If they are gone for good, see --trust-disk",
+                    ", ".join(peer for peer in peers if peer not in answers),
+                    "this disk is current" if disk else "this node has run before",
+                )
+            await asyncio.sleep(min(1, max(ASK_AGAIN_S, (loop.time() - started) / 20)))
+        return verdict, max(disk, memory or 0, self._own_stamp_heard, *(answer.stamp for answer in answers.values()))
+
+    async def _recall(self, peer: str, answers: dict[str, Recollection]) -> None:
+        with contextlib.suppress(Unavailable):
+            answers[peer] = await self._net.call(Address(peer, "supervisor"), Recall(self._me), CALL_TIMEOUT_S)
+            self.adopt(answers[peer].control)
+
+    async def _swap(self, peer: str, about: list[str]) -> None:
+        self._swapping.add(peer)
+        try:
+            request = SwapStamps(self._stamps(about))
+            self._hear(await self._net.call(Address(peer, "supervisor"), request, CALL_TIMEOUT_S))
+        except Unavailable:
+            pass
+        finally:
+            self._swapping.discard(peer)
+
+    async def _on_swap(self, call: SwapStamps) -> Stamps:
+        is_stranger = call.mine.node not in self._notes.heard
+        self._hear(call.mine)
+        if is_stranger:
+            await self._try_to_save()
+        return self._stamps([call.mine.node, *self._peers()])
+
+    def _on_recall(self, call: Recall) -> Recollection:
+        notes = self._notes
+        forgot = notes.stamp == 0 or notes.is_old
+        return Recollection(notes.heard.get(call.node, 0), call.node in self._heard_first_hand, forgot, notes.control)
+
+    async def _on_recovered(self, _: DiskRecovered) -> None:
+        if self._notes.is_old:
+            self._notes.is_old = False
+            await self._try_to_save()
+
+    def _stamps(self, about: list[str]) -> Stamps:
+        # Passing on what we heard lets a peer speak for a node that it could not reach itself.
+        notes = self._notes
+        stamps = {node: notes.heard[node] for node in about if node in notes.heard}
+        return Stamps(self._me, stamps | ({self._me: notes.stamp} if notes.stamp else {}), notes.control)
+
+    def _hear(self, news: Stamps) -> None:
+        heard = self._notes.heard
+        for node, stamp in news.stamps.items():
+            if node == self._me:
+                self._own_stamp_heard = max(self._own_stamp_heard, stamp)
+            elif stamp > heard.get(node, 0):
+                heard[node] = stamp
+                if node == news.node:
+                    self._heard_first_hand.add(node)
+        self.adopt(news.control)
+
+    async def _record_old(self, highest: int) -> None:
+        notes = self._notes
+        log.warning(
+            "the data folder is %s: this node will catch up before it serves", "old" if notes.stamp else "empty"
+        )
+        notes.is_old, notes.seat = True, Seat.NONE
+        await self._save(highest + LEAP)
+
+    async def _save(self, stamp: int) -> None:
+        while not await self._try_to_save(stamp):
+            await asyncio.sleep(1)
+
+    async def _try_to_save(self, stamp: int = 0) -> bool:
+        try:
+            await self._notebook.save(stamp)
+        except OSError as error:
+            if not self._cannot_save:
+                log.error("cannot write to the data folder, and will keep trying: %s", error)
+            self._cannot_save = True
+        else:
+            self._cannot_save = False
+        return not self._cannot_save
+
+    def _peers(self) -> list[str]:
+        return [member.name for member in self._notes.control.members if member.name != self._me]
+
+    def _is_control(self) -> bool:
+        return any(member.name == self._me for member in self._notes.control.members)
+
+    def _learn_addresses(self) -> None:
+        for member in self._notes.control.members:
+            self._net.learn(member.name, member.host, member.port)

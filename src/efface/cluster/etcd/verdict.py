@@ -1,0 +1,48 @@
+"""Whether a disk is current, from its stamp, the copy in memory, and what peers remember.
+
+A stamp reaches the disk before anyone else sees it. So a higher stamp anywhere proves that the disk went back,
+and a power cut alone can never make it look so.
+"""
+
+import enum
+from collections.abc import Collection
+
+from efface.cluster.etcd.calls import Recollection
+
+UNHEARD_STAMPS_MAX = 10  # a peer that missed more of the disk's last stamps was out of touch, and cannot vouch for it
+
+
+class Verdict(enum.Enum):
+    FIRST_START = "first start"
+    CURRENT = "current"
+    OLD = "old"
+    UNDECIDED = "undecided"
+
+
+def judge_alone(disk: int, memory: int | None) -> Verdict:
+    """What the copy in memory settles without any peer. `disk` is 0 when the disk is empty."""
+    if disk == 0 or memory is None:
+        return Verdict.UNDECIDED
+    if memory > disk:
+        return Verdict.OLD
+    # A crash between the two writes leaves the copy one behind. One further behind dates from an earlier run.
+    return Verdict.CURRENT if memory >= disk - 1 else Verdict.UNDECIDED
+
+
+def judge(disk: int, memory: int | None, answers: Collection[Recollection], control: int, is_control: bool) -> Verdict:
+    """For when `judge_alone` is undecided. `answers` come from the others among the `control` control nodes."""
+    if any(answer.stamp > disk for answer in answers):
+        return Verdict.OLD
+    everyone_answered = len(answers) >= control - is_control
+    # Whatever the node did, it did with a majority of the control nodes. This many others meet every such majority.
+    enough = control - control // 2
+
+    if disk == 0:
+        # A node that has run here before starts afresh only if the whole cluster was emptied: nobody knows it.
+        is_first = everyone_answered or (memory is None and len(answers) >= enough)
+        return Verdict.FIRST_START if is_first else Verdict.UNDECIDED
+
+    vouched = any(answer.stayed_up and answer.stamp >= disk - UNHEARD_STAMPS_MAX for answer in answers)
+    if vouched or everyone_answered or sum(not answer.forgot for answer in answers) >= enough:
+        return Verdict.CURRENT
+    return Verdict.UNDECIDED

@@ -1,0 +1,97 @@
+"""The key to this node's replicas. A node that finds itself revoked wipes them, and starts again as new.
+
+A node that comes back with an empty or an old disk revokes itself, since its key also opens the disk that it had. If
+the cluster cannot spare it yet, it serves under that key meanwhile and signs nothing.
+"""
+
+import asyncio
+from functools import partial
+
+from msgspec import Struct
+
+from efface.base.environment import Reboot
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Call
+from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.keys import keeper
+from efface.cluster.keys.vault import Vault
+
+FOLDER = "shards"
+RETRY_S = 0.1
+LOOK_AGAIN_S = 0.5
+
+
+class DataKey(Struct, array_like=True):
+    key: bytes | None  # None with encryption off
+    folder: str
+
+
+class GetDataKey(Call[DataKey]):
+    """Asked by a node's own processes."""
+
+
+class DataKeyHolder:
+    def __init__(self, mirror: Mirror, vault: Vault) -> None:
+        self._mirror, self._env, self._vault = mirror, mirror.env, vault
+        self._node = mirror.state.nodes[self._env.node]
+
+    async def run(self) -> None:
+        """Returns only when the node has been removed, its key is destroyed, and it keeps no share of another."""
+        mirror, node, disk = self._mirror, self._node, self._env.disk
+        key = None
+        while key is None:
+            if node.stray_key:
+                await attempt(self._give_up_stray_key())
+            if node.revoked_at:
+                await disk.run(lambda: disk.remove_tree(FOLDER))
+                if node.leaving:
+                    await mirror.wait_until(
+                        lambda: mirror.state.is_destroyed(node.secret) and not disk.listdir(keeper.FOLDER)
+                    )
+                    return
+                await self._rejoin()
+            elif (key := await attempt(self._fetch())) is None:
+                await asyncio.sleep(RETRY_S)
+        incarnation = node.incarnation
+        self._env.net.handle(GetDataKey, lambda _: key)
+        while not node.revoked_at and node.incarnation == incarnation:
+            if node.stray_key:
+                await asyncio.sleep(LOOK_AGAIN_S)
+                await attempt(self._give_up_stray_key())
+            else:
+                await mirror.changed.wait(1.0)
+        raise Reboot("this node has been revoked")
+
+    async def _rejoin(self) -> None:
+        if self._mirror.state.is_destroyed(self._node.secret):
+            await attempt(self._mirror.propose(c.Rejoin(self._env.node, self._node.incarnation)))
+        else:
+            await self._mirror.changed.wait(60)
+
+    async def _fetch(self) -> DataKey | None:
+        """None if the node was revoked meanwhile."""
+        env, node, disk = self._env, self._node, self._env.disk
+        incarnation, secret = node.incarnation, node.secret
+        for name in disk.listdir(FOLDER):
+            if name != str(incarnation):  # from an old disk; its key is destroyed
+                await disk.run(partial(disk.remove_tree, f"{FOLDER}/{name}"))
+        try:
+            key = await self._vault.key(secret) if env.settings.encrypt else None
+        except Unavailable:
+            # Its replicas can never be read again. Once others have every shard, it starts again as new.
+            if self._mirror.state.can_revoke(env.node) and await self._vault.is_beyond_recall(secret):
+                await self._mirror.propose(c.Revoke(env.node, incarnation))
+            raise
+        return None if node.revoked_at or node.incarnation != incarnation else DataKey(key, f"{FOLDER}/{incarnation}")
+
+    async def _give_up_stray_key(self) -> None:
+        """Only while the replicas that remain answer, and a new key could be dealt at once."""
+        state, node, me = self._mirror.state, self._node, self._env.node
+        if not state.can_revoke(me) or (node.leaving and me in state.control):
+            return
+        others = sorted({name for shard in state.shards if me in shard.holders for name in shard.trusted})
+        absent, can_deal = await asyncio.gather(self._vault.silent(others), self._vault.can_deal_afresh())
+        if node.stray_key and can_deal and state.can_revoke(me, absent):
+            await self._mirror.propose(c.Revoke(me, node.incarnation))

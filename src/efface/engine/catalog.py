@@ -1,0 +1,242 @@
+"""The heads of one slice, in memory: who is alive, what descends from what, and a fingerprint to compare replicas by.
+
+An item is *doomed* from the moment that a tombstone reaches it until it is buried on disk. Either way it is dead.
+Its *mark* is its stamp and whether it is dead: replicas that have the same mark for a key hold the same item.
+"""
+
+import sys
+from array import array
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from efface.base.items import Head, Item, Kind, artifact_detail
+from efface.cluster.control.model import Move
+from efface.engine.lineage.ancestry import Ancestry
+from efface.engine.lineage.encoding import Numbers
+from efface.engine.native.columns.table import Table
+
+BUCKETS = 256
+TERM_SHIFT = 32
+MARK_KEY = bytes(16)
+SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
+_WORD = (1 << 64) - 1
+_NUMBERS_A_STEP = 4096
+
+
+def bucket_of(key: bytes) -> int:
+    return key[2]  # the first two bytes choose the shard
+
+
+def stamp_in(mark: int) -> int:
+    return mark >> 2
+
+
+def _packed(numbers: Numbers | Sequence[int]) -> bytes:
+    return (numbers if isinstance(numbers, np.ndarray) else array("Q", numbers)).tobytes()
+
+
+class DeadNumbers:
+    """The numbers of dead records and sources, as a set."""
+
+    __slots__ = ("_heads",)
+
+    def __init__(self, heads: Table) -> None:
+        self._heads = heads
+
+    def __len__(self) -> int:
+        return self._heads.dead_numbers
+
+    def isdisjoint(self, numbers: Numbers | Sequence[int]) -> bool:
+        return not self._heads.tally(_packed(numbers))[1]
+
+    def issuperset(self, numbers: Numbers | Sequence[int]) -> bool:
+        return self._heads.tally(_packed(numbers))[1] == len(numbers)
+
+
+class Catalog:
+    def __init__(self) -> None:
+        self.heads = Table()  # without `sources`, which `ancestry` holds more compactly
+        self.doomed: dict[bytes, None] = {}
+        self.dead_numbers = DeadNumbers(self.heads)
+        self.ancestry = Ancestry()
+        self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
+        self.recipes: dict[bytes, str] = {}
+        self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
+        self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
+        self.waiting: dict[bytes, str] = {}  # the recipe of each item's job
+        self.last_numbers: dict[int, int] = {}  # by term
+        self.last_number = 0
+        self.parent_links = self.encoded_sources_bytes = 0
+
+    @property
+    def records(self) -> int:
+        """How many are alive, as for `chunks` and `artifacts`."""
+        return self.heads.records
+
+    @property
+    def chunks(self) -> int:
+        return self.heads.chunks
+
+    @property
+    def artifacts(self) -> int:
+        return self.heads.artifacts
+
+    @property
+    def last_stamp(self) -> int:
+        return self.heads.last_stamp
+
+    def is_dead(self, head: Head) -> bool:
+        return head.buried or head.key in self.doomed
+
+    def readable(self, key: bytes) -> Head | None:
+        """The head, if the item has content that may be shown."""
+        head = self.heads.get(key)
+        return None if head is None or self.is_dead(head) or (head.job and head.kind is Kind.ARTIFACT) else head
+
+    def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
+        """Their versions, and the numbers of records and sources. Zeros for a key that is unknown or dead."""
+        versions, numbers, dead = np.frombuffer(self.heads.look_up(b"".join(keys)), np.uint64).reshape(-1, 3).T
+        alive = dead == 0
+        return versions * alive, numbers * alive
+
+    def has_future(self, artifact: bytes) -> bool:
+        if artifact in self.recipes:
+            return True
+        head = self.heads.get(artifact)
+        return head is None or not self.is_dead(head)  # None: not copied here yet
+
+    def marks(self, buckets: Iterable[int]) -> dict[bytes, int]:
+        return self.heads.marks(bytes(buckets))
+
+    @property
+    def fingerprints(self) -> list[int]:
+        """One for each bucket."""
+        return array("Q", self.heads.fingerprints()).tolist()
+
+    def fingerprint(self) -> int:
+        return sum(self.fingerprints) & _WORD
+
+    def knows_all(self, numbers: Numbers) -> bool:
+        return sum(self.heads.tally(numbers.tobytes())) == len(numbers)
+
+    def keys_of(self, numbers: Numbers | Sequence[int]) -> list[bytes]:
+        """The keys of those numbers that are alive."""
+        return self.heads.living_keys(_packed(numbers))
+
+    def numbered_after(self, number: int) -> Iterator[bytes]:
+        """The living, in the order of their numbers."""
+        for term in sorted(self.last_numbers):
+            if term < SUMMARISED >> TERM_SHIFT:
+                end = self.last_numbers[term] + 1
+                for first in range(max(number + 1, term << TERM_SHIFT), end, _NUMBERS_A_STEP):
+                    yield from self.keys_of(range(first, min(first + _NUMBERS_A_STEP, end)))
+
+    def last_summarised(self, term: int) -> int:
+        first = SUMMARISED + (term << TERM_SHIFT)
+        return self.last_numbers.get(first >> TERM_SHIFT, first)
+
+    def records_in(self, move: Move) -> list[bytes]:
+        """The keys of the range's records, dead ones too."""
+        return self.heads.records_between(move.first, move.end)
+
+    def covered_by(self, target: bytes) -> list[Head]:
+        """The records and sources, dead ones too, of a subject or of a record's own digest."""
+        return [self.heads[key] for key in self.heads.covered(target, True)]
+
+    def descendants(self, artifact: bytes) -> dict[bytes, None]:
+        """The artifact, and all that name it as a parent, at any depth. Not through one that only awaits its purge."""
+        found, queue = {artifact: None}, [artifact]
+        while queue:
+            children = self.children.get(queue.pop(), ())
+            fresh = [child for child in children if child not in found and self.has_future(child)]
+            found |= dict.fromkeys(fresh)
+            queue += fresh
+        return found
+
+    def enter(self, item: Item) -> None:
+        """Adds an item in place of any other with its key."""
+        head = item.head
+        key, number = head.key, head.number
+        if head.kind is Kind.ARTIFACT:
+            key = self._enter_artifact(item)
+        else:
+            if key in self.artifact_keys:
+                self._leave_artifact(key)
+            self.heads.enter(head)
+            if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
+                self.last_numbers[number >> TERM_SHIFT] = number
+                if self.last_number < number < SUMMARISED:
+                    self.last_number = number
+        if self.doomed:
+            self.doomed.pop(key, None)
+        if self.waiting:
+            self.waiting.pop(key, None)
+        if head.job:
+            self.waiting[key] = head.job
+
+    def _enter_artifact(self, item: Item) -> bytes:
+        head, size = item.head, len(item.head.sources)
+        key, same_lineage = self.artifact_keys.get(head.key, head.key), False
+        if key in self.artifact_keys:
+            old = self.heads[key]
+            same_lineage = old.stamp == head.stamp and old.number == size
+            self._leave_artifact(key, keep_lineage=same_lineage)
+        if size and not same_lineage:
+            self.ancestry.set(key, head.sources)
+        self.heads.enter(replace(head, number=size))  # artifacts have no number of their own
+        self.encoded_sources_bytes += size
+        self.artifact_keys[key] = key
+        if item.body:
+            detail = artifact_detail(item.body.detail)
+            if detail.recipe:
+                self.recipes[key] = sys.intern(detail.recipe)
+            if detail.artifacts:
+                self._link(key, dict.fromkeys(parent for parent, _ in detail.artifacts))
+        return key
+
+    def _link(self, child: bytes, parents: Iterable[bytes]) -> None:
+        self.parents[child] = tuple(self.artifact_keys.get(parent, parent) for parent in parents)
+        self.parent_links += len(self.parents[child])
+        alone = (child,)
+        for parent in self.parents[child]:
+            others = self.children.setdefault(parent, alone)
+            if isinstance(others, dict):
+                others[child] = None
+            elif others is not alone:
+                self.children[parent] = dict.fromkeys(others + alone)
+
+    def _leave_artifact(self, key: bytes, keep_lineage: bool = False) -> None:
+        if not keep_lineage:
+            self.ancestry.remove(key)
+        self.encoded_sources_bytes -= self.heads[key].number
+        del self.artifact_keys[key]
+        self.recipes.pop(key, None)
+        for parent in self.parents.pop(key, ()):
+            self.parent_links -= 1
+            others = self.children[parent]
+            if isinstance(others, dict) and len(others) > 1:
+                del others[key]
+            else:
+                del self.children[parent]
+
+    def remove(self, key: bytes) -> None:
+        if key in self.artifact_keys:
+            self._leave_artifact(key)
+        self.heads.remove(key)
+        self.doomed.pop(key, None)
+        self.waiting.pop(key, None)
+
+    def doom(self, keys: list[bytes]) -> Numbers:
+        """Returns the numbers of the records and sources among them.
+
+        A buried artifact that waits for a rebuild can be doomed again, since its last parent may have gone.
+        """
+        numbers = np.frombuffer(self.heads.doom(b"".join(keys)), np.uint64)
+        self.doomed |= dict.fromkeys(keys)
+        for key in filter(self.waiting.__contains__, keys):
+            if key not in self.artifact_keys:
+                del self.waiting[key]
+        self.waiting |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}
+        return numbers.compress(numbers)

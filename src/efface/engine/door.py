@@ -1,0 +1,82 @@
+"""The one door. Whatever enters a slice passes it: a client's write, replication, catch-up, a job's result, a
+snapshot, and the slice's own files at a start.
+
+It runs in the same step of the event loop as the write that follows it, and so do tombstones. An item therefore meets
+a tombstone either here or in the slice, never in neither.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.items import Body, Head, Item, Kind, artifact_detail
+from efface.cluster.control.local_log import Tombstones
+from efface.cluster.control.state import ClusterState
+from efface.engine.catalog import DeadNumbers
+from efface.engine.lineage.encoding import decode
+
+
+class Surroundings(Protocol):
+    """What the door must know of the slice behind it."""
+
+    tenant: bytes
+    dead_numbers: DeadNumbers
+
+    def has_future(self, artifact: bytes) -> bool:
+        """Whether the artifact is alive or will be rebuilt."""
+
+
+class Door:
+    def __init__(self, state: ClusterState, tombstones: Tombstones) -> None:
+        self._state, self._tombstones = state, tombstones
+
+    def tombstones(self, tenant: bytes, heads: Sequence[Head]) -> set[bytes]:
+        """The erased ones among these records and their subjects."""
+        known = self._state.tenants[tenant]
+        if not known.erased_at:
+            return set()
+        digests = {head.key for head in heads}
+        for head in heads:
+            digests.update((head.subjects,) if len(head.subjects) == DIGEST_BYTES else unpack(head.subjects))
+        if known.gone:
+            return digests
+        erased, links = self._tombstones.among(list(digests), self._state.position), self._state.links.get(tenant)
+        return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
+
+    def screen(self, inside: Surroundings, items: Sequence[Item]) -> list[Item]:
+        """Each item as it may be kept: itself, or its buried form if an erasure covers it."""
+        erased = self.tombstones(inside.tenant, [item.head for item in items])
+        if not erased and not inside.dead_numbers:
+            return list(items)
+        return [self._screen(inside, item, erased) for item in items]
+
+    def _screen(self, inside: Surroundings, item: Item, erased: set[bytes]) -> Item:
+        head = item.head
+        if head.kind is Kind.ARTIFACT:
+            tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
+            return bury_artifact(inside, item) if tainted else item
+        return bury_record(head, erased) if erased and not head.buried and covers(erased, head) else item
+
+
+def covers(erased: set[bytes], head: Head) -> bool:
+    return head.key in erased or head.subjects in erased or not erased.isdisjoint(unpack(head.subjects))
+
+
+def bury_record(head: Head, erased: set[bytes]) -> Item:
+    """A head with no body. It keeps its stamp, so replicas that bury at different times still agree."""
+    causes = b"".join(subject for subject in unpack(head.subjects) if subject in erased)
+    return Item(replace(head, subjects=causes, job="", buried=True), None)
+
+
+def bury_artifact(inside: Surroundings, item: Item) -> Item:
+    """A job that holds no content if there is anything to rebuild from, and else a head with no body."""
+    head, body = item.head, item.body
+    detail = artifact_detail(body.detail) if body else None
+    if body and detail and detail.recipe:
+        records = decode(head.sources if detail.records is None else detail.records)
+        if not inside.dead_numbers.issuperset(records) or any(inside.has_future(key) for key, _ in detail.artifacts):
+            waiting = replace(head, job=detail.recipe, buried=True)
+            return Item(waiting, Body(body.id, body.label, [], body.detail))
+    return Item(replace(head, sources=b"", job="", buried=True), None)

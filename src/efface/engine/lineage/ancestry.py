@@ -1,0 +1,217 @@
+"""The reverse of lineage: from record numbers to the artifacts that were made from them. Exact at every moment.
+
+An artifact gets a 16-bit tag, and each record number lists the tags of its artifacts, so a link costs one or two bytes.
+The lists are kept in pages of consecutive numbers. No call rewrites more than a few pages, however large the tenant.
+"""
+
+import sys
+from array import array
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.engine.lineage.encoding import Numbers, decode
+
+Keys = set[bytes]
+
+_TAG_BITS = 16
+_TAGS = 1 << _TAG_BITS
+_PAGE_BITS = 12
+_IN_PAGE = (1 << _PAGE_BITS) - 1
+_SLACK = 8  # unsorted and dead links are each kept to about one in this many
+_MIN_TAIL = 256
+_FEW_PLACES = 64  # for more, the whole page is read in one go
+_MAX_FRESH = 8192
+_INT_BYTES = 32
+
+
+def _narrow(values: NDArray[np.integer], largest: int) -> "array[int]":
+    code = np.min_scalar_type(largest).char
+    # A slice is allocated exactly, where an array made from bytes has room to grow.
+    return array(code, values.astype(code).tobytes())[:]
+
+
+class _Page:
+    """Sorted links as tags and the start of each number's tags; newer ones as (place in the page, tag) in `tail`."""
+
+    __slots__ = ("first", "starts", "tags", "tail")
+
+    def __init__(self) -> None:
+        self.first = 0
+        self.starts, self.tags, self.tail = array("H", [0]), array("H"), array("I")
+
+    def find(self, places: list[int], found: NDArray[np.bool_]) -> None:
+        """Sets `found` at the tags of these places."""
+        starts, few = self.starts, len(places) <= _FEW_PLACES
+        if few:
+            for place in places:
+                if 0 <= (at := place - self.first) < len(starts) - 1:
+                    found.put(self.tags[starts[at] : starts[at + 1]], True)
+            if not self.tail:
+                return
+        wanted = np.zeros(_IN_PAGE + 1, bool)
+        wanted.put(places, True)
+        tail = np.array(self.tail)  # a view, kept by a debugger, would stop the tail from growing
+        found.put(tail[wanted.take(tail >> _TAG_BITS)] & _TAGS - 1, True)
+        if not few:
+            chosen = wanted[self.first : self.first + len(starts) - 1].repeat(np.diff(np.asarray(starts)))
+            found.put(np.asarray(self.tags)[chosen], True)
+
+    def fold(self, sizes: NDArray[np.uint32]) -> None:
+        """Sorts the tail in, and drops the links of tags whose size is zero."""
+        places = np.arange(self.first, self.first + len(self.starts) - 1, dtype=np.uint32) << _TAG_BITS
+        folded = places.repeat(np.diff(np.asarray(self.starts))) | np.asarray(self.tags)
+        links = np.concatenate([folded, np.sort(self.tail)], dtype=np.uint32)
+        links = links[sizes.take(links & _TAGS - 1) != 0]
+        links.sort(kind="stable")  # a merge of the two sorted parts
+        self.first, last = (int(links[0]) >> _TAG_BITS, int(links[-1]) >> _TAG_BITS) if len(links) else (0, -1)
+        starts = links.searchsorted(np.arange(self.first, last + 2, dtype=np.uint32) << _TAG_BITS)
+        self.starts = _narrow(starts, len(links))
+        self.tags, self.tail = _narrow(links & _TAGS - 1, len(sizes) - 1), array("I")
+
+    @property
+    def nbytes(self) -> int:
+        return sum(map(sys.getsizeof, (self, self.starts, self.tags, self.tail))) + 2 * _INT_BYTES  # `first`, its key
+
+
+class _Bank:
+    """As many artifacts as there are tags."""
+
+    __slots__ = (
+        *("_dead", "_dead_links", "_due", "_free", "_fresh", "_fresh_links", "_links", "_sizes", "_sweeping"),
+        *("keys", "pages"),
+    )
+
+    def __init__(self) -> None:
+        self.keys: list[bytes | None] = []  # by tag
+        self.pages: dict[int, _Page] = {}
+        self._sizes = array("I")  # by tag: its number of links, or zero once it is removed
+        self._links = self._dead_links = self._fresh_links = 0
+        self._fresh: list[tuple[int, Numbers]] = []  # not yet in pages
+        self._due: dict[int, None] = {}  # pages to fold, in order
+        # A tag is dead, then being swept out of every page, and only then free to be used again.
+        self._dead, self._sweeping, self._free = array("H"), array("H"), array("H")
+
+    @property
+    def has_room(self) -> bool:
+        return bool(self._free) or len(self.keys) < _TAGS
+
+    def add(self, key: bytes, numbers: Numbers) -> int:
+        if not self._free:
+            self._free.append(len(self.keys))
+            self.keys.append(None)
+            self._sizes.append(0)
+        tag = self._free.pop()
+        self.keys[tag], self._sizes[tag] = key, len(numbers)
+        self._links += len(numbers)
+        self._fresh_links += len(numbers)
+        self._fresh.append((tag, numbers))
+        if self._fresh_links > min(_MAX_FRESH, self._links // 64):
+            self._file_fresh()
+        self._tidy(len(numbers))
+        return tag
+
+    def remove(self, tag: int) -> None:
+        size, self._sizes[tag], self.keys[tag] = self._sizes[tag], 0, None
+        self._links -= size
+        self._dead_links += size
+        self._dead.append(tag)
+        self._tidy(size)
+
+    def find(self, places_by_page: dict[int, list[int]]) -> list[bytes]:
+        self._file_fresh()
+        found = np.zeros(len(self.keys), bool)
+        for number, places in places_by_page.items():
+            if page := self.pages.get(number):
+                page.find(places, found)
+        return [key for tag in found.nonzero()[0].tolist() if (key := self.keys[tag]) is not None]
+
+    def _file_fresh(self) -> None:
+        if not self._fresh:
+            return
+        tags, sets = zip(*self._fresh, strict=True)
+        self._fresh, self._fresh_links = [], 0
+        numbers = np.concatenate(sets)
+        links = ((numbers & _IN_PAGE) << _TAG_BITS).astype(np.uint32)
+        links |= np.array(tags, np.uint32).repeat([len(one) for one in sets])
+        pages = numbers >> _PAGE_BITS
+        # Sorting by the low 16 bits is a radix sort. Pages that share them only arrive in more pieces.
+        order = pages.astype(np.uint16).argsort(kind="stable")
+        pages, packed = pages[order], links[order].tobytes()
+        lasts = np.append(np.flatnonzero(pages[1:] != pages[:-1]), len(pages) - 1)
+        start = 0
+        for number, end in zip(pages[lasts].tolist(), (4 * lasts + 4).tolist(), strict=True):
+            page = self.pages.get(number) or self.pages.setdefault(number, _Page())
+            page.tail.frombytes(packed[start:end])
+            start = end
+            if len(page.tail) > _MIN_TAIL and len(page.tail) * _SLACK > len(page.tags):
+                self._due[number] = None
+
+    def _tidy(self, links: int) -> None:
+        """Does a share of the folding in proportion to the links just added or removed."""
+        if not self._sweeping and self._dead_links * _SLACK > self._links:
+            self._file_fresh()
+            self._sweeping, self._dead, self._dead_links = self._dead, array("H"), 0
+            self._due = dict.fromkeys(self.pages)
+            self._due[-1] = None  # no page: it marks the end of the sweep
+        for _ in range(min(len(self._due), 1 + min(links >> 10, 2))):
+            number = next(iter(self._due))
+            del self._due[number]
+            if number < 0:
+                self._free += self._sweeping
+                self._sweeping = array("H")
+                continue
+            page = self.pages[number]
+            page.fold(np.array(self._sizes))
+            if not page.tags:
+                del self.pages[number]
+
+    @property
+    def empty(self) -> bool:
+        return not self._links
+
+    @property
+    def nbytes(self) -> int:
+        parts = (self, self.keys, self.pages, self._sizes, self._due, self._dead, self._sweeping, self._free)
+        fresh = sys.getsizeof(self._fresh) + sum(sys.getsizeof(pair) + sys.getsizeof(pair[1]) for pair in self._fresh)
+        return sum(map(sys.getsizeof, parts)) + fresh + sum(page.nbytes for page in self.pages.values())
+
+
+class Ancestry:
+    __slots__ = ("_banks", "_tags")
+
+    def __init__(self) -> None:
+        self._banks: list[_Bank] = []
+        self._tags: dict[bytes, int] = {}  # bank and tag
+
+    def set(self, key: bytes, sources: bytes) -> None:
+        """Replaces what `key` was made from. The encoded `sources` are not kept."""
+        numbers = decode(sources)
+        self.remove(key)
+        if len(numbers):
+            index = next((index for index, bank in enumerate(self._banks) if bank.has_room), len(self._banks))
+            if index == len(self._banks):
+                self._banks.append(_Bank())
+            self._tags[key] = index << _TAG_BITS | self._banks[index].add(key, numbers)
+
+    def remove(self, key: bytes) -> None:
+        """Unknown keys are ignored."""
+        if key in self._tags:
+            index, tag = divmod(self._tags.pop(key), _TAGS)
+            self._banks[index].remove(tag)
+            if self._banks[index].empty:
+                self._banks[index] = _Bank()
+
+    def reached(self, numbers: Numbers | Sequence[int]) -> Keys:
+        """The keys whose sources hold any of these numbers."""
+        places_by_page: dict[int, list[int]] = {}
+        for number in numbers.tolist() if isinstance(numbers, np.ndarray) else numbers:
+            places_by_page.setdefault(number >> _PAGE_BITS, []).append(number & _IN_PAGE)
+        return {key for bank in self._banks for key in bank.find(places_by_page)}
+
+    @property
+    def nbytes(self) -> int:
+        """Its memory, apart from the keys themselves, which the caller holds anyway."""
+        tags = sys.getsizeof(self._tags) + len(self._tags) * _INT_BYTES
+        return sys.getsizeof(self) + sys.getsizeof(self._banks) + tags + sum(bank.nbytes for bank in self._banks)

@@ -1,0 +1,54 @@
+"""Compiles the kernel in place, once for each processor level, and `columns`.
+
+It needs no Python headers, and uses the `ziglang` package where there is no C compiler. The package's build hook runs
+this file before any dependency is installed, so it imports only the standard library.
+"""
+
+import os
+import platform
+import shlex
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+FOLDER = Path(__file__).parent
+_COLUMNS = FOLDER / "columns" / "table.abi3.so"
+_FLAGS = ["-O3", "-std=gnu11", "-D_GNU_SOURCE", "-shared", "-fPIC", "-fvisibility=hidden", "-fno-strict-aliasing"]
+# Sums may be reordered, so that they vectorise. NaN and infinity keep their meaning.
+_MATH = ["-fassociative-math", "-fno-signed-zeros", "-fno-trapping-math", "-fno-math-errno"]
+_AVX2 = ["-mavx2", "-mfma", "-mbmi", "-mbmi2", "-mpopcnt"]
+_AVX512 = [*_AVX2, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mavx512vnni"]
+_FLAGS_BY_LEVEL = [[], _AVX2, _AVX512] if platform.machine() == "x86_64" else [[]]
+
+
+def library_path(level: int) -> Path:
+    return FOLDER / f"kernel-{level}.so"
+
+
+def system_compiler() -> list[str] | None:
+    if "CC" in os.environ:
+        return shlex.split(os.environ["CC"])
+    return next(([path] for path in map(shutil.which, ("cc", "gcc", "clang")) if path), None)
+
+
+def build() -> list[Path]:
+    flags = {library_path(level): [*_MATH, *more] for level, more in enumerate(_FLAGS_BY_LEVEL)}
+    flags[_COLUMNS] = []
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(_compile, flags, flags.values()))
+
+
+def _compile(target: Path, more_flags: list[str]) -> Path:
+    # Unless it is told the target, zig compiles for the very processor that it runs on.
+    zig = [sys.executable, "-m", "ziglang", "cc", "-target", f"{platform.machine()}-linux-gnu.2.28"]
+    unfinished = target.with_name(f"unfinished-{os.getpid()}-{target.name}")
+    sources = sorted(map(str, target.parent.glob("*.c")))
+    flags = [*_FLAGS, *more_flags]
+    subprocess.run([*(system_compiler() or zig), *flags, *sources, "-o", unfinished, "-lm", "-lpthread"], check=True)
+    return unfinished.replace(target)  # Running processes keep the file that they loaded.
+
+
+if __name__ == "__main__":
+    build()

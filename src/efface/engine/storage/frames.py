@@ -1,0 +1,154 @@
+"""Turns an item into a frame and back. A frame is a row of sealed blocks, each of which can be opened alone.
+
+A small item is one block, because a call into the cipher costs more than two kilobytes of content. A larger one is cut
+between chunks, so that a search hit costs the same in a record of any size.
+"""
+
+import struct
+from collections.abc import Callable, Iterator, Sequence
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from msgspec import Struct
+
+from efface.base.digests import DIGEST_BYTES
+from efface.base.items import Body, Chunk, Head, Item, Kind
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.layout import BURIED, MORE_SUBJECTS, OFFSET_BITS, SLOT, SLOT_BYTES, is_sound, slots_needed
+
+Locators = Sequence[int]
+"""For each chunk of an item: segment, offset of the block, and place in the block, in 63 bits."""
+
+PLACE_BITS = 4
+SEGMENT_SHIFT = OFFSET_BITS + PLACE_BITS
+BLOCK_BYTES = 2048
+BLOCK_PREFIX = struct.Struct("<I12s")  # the length of the whole block, its nonce
+PREFIX_BYTES = BLOCK_PREFIX.size
+_BLOCK_CHUNKS = 1 << PLACE_BITS
+_KINDS = {int(kind): kind for kind in Kind}
+
+
+class Block(Struct, array_like=True, gc=False):
+    """All that a search hit shows."""
+
+    id: str | None  # None if the item has no body
+    label: str
+    version: int
+    first: int  # the index of its first chunk in the item
+    chunks: list[Chunk]
+
+
+class _FirstBlock(Block, array_like=True, gc=False):
+    detail: bytes
+    key: bytes  # with the stamp, ties the frame to its slot
+    stamp: int
+    chunk_count: int
+    job: str
+    sources: bytes
+
+
+_encode = msgspec.msgpack.Encoder().encode
+decode_block = msgspec.msgpack.Decoder(Block).decode
+_decode_first = msgspec.msgpack.Decoder(_FirstBlock).decode
+
+
+def pack_frame(
+    item: Item, cipher: Cipher, nonces: Iterator[bytes], segment: int, offset: int
+) -> tuple[bytes, Locators]:
+    head, body = item.head, item.body
+    name, label, chunks, detail = (body.id, body.label, body.chunks, body.detail) if body else (None, "", [], b"")
+    block = _FirstBlock(
+        name, label, head.version, 0, chunks, detail, head.key, head.stamp, head.chunks, head.job, head.sources
+    )
+    locator = segment << SEGMENT_SHIFT | offset << PLACE_BITS
+    if len(chunks) <= _BLOCK_CHUNKS and len(plain := _encode(block)) <= BLOCK_BYTES:
+        return _seal(plain, cipher, next(nonces)), range(locator, locator + len(chunks))
+
+    blocks: list[bytes] = []
+    locators: list[int] = []
+    for first, end in _cut(chunks, len(detail) + len(head.sources)):
+        block.chunks = chunks[first:end]
+        plain = _encode(Block(name, label, head.version, first, block.chunks) if blocks else block)
+        blocks.append(sealed := _seal(plain, cipher, next(nonces)))
+        locators += range(locator, locator + end - first)
+        locator += len(sealed) << PLACE_BITS
+    return b"".join(blocks), locators
+
+
+def _cut(chunks: list[Chunk], used: int) -> list[tuple[int, int]]:
+    """The range of chunks in each block. The first block, of which `used` bytes are taken, may get none."""
+    cuts, first = [], 0
+    for index, chunk in enumerate(chunks):
+        size = len(chunk.text) + len(chunk.vector or b"")
+        if used + size > BLOCK_BYTES or index - first == _BLOCK_CHUNKS:
+            cuts.append((first, index))
+            first, used = index, 0
+        used += size
+    cuts.append((first, len(chunks)))
+    return cuts
+
+
+def _seal(plain: bytes, cipher: Cipher, nonce: bytes) -> bytes:
+    sealed = cipher.seal(nonce, plain, None)
+    return BLOCK_PREFIX.pack(PREFIX_BYTES + len(sealed), nonce) + sealed
+
+
+def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tuple[Item, Locators]:
+    """The item that these slots and this frame hold. Every byte of both is checked; raises Corrupt."""
+    if not slots or not is_sound(slots):
+        raise Corrupt("a slot fails its checksum")
+    key, subjects, number, stamp, offset, length, count, kind, flags = SLOT.unpack_from(slots)
+    if count != 1 or len(slots) != SLOT_BYTES:
+        subjects = _all_subjects(slots, subjects, count) if count else b""
+    block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
+    if length != len(frame) or block.stamp != stamp or kind not in _KINDS:
+        raise Corrupt("a slot does not match its frame")
+    buried = flags & BURIED != 0
+    head = Head(
+        key, _KINDS[kind], stamp, block.version, number, subjects, block.sources, block.chunk_count, block.job, buried
+    )
+    return Item(head, None if block.id is None else Body(block.id, block.label, block.chunks, block.detail)), locators
+
+
+def unpack_chunks(frame: bytes, cipher: Cipher, key: bytes) -> list[Chunk]:
+    """The chunks in the frame of this key, which needs no slot. Raises Corrupt."""
+    return _open_blocks(frame, cipher, key, 0)[0].chunks
+
+
+def unpack_id(read: Callable[[int], bytes], length: int, cipher: Cipher, key: bytes) -> str:
+    """The id in the frame of this key, from its first block. `read` gives the frame's first bytes. Raises Corrupt."""
+    start = read(min(length, 2 * BLOCK_BYTES))
+    size = min(length, int.from_bytes(start[:4], "little"))
+    return _open_blocks(start[:size] if size <= len(start) else read(size), cipher, key, 0)[0].id or ""
+
+
+def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int) -> tuple[_FirstBlock, Locators]:
+    """The first block, holding the chunks of all blocks."""
+    try:
+        at, nonce = BLOCK_PREFIX.unpack_from(frame)
+        block = _decode_first(cipher.open(nonce, frame[PREFIX_BYTES:at], None))
+        locators: Locators = range(locator, locator + len(block.chunks))
+        if at < len(frame):
+            locators = list(locators)
+            while at < len(frame):
+                size, nonce = BLOCK_PREFIX.unpack_from(frame, at)
+                more = decode_block(cipher.open(nonce, frame[at + PREFIX_BYTES : at + size], None))
+                if more.first != len(locators) or more.id != block.id or more.version != block.version:
+                    break
+                block.chunks += more.chunks
+                first = locator + (at << PLACE_BITS)
+                locators += range(first, first + len(more.chunks))
+                at += size
+    except (InvalidTag, UnicodeDecodeError, struct.error, msgspec.DecodeError):
+        raise Corrupt("a block fails its checksum") from None  # a decoder's message can quote content
+    if at != len(frame) or block.key != key:
+        raise Corrupt("a frame holds a block of another item")
+    return block, locators
+
+
+def _all_subjects(slots: bytes, first: bytes, count: int) -> bytes:
+    more = [SLOT.unpack_from(slots, at) for at in range(SLOT_BYTES, len(slots), SLOT_BYTES)]
+    if len(more) != slots_needed(count) - 1 or any(kind != MORE_SUBJECTS for *_, kind, _ in more):
+        raise Corrupt("a slot of further subjects is missing")
+    return (first + b"".join(one + other for one, other, *_ in more))[: count * DIGEST_BYTES]

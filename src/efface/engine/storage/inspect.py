@@ -1,0 +1,293 @@
+"""Verification: judges a slice by its files alone, with no help from the shelf's memory or its loading code.
+
+A whole look checks every slot, the bytes that should be zero, and every artifact's lineage; a deep one also opens every
+frame. A near look goes on from the notes of the last clean one, and can only say "clean": on any doubt a whole look
+decides. The work is done inside `disk.run`, in short steps, and changes nothing.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from efface.base.disk import Disk, is_zero
+from efface.base.items import Item, Kind
+from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.storage import layout, sieves
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
+from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
+from efface.engine.storage.sieves import Digests, Marks, Runs
+
+_GAPS_A_STEP = 256
+_SHREDDED_WORDS = np.frombuffer(layout.SHREDDED_SLOT, np.uint64)
+
+
+class _Table(NamedTuple):
+    """What is still to be read of a segment whose slots have been judged."""
+
+    segment: int
+    gaps: Rows
+    artifacts: Rows
+    others: Rows
+
+
+class Findings(Struct):
+    erased: list[bytes] = []  # keys of items that a tombstone covers, or that were made from one
+    leftovers: int = 0  # replaced frames, and slots, bytes or files that belong to no frame
+    corrupt: int = 0
+    bytes_read: int = 0
+    whole: bool = True  # otherwise `living` and `dead` are of the files that have changed since the last clean look
+    living: list[bytes] = []  # for each file, the concatenated keys of its unburied records and artifacts with a body
+    dead: list[bytes] = []  # and those of its other items
+
+    @property
+    def clean(self) -> bool:
+        return not (self.erased or self.leftovers or self.corrupt)
+
+
+async def inspect(
+    disk: Disk,
+    folder: str,
+    cipher: Cipher,
+    tombstones: bytes,
+    *,
+    deep: bool,
+    upto: Extent | None = None,
+    bytes_per_s: float | None = None,
+    notes: Notes | None = None,
+) -> Findings:
+    """Looks for all that should not be in a slice's folder. To repair it, load a new Shelf and shred.
+
+    The shelf must not be shredded or destroyed meanwhile. It may be put to, if `upto` is its `shredded`: then only what
+    lay there at that moment is judged. `bytes_per_s` paces the reading. With the shelf's `notes`, a look that is not
+    deep reads only the files that have changed or may name a tombstone, and only the new frames and gaps in those.
+    """
+
+    async def look_from(known: Known) -> "_Look":
+        look = await disk.run(partial(_Look, disk, folder, cipher, tombstones, upto, known))
+        await look.run(deep, bytes_per_s)
+        return look
+
+    known = notes.take() if notes else None
+    look = await look_from(known if known and not deep else Known())
+    if not look.findings.whole and not look.findings.clean:
+        wasted_bytes, look = look.findings.bytes_read, await look_from(Known())
+        look.findings.bytes_read += wasted_bytes
+    if notes and look.findings.clean:
+        notes.known = look.known
+    return look.findings
+
+
+def _unread(rows: Rows, read: Rows) -> Rows:
+    """Both are in the order of their first column."""
+    if not len(read):
+        return rows
+    unread: Rows = rows[(read.take(read[:, 0].searchsorted(rows[:, 0]), axis=0, mode="clip") != rows).any(axis=1)]
+    return unread
+
+
+def _used_slots(front: bytes) -> int:
+    written = np.frombuffer(front, np.uint64, offset=SLOT_BYTES)[::-1] != 0
+    return -(-(len(written) - int(written.argmax())) * 8 // SLOT_BYTES) if written.any() else 0
+
+
+class _Look:
+    def __init__(
+        self, disk: Disk, folder: str, cipher: Cipher, tombstones: bytes, upto: Extent | None, known: Known
+    ) -> None:
+        self._disk, self._folder, self._cipher, self._upto = disk, folder, cipher, upto
+        self._tombstones = sieves.Tombstones(tombstones)
+        self._keys: list[Digests] = [np.empty((0, 2), np.uint64)]  # of the tables that were read
+        self._new_marks: list[Marks] = [np.empty(0, np.uint32)]  # of those keys that the notes do not have there
+        self._usable: Runs = sieves.joined([])
+        self._segments, strays, _ = layout.sort_names(disk.listdir(folder))
+        self._before, self.known = known.segments, Known(uses=known.uses)
+        self.findings = Findings(leftovers=len(strays), whole=not known.segments)
+        if upto is not None:
+            first_later = upto.serial + (upto.slots > 0)
+            later = [serial for serial in map(layout.serial_of, self._segments) if serial >= first_later]
+            del self._segments[len(self._segments) - len(later) :]
+            # A shelf numbers its files without gaps, so any other later file is not its own.
+            self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, first_later))
+
+    async def run(self, deep: bool, bytes_per_s: float | None) -> None:
+        run, found = self._disk.run, self.findings
+
+        async def in_steps(check: Callable[[int, Rows], object], segment: int, rows: Rows, size: int) -> None:
+            for at in range(0, len(rows), size):
+                before = found.bytes_read
+                await run(partial(check, segment, rows[at : at + size]))
+                if bytes_per_s:
+                    await asyncio.sleep((found.bytes_read - before) / bytes_per_s)
+
+        tables = [await run(partial(self._check_table, segment, deep)) for segment in await run(self._changed)]
+        tables += [await run(partial(self._check_table, segment, deep)) for segment in await run(self._suspected)]
+        await run(self._check_keys)
+        for table in tables:
+            await in_steps(self._check_gaps, table.segment, table.gaps, _GAPS_A_STEP)
+            await in_steps(self._check_lineage, table.segment, table.artifacts, FRAMES_A_STEP)
+            await in_steps(self._check_frames, table.segment, table.others, FRAMES_A_STEP)
+        if not found.whole:
+            found.leftovers += await run(partial(self.known.uses.any_outside, self._usable))
+        found.erased = list(dict.fromkeys(found.erased))
+
+    def _path(self, segment: int) -> str:
+        return f"{self._folder}/{layout.segment_name(segment)}"
+
+    def _changed(self) -> list[int]:
+        """The segments that are new or were expected to change. Any other change is a doubt."""
+        for segment in self._segments:
+            if (noted := self._before.get(segment)) and noted.stamp is not None:
+                self.findings.leftovers += noted.stamp != self._disk.stamp(self._path(segment))
+                self.known.segments[segment] = noted
+        return [segment for segment in self._segments if segment not in self.known.segments]
+
+    def _suspected(self) -> list[int]:
+        """The unchanged segments that may name a tombstone, or hold an older frame of a key that was written since."""
+        wanted = np.sort(np.concatenate([self._tombstones.marks, *self._new_marks]))
+        return [
+            segment
+            for segment, noted in self.known.segments.items()
+            if noted is self._before.get(segment) and sieves.meet(wanted, noted.marks)
+        ]
+
+    def _check_table(self, segment: int, deep: bool) -> _Table:
+        found, path = self.findings, self._path(segment)
+        start = slot_offset(layout.capacity_of(segment))
+        upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
+        stamp = None if upto else self._disk.stamp(path)
+        size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
+        front = self._disk.read(path, 0, start).ljust(start, b"\0")
+        found.bytes_read += start
+        synced = self._synced_slots(path, front)
+        words = np.frombuffer(front, np.uint64, offset=SLOT_BYTES).reshape(-1, SLOT_BYTES // 8)
+        slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
+        if upto:
+            claimed = int((slots["offset"].astype(np.int64) + slots["length"]).max())
+            found.leftovers += size > max(claimed, upto.end)
+            self._check_later_slots(path, front, slot_offset(upto.slots))
+            used, size = upto.slots, min(size, upto.end)
+        else:
+            used = max(min(synced, len(slots)), _used_slots(front))
+        words, slots = words[:used], slots[:used]
+
+        sound = layout.sound_slots(front[SLOT_BYTES : slot_offset(used)])
+        found.corrupt += int(used - sound.sum())
+        kinds = slots["kind"]
+        rows = np.flatnonzero(sound & (kinds < layout.MORE_SUBJECTS))
+        counts = 1 + slots["subjects"][rows] // 2
+        more = sound & (kinds == layout.MORE_SUBJECTS)
+        found.leftovers += abs(int(more.sum()) - int((counts - 1).sum()))
+        found.leftovers += int((words[sound & (kinds == layout.SHREDDED)] != _SHREDDED_WORDS).any(axis=1).sum())
+
+        offsets = slots["offset"][rows].astype(np.int64)
+        lengths = slots["length"][rows]
+        gap_starts, gap_ends = np.append(start, offsets + lengths), np.append(offsets, max(size, start))
+        found.corrupt += int((gap_starts > gap_ends).sum())
+        gaps = np.column_stack([gap_starts, np.minimum(gap_ends, size)])
+        gaps = gaps[gaps[:, 0] < gaps[:, 1]]
+        frames, inside = np.column_stack([rows, counts, offsets, lengths]), offsets + lengths <= size
+        is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
+        artifacts, others = frames[inside & is_artifact], frames[inside & ~is_artifact & deep]
+
+        usable = sieves.runs_of(self._check_heads(slots, words, rows, more))
+        marks = sieves.marks_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
+        self.known.segments[segment] = Noted(stamp, marks, len(rows), usable, gaps, artifacts)
+        before = self._before.get(segment)
+        if not found.whole:
+            keys = sieves.marks_of(self._keys[-1])
+            self._new_marks.append(keys[~sieves.among(keys, before.marks)] if before else keys)
+        if before:
+            gaps, artifacts = _unread(gaps, before.gaps), _unread(artifacts, before.artifacts)
+        return _Table(segment, gaps, artifacts, others)
+
+    def _synced_slots(self, path: str, front: bytes) -> int:
+        synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, path)
+        if synced is None:  # a read can overlap the write that follows each sync
+            synced = layout.unpack_header(self._disk.read(path, 0, SLOT_BYTES), self._cipher, path)
+        self.findings.corrupt += synced is None
+        return synced or 0
+
+    def _check_later_slots(self, path: str, front: bytes, start: int) -> None:
+        """What follows the judged slots must be new slots and then zeros, unless it is being written right now."""
+        later = front[start : slot_offset(_used_slots(front))]
+        if not layout.is_sound(later):
+            self.findings.corrupt += later == self._disk.read(path, start, len(later))
+
+    def _check_heads(
+        self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], more: NDArray[np.bool_]
+    ) -> Numbers:
+        """Returns the numbers of the records and sources that artifacts may use."""
+        flags, keys = slots["flags"], words[:, :2]
+        exposed = np.zeros(len(slots), bool)
+        exposed[rows] = True
+        exposed &= (flags & layout.BURIED == 0) | (flags & layout.HAS_BODY != 0)
+        usable = (
+            exposed & (flags & layout.BURIED == 0) & (slots["kind"] <= Kind.SOURCE) & (slots["kind"] != Kind.ARTIFACT)
+        )
+        # A slot of further subjects has one where a head has its key, so the two are searched alike.
+        named = exposed | more
+        hits = self._tombstones.rows_of(keys, named) + self._tombstones.rows_of(words[:, 2:4], named)
+        living = exposed & (flags == layout.HAS_BODY) & (slots["kind"] != Kind.SOURCE)
+        for owner in (np.searchsorted(rows, hits, "right") - 1).tolist():
+            if owner >= 0 and exposed[row := rows[owner]]:
+                usable[row] = living[row] = False
+                self.findings.erased.append(keys[row].tobytes())
+        self._keys.append(keys.take(rows, axis=0))
+        self.findings.living.append(self._keys[-1].compress(living[rows], axis=0).tobytes())
+        self.findings.dead.append(self._keys[-1].compress(~living[rows], axis=0).tobytes())
+        numbers: Numbers = slots["number"][usable]
+        return numbers
+
+    def _check_gaps(self, segment: int, gaps: Rows) -> None:
+        path = self._path(segment)
+        for start, end in gaps.tolist():
+            self.findings.leftovers += not is_zero(self._disk, path, start, end)
+            self.findings.bytes_read += end - start
+
+    def _check_keys(self) -> None:
+        """Counts frames that should be gone or are missing, and prepares for `_check_lineage`."""
+        keys, segments = np.concatenate(self._keys), self.known.segments.values()
+        hashes = sieves.hashes_of(keys)
+        ordered = np.sort(hashes)
+        repeated = ordered[1:][ordered[1:] == ordered[:-1]]
+        suspects = keys[np.isin(hashes, repeated)] if len(repeated) else keys[:0]
+        replaced = len(suspects) - len({row.tobytes() for row in suspects})
+        surplus = sum(noted.items for noted in segments) - replaced - self._upto.items if self._upto else 0
+        self.findings.leftovers += replaced + max(surplus, 0)
+        if not self.findings.corrupt:
+            self.findings.corrupt = max(-surplus, 0)  # whole files or slots have vanished
+        self._usable = sieves.joined([noted.usable for noted in segments])
+
+    def _check_frames(self, segment: int, frames: Rows) -> list[Item]:
+        items, path = [], self._path(segment)
+        for frame in frames.tolist():
+            self.findings.bytes_read += frame[-1]
+            try:
+                items.append(read_frame(self._disk, self._cipher, path, segment, frame))
+            except Corrupt:
+                self.findings.corrupt += 1
+        return items
+
+    def _check_lineage(self, segment: int, artifacts: Rows) -> None:
+        lineages = []
+        for item in filter(has_content, self._check_frames(segment, artifacts)):
+            numbers = _numbers_in(item.head.sources)
+            if numbers is not None and sieves.all_within(numbers, self._usable):
+                lineages.append(numbers)
+            else:  # lineage that cannot be read may hide anything
+                self.findings.erased.append(item.head.key)
+        self.known.uses.change(lineages, 1)
+
+
+def _numbers_in(sources: bytes) -> Numbers | None:
+    try:
+        return decode(sources)
+    except ValueError:
+        return None

@@ -1,0 +1,148 @@
+"""Where things lie in a segment file: a header, a table of 64-byte slots, then frames. See docs/formats.md.
+
+A slot is an item's head and the range of its frame. Slots have one size and never cross a sector, so a bad one hides no
+other, a power loss never tears one, and a whole table can be judged as an array. Every byte after the table that no
+slot claims is zero.
+"""
+
+import errno
+import re
+from struct import Struct
+from typing import NamedTuple
+from zlib import crc32
+
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.base.digests import DIGEST_BYTES
+from efface.base.items import Head
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.errors import Unreadable
+
+FORMAT_VERSION = 1
+SLOT_BYTES = 64
+OFFSET_BITS = 29
+MAX_FILE_BYTES = 1 << OFFSET_BITS
+MAX_SUBJECTS = 0xFFFF
+
+# A segment's id is a rising serial and the logarithm of its table's length, so a bad header loses nothing.
+_CAPACITY_BITS = 4
+SERIAL_BITS = 26
+_NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
+
+# Besides the item kinds, a slot's kind can be one of these.
+MORE_SUBJECTS = 0xFE
+SHREDDED = 0xFF
+BURIED, HAS_BODY = 1, 2
+
+_MAGIC = b"effaceSG"
+_HEADER = Struct("<8sII8s36x")  # magic, format version, synced slots, key fingerprint
+SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
+SLOT_FIELDS = np.dtype(
+    [
+        *[("key", "<u8", 2), ("subject", "<u8", 2), ("number", "<u8"), ("stamp", "<u8"), ("offset", "<u4")],
+        *[("length", "<u4"), ("subjects", "<u2"), ("kind", "u1"), ("flags", "u1"), ("checksum", "<u4")],
+    ]
+)
+
+# The CRC-32 of any bytes followed by their own CRC-32. Starting each slot's checksum from it lets one call check
+# any number of slots laid end to end.
+_RESIDUE = 0x2144DF1C
+
+
+class Extent(NamedTuple):
+    """How much of a shelf had been written at some moment: all before this segment, and this much of it."""
+
+    serial: int
+    slots: int
+    end: int
+    items: int  # how many were live in all
+
+
+def with_checksum(fields: bytes) -> bytes:
+    return fields + crc32(fields, _RESIDUE).to_bytes(4, "little")
+
+
+EMPTY_SLOT = bytes(SLOT_BYTES)
+SHREDDED_SLOT = with_checksum(SLOT.pack(b"", b"", 0, 0, 0, 0, 0, SHREDDED, 0))
+
+
+def is_sound(slots: bytes) -> bool:
+    """Whether all of these whole slots have the right checksum."""
+    return crc32(slots, _RESIDUE) == _RESIDUE and not len(slots) % SLOT_BYTES
+
+
+def sound_slots(table: bytes) -> NDArray[np.bool_]:
+    """`is_sound` for each slot."""
+    if is_sound(table):
+        return np.ones(len(table) // SLOT_BYTES, bool)
+    return np.array([is_sound(table[at : at + SLOT_BYTES]) for at in range(0, len(table), SLOT_BYTES)])
+
+
+def slots_needed(subjects: int) -> int:
+    return 1 + subjects // 2
+
+
+def pack_slots(head: Head, has_body: bool, offset: int, length: int) -> bytes:
+    """An item's slot, which holds its first subject, and one more slot for each further two."""
+    subjects = head.subjects
+    count, flags = len(subjects) // DIGEST_BYTES, head.buried | has_body << 1
+    slots = with_checksum(
+        SLOT.pack(head.key, subjects, head.number, head.stamp, offset, length, count, head.kind, flags)
+    )
+    if count < 2:
+        return slots
+    pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
+    return slots + b"".join(with_checksum(SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0)) for pair in pairs)
+
+
+def slot_offset(slot: int) -> int:
+    return (1 + slot) * SLOT_BYTES
+
+
+def pack_header(cipher: Cipher, synced_slots: int) -> bytes:
+    return with_checksum(_HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint))
+
+
+def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
+    """How many slots are known to have been synced, or None if the header is bad."""
+    if not header.startswith(_MAGIC) or not is_sound(header):
+        return None
+    _, version, synced_slots, fingerprint = _HEADER.unpack_from(header)
+    if version != FORMAT_VERSION:
+        raise Unreadable(f"{path} has format version {version}, and this release reads version {FORMAT_VERSION}")
+    if fingerprint != cipher.fingerprint:
+        raise Unreadable(f"{path} was written with another key, or another value of the `encrypt` setting")
+    return int(synced_slots)
+
+
+def segment_id(serial: int, slots: int) -> int:
+    if serial >> SERIAL_BITS:
+        raise OSError(errno.EOVERFLOW, "this shelf has used up its file names")
+    return serial << _CAPACITY_BITS | (slots - 1).bit_length()
+
+
+def serial_of(segment: int) -> int:
+    return segment >> _CAPACITY_BITS
+
+
+def capacity_of(segment: int) -> int:
+    return 1 << (segment & (1 << _CAPACITY_BITS) - 1)
+
+
+def segment_name(segment: int) -> str:
+    return f"{segment:08x}.seg"
+
+
+def end_name(serial: int) -> str:
+    """The name of an empty file which says that all segments before this serial are destroyed."""
+    return f"{segment_id(serial, 1):08x}.end"
+
+
+def sort_names(names: list[str]) -> tuple[list[int], list[str], int]:
+    """A folder's segments, oldest first; its other names, in the order to delete them; the last serial in use."""
+    found = [(int(match[1], 16), match[2]) for match in map(_NAME.fullmatch, names) if match]
+    floor = max((number for number, suffix in found if suffix == "end"), default=0)
+    segments = sorted(number for number, suffix in found if suffix == "seg" and number >= floor)
+    strays = sorted(set(names) - set(map(segment_name, segments)))
+    return segments, strays, serial_of(max(found)[0]) if found else 0

@@ -1,0 +1,385 @@
+"""One slice's files: items are appended, and overwritten where they lie once they are replaced or dropped.
+
+After a crash or a power loss, `load` gives for each key its last synced item or a later one. It may give an item
+that was dropped since the last `shred`, but never one older than that. Corrupt bytes are never returned.
+"""
+
+import asyncio
+import errno
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import chain
+
+from efface.base.digests import DIGEST_BYTES
+from efface.base.disk import Disk
+from efface.base.items import Chunk, Item
+from efface.engine.native.columns.table import Table
+from efface.engine.storage import layout
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame, unpack_id
+from efface.engine.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_offset
+from efface.engine.storage.notes import Notes
+from efface.engine.storage.segment import Place, Recovery, Segment
+
+SEGMENT_BYTES = 32 << 20
+_MIN_SLOTS, _MAX_SLOTS = 64, 8192
+_WORTH_MOVING_BYTES = 64 << 10
+_PLACES_A_STEP = 512
+
+
+class _Append:
+    """The part of a batch that goes to one segment."""
+
+    def __init__(self, segment: Segment) -> None:
+        self.segment, self.slots, self.end = segment, segment.slots, segment.end
+        self.table: list[bytes] = []
+        self.frames: list[bytes] = []
+
+
+async def _by_segment(places: Iterable[Place]) -> dict[int, list[Place]]:
+    grouped: dict[int, list[Place]] = {}
+    for count, place in enumerate(places, 1):
+        grouped.setdefault(place[0], []).append(place)
+        if not count % _PLACES_A_STEP:
+            await asyncio.sleep(0)
+    return grouped
+
+
+class Shelf:
+    """Used from one event loop. `load` comes first, and may run inside `disk.run`."""
+
+    def __init__(self, disk: Disk, folder: str, cipher: Cipher, table: Table | None = None) -> None:
+        """A `table` that will hold the same keys anyway spares it one of its own."""
+        self._disk, self._folder, self._cipher = disk, folder, cipher
+        self._table = Table() if table is None else table
+        self._segments: dict[int, Segment] = {}
+        self._active: Segment | None = None
+        self._serial = self._first_serial()  # of the newest segment
+        self._replaced: list[Place] = []
+        self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
+        self._strays: list[str] = []  # names that are not this shelf's segments
+        self._emptied: list[str] = []  # paths of segments that hold only zeros
+        self._unsynced: dict[int, Segment] = {}
+        self._changes = self._synced_changes = 0
+        self._names_changed_at = 0  # `_changes` when a file was last made or removed
+        self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
+        self.damaged = False  # load met synced bytes that were bad, so items may be missing
+        self.failed = False  # a sync failed: nothing more is written, and only a new Shelf can tell what is stored
+        self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
+        self.loaded_share = 1.0  # about how far `load` has come
+        self.notes = Notes()  # verification's
+
+    def __len__(self) -> int:
+        return self._table.places
+
+    def __contains__(self, key: bytes) -> bool:
+        return self._table.place(key) is not None
+
+    @property
+    def nbytes(self) -> int:
+        """The size of its files."""
+        return sum(segment.end for segment in self._segments.values())
+
+    @property
+    def dirty(self) -> bool:
+        """Whether anything awaits `shred`."""
+        return bool(self._replaced or self._dropped or self._strays or self._emptied) or self._shredding.locked()
+
+    def load(self) -> Iterator[tuple[Item, Locators]]:
+        """The last-written item of each key. Raises Unreadable on another key or format."""
+        ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
+        self._serial = serial or self._serial
+        for done, segment in enumerate(reversed([Segment(self._folder, number) for number in ids]), 1):
+            self.loaded_share = done / len(ids)
+            recovery = Recovery(self._disk, self._cipher, segment)
+            for key, place, content in recovery.frames():
+                if self._table.place(key) or key in self._dropped:
+                    self._replaced.append(place)
+                elif content is None:
+                    self._dropped[key] = place
+                else:
+                    self._table.set_place(key, place)
+                    segment.live_bytes += place[4]
+                    yield content
+            self._replaced += recovery.junk
+            if not segment.live_bytes:
+                self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
+            self.damaged |= recovery.damaged
+            if recovery.appendable and segment.id == ids[-1]:
+                self._active = segment
+            # What a killed process wrote can be read, and yet not be on the disk.
+            self._segments[segment.id] = self._unsynced[segment.id] = segment
+            self._changes = self._names_changed_at = 1
+
+    def get(self, key: bytes) -> Item:
+        """Raises KeyError or Corrupt."""
+        segment, slot, slots, offset, length = self._place(key)
+        path, read = self._segments[segment].path, self._disk.read
+        table = read(path, slot_offset(slot), slots * SLOT_BYTES)
+        return unpack_frame(table, read(path, offset, length), self._cipher, segment)[0]
+
+    def stored_bytes(self, key: bytes) -> int:
+        return self._place(key)[4]
+
+    def get_many(self, keys: Sequence[bytes]) -> list[Item]:
+        return [self.get(key) for key in keys]
+
+    def get_chunks(self, key: bytes) -> list[Chunk]:
+        """Only an item's chunks, for one read in place of two. Raises KeyError or Corrupt."""
+        segment, _, _, offset, length = self._place(key)
+        return unpack_chunks(self._disk.read(self._segments[segment].path, offset, length), self._cipher, key)
+
+    def get_id(self, key: bytes) -> str:
+        """Only an item's id, at the same cost whatever its size. Raises KeyError or Corrupt."""
+        segment, _, _, offset, length = self._place(key)
+        return unpack_id(partial(self._disk.read, self._segments[segment].path, offset), length, self._cipher, key)
+
+    def put(self, items: Sequence[Item]) -> list[Locators]:
+        """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
+        self._refuse_if_failed()
+        appends, places, locators = self._lay_out(items)
+        self._write(appends)
+        for append in appends:
+            segment = self._active = self._segments[append.segment.id] = self._unsynced[append.segment.id] = (
+                append.segment
+            )
+            segment.live_bytes += append.end - segment.end
+            segment.slots, segment.end = append.slots, append.end
+            self._serial = layout.serial_of(segment.id)
+        for item, place in zip(items, places, strict=True):
+            if old := self._table.set_place(item.head.key, place):
+                self._replaced.append(self._retire(old))
+        return locators
+
+    def drop(self, keys: Iterable[bytes]) -> None:
+        """Durable after the next `shred`. Unknown keys are ignored."""
+        for key in keys:
+            if place := self._table.pop_place(key):
+                if key in self._dropped:
+                    self._replaced.append(self._dropped[key])
+                self._dropped[key] = self._retire(place)
+
+    async def sync(self) -> None:
+        """Makes all earlier puts durable. Concurrent callers share the work."""
+        wanted = self._changes
+        if self._synced_changes < wanted:
+            async with self._syncing:
+                if self._synced_changes < wanted:
+                    await self._sync_now()
+        self._refuse_if_failed()
+
+    async def shred(self) -> int:
+        """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written."""
+        async with self._shredding:
+            emptied = [segment for segment in self._segments.values() if not segment.live_bytes]
+            if self._active in emptied:
+                self._active = None
+            extent = self._extent()
+            replaced, dropped, self._replaced, self._dropped = self._replaced, self._dropped, [], {}
+            try:
+                written = await self._shred_places(replaced, dropped.values())
+            except BaseException:
+                self._replaced += replaced + [place for key, place in dropped.items() if key in self._dropped]
+                self._dropped = dropped | self._dropped
+                raise
+            if emptied or self._emptied or self._strays:
+                async with self._syncing:
+                    for segment in emptied:
+                        self._emptied.append(self._segments.pop(segment.id).path)
+                        self._unsynced.pop(segment.id, None)
+                    await self._disk.run(partial(self._delete, self._emptied, self._strays))
+                self._emptied, self._strays = [], []
+            self.shredded = extent
+            return written
+
+    def sparse_keys(self, limit: int) -> list[bytes]:
+        """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files."""
+        sparse = [
+            segment
+            for segment in self._segments.values()
+            if 0 < 2 * segment.live_bytes < segment.end - segment.start
+            and (segment is not self._active or segment.end - segment.start > _WORTH_MOVING_BYTES)
+        ]
+        if self._active in sparse:
+            self._active = None
+        keys: dict[bytes, None] = {}
+        for key in chain.from_iterable(s.live_keys(self._disk, partial(self._lies_in, s)) for s in sparse):
+            if len(keys) == limit:
+                break
+            keys[key] = None
+        return list(keys)
+
+    async def destroy(self) -> None:
+        """Overwrites and deletes all files. After a crash in the middle, `load` finds all items or none."""
+        async with self._shredding, self._syncing:
+            self._table, self._segments, self._unsynced, self._active = Table(), {}, {}, None
+            self._replaced, self._dropped, self._strays, self._emptied = [], {}, [], []
+            self._synced_changes, self._serial = self._changes, self._first_serial()
+            self.failed = True  # until the files are gone, a put would be destroyed with them
+            await self._disk.run(self._destroy_files)
+            self.damaged = self.failed = False
+            self.shredded, self.notes = None, Notes()
+
+    def _first_serial(self) -> int:
+        """Random, so that the names of a destroyed shelf, and with them its locators, do not come back."""
+        return 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
+
+    def _extent(self) -> Extent:
+        if self._active is None:
+            return Extent(self._serial + 1, 0, 0, self._table.places)
+        return Extent(self._serial, self._active.slots, self._active.end, self._table.places)
+
+    def _place(self, key: bytes) -> Place:
+        if place := self._table.place(key):
+            return place
+        raise KeyError("no item has this key")
+
+    def _lies_in(self, segment: Segment, key: bytes) -> bool:
+        return (place := self._table.place(key)) is not None and place[0] == segment.id
+
+    def _retire(self, place: Place) -> Place:
+        segment, _, _, _, length = place
+        self._segments[segment].live_bytes -= length
+        return place
+
+    def _refuse_if_failed(self) -> None:
+        if self.failed:
+            raise OSError(errno.EIO, "an earlier write to this shelf could not be made durable", self._folder)
+
+    def _lay_out(self, items: Sequence[Item]) -> tuple[list[_Append], list[Place], list[Locators]]:
+        cipher, nonces, serial = self._cipher, self._cipher.nonces(), self._serial
+        append = _Append(self._active) if self._active else None
+        appends, places, all_locators = [append] if append else [], [], []
+        for item in items:
+            head = item.head
+            subjects, odd_bytes = divmod(len(head.subjects), DIGEST_BYTES)
+            if len(head.key) != DIGEST_BYTES or odd_bytes or subjects > layout.MAX_SUBJECTS:
+                raise ValueError(f"an item needs a key and at most {layout.MAX_SUBJECTS} subjects, each of 16 bytes")
+            slots = layout.slots_needed(subjects)
+            if append is None or append.slots + slots > append.segment.capacity or append.end > SEGMENT_BYTES:
+                serial += 1
+                # Tables grow with the slice, so a small tenant stays small and a large one has few files.
+                capacity = max(slots, _MIN_SLOTS, min(_MAX_SLOTS, 2 * (self._table.places + len(items))))
+                appends.append(append := _Append(Segment(self._folder, layout.segment_id(serial, capacity))))
+            segment, offset = append.segment.id, append.end
+            frame, locators = pack_frame(item, cipher, nonces, segment, offset)
+            length = len(frame)
+            if offset + length >= layout.MAX_FILE_BYTES:
+                raise ValueError(f"an item of {length} bytes is too large to store")
+            append.table.append(pack_slots(head, item.body is not None, offset, length))
+            append.frames.append(frame)
+            places.append((segment, append.slots, slots, offset, length))
+            all_locators.append(locators)
+            append.slots += slots
+            append.end = offset + length
+        return [append for append in appends if append.frames], places, all_locators
+
+    def _write(self, appends: list[_Append]) -> None:
+        disk = self._disk
+        self._changes += 1
+        for count, append in enumerate(appends, 1):
+            segment, table = append.segment, b"".join(append.table)
+            try:
+                # Slots before frames: `inspect` may be looking, and takes bytes without a slot for leftovers.
+                if segment is self._active:
+                    disk.write(segment.path, slot_offset(segment.slots), table)
+                else:
+                    self._names_changed_at = self._changes
+                    disk.create(segment.path)
+                    # The whole table, so that shredding never needs free space.
+                    disk.write(
+                        segment.path, 0, (layout.pack_header(self._cipher, 0) + table).ljust(segment.start, b"\0")
+                    )
+                disk.write(segment.path, segment.end, b"".join(append.frames))
+            except OSError:
+                self._take_back(appends[:count])
+                raise
+
+    def _take_back(self, appends: list[_Append]) -> None:
+        self.failed = True  # unless all of this works
+        self._names_changed_at = self._changes
+        for append in appends:
+            segment = append.segment
+            if segment is self._active:
+                self._disk.truncate(segment.path, segment.end)
+                self._disk.write(
+                    segment.path, slot_offset(segment.slots), bytes((append.slots - segment.slots) * SLOT_BYTES)
+                )
+                self._unsynced[segment.id] = segment
+            else:
+                self._disk.remove(segment.path)
+        self._active = None  # were its bytes used again, a power loss could mix the two attempts
+        self.failed = False
+
+    def _durably(self, sync: Callable[[str], None], path: str) -> None:
+        """Runs under `_syncing`: the kernel reports a lost write to only one of two concurrent callers."""
+        self._refuse_if_failed()
+        try:
+            sync(path)
+        except OSError:
+            self.failed = True
+            raise
+
+    async def _sync_now(self) -> None:
+        changes, segments, self._unsynced = self._changes, self._unsynced, {}
+        slots = {segment.path: segment.slots for segment in segments.values()}
+        try:
+            await self._disk.run(partial(self._flush, slots, self._names_changed_at > self._synced_changes))
+        except BaseException:
+            self._unsynced |= segments
+            raise
+        self._synced_changes = changes
+
+    def _flush(self, slots: dict[str, int], names_changed: bool) -> None:
+        for path in slots:
+            self._durably(self._disk.sync, path)
+        if names_changed:
+            self._durably(self._disk.sync_folder, self._folder)
+        # The count is not synced itself. If it is lost it is too low, which is safe.
+        for path, count in slots.items():
+            if count:
+                self._disk.write(path, 0, layout.pack_header(self._cipher, count))
+
+    async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
+        older, newest = await _by_segment(replaced), await _by_segment(dropped)
+        frames = {segment: older.get(segment, []) + newest.get(segment, []) for segment in older | newest}
+        if newest:  # a key that goes with no grave is beyond a near look
+            self.notes.take()
+        offsets = {segment: [place[3] for place in places] for segment, places in frames.items()}
+        await self.notes.before_shredding(self._disk, self._cipher, self._folder, offsets)
+        # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old frame
+        # nor its new one, an old frame in the place of a dropped one, or a live slot over a zeroed frame.
+        await self.sync()
+        written = await self._overwrite(Segment.shred_slots, older)
+        written += await self._overwrite(Segment.shred_slots, newest)
+        return written + await self._overwrite(Segment.zero, frames)
+
+    async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], work: dict[int, list[Place]]) -> int:
+        disk, written = self._disk, 0
+        for number, places in work.items():
+            segment = self._segments[number]
+            places.sort()  # so that neighbours fall into the same step
+            for at in range(0, len(places), _PLACES_A_STEP):
+                written += await disk.run(partial(write, segment, disk, places[at : at + _PLACES_A_STEP]))
+            async with self._syncing:
+                await disk.run(partial(self._durably, disk.sync, segment.path))
+        return written
+
+    def _delete(self, emptied: list[str], strays: list[str]) -> None:
+        for name in strays:
+            path = f"{self._folder}/{name}"
+            (self._disk.remove_tree if self._disk.is_folder(path) else self._disk.shred_file)(path)
+        for path in emptied:
+            self._disk.remove(path)
+        self._durably(self._disk.sync_folder, self._folder)
+
+    def _destroy_files(self) -> None:
+        disk = self._disk
+        segments, _, serial = layout.sort_names(disk.listdir(self._folder))
+        if segments:
+            disk.create(f"{self._folder}/{layout.end_name(serial + 1)}")
+            disk.sync_folder(self._folder)
+        for name in disk.listdir(self._folder):  # the end mark sorts after every segment
+            if not disk.is_folder(path := f"{self._folder}/{name}"):
+                disk.shred_file(path)
+        disk.remove_tree(self._folder)

@@ -1,0 +1,177 @@
+"""Every erasure that was ever asked for, its state changes, its proof and the audit trail, in SQLite.
+
+The book is written in one long transaction that is committed together with a checkpoint of the ledger. After a crash
+both go back to that checkpoint, and the log brings them forward again.
+"""
+
+from collections.abc import Sequence
+
+import apsw
+import msgspec
+from msgspec import Struct
+
+from efface.api.schemas import State
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import move_under_checksums
+from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
+from efface.proof.merkle import MerkleLog
+from efface.shard.calls import REMOVED
+
+DATABASE = "ledger"
+STATES: tuple[State, ...] = ("blocked", "purging", "verifying", "complete")
+COMPLETE = STATES.index("complete")
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL, tally BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS batches (  -- the new targets of one request; they move together
+    id INTEGER PRIMARY KEY,  -- the number of its first erasure
+    count INTEGER NOT NULL, position INTEGER NOT NULL, tenant BLOB NOT NULL, reference TEXT, token TEXT NOT NULL,
+    state INTEGER NOT NULL, blocked_ms INTEGER NOT NULL, purging_ms INTEGER, verifying_ms INTEGER, complete_ms INTEGER,
+    proof INTEGER, first_leaf INTEGER
+);
+CREATE INDEX IF NOT EXISTS batches_by_tenant ON batches (tenant, id, state, count);
+CREATE INDEX IF NOT EXISTS batches_by_reference ON batches (reference) WHERE reference IS NOT NULL;
+CREATE INDEX IF NOT EXISTS open_batches ON batches (state, id, count) WHERE state < 3;
+CREATE TABLE IF NOT EXISTS erasures (number INTEGER PRIMARY KEY, digest BLOB NOT NULL UNIQUE, kind INTEGER NOT NULL, removed BLOB);
+CREATE TABLE IF NOT EXISTS proofs (id INTEGER PRIMARY KEY, shards_and_custodians BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS events (id INTEGER PRIMARY KEY, batch INTEGER NOT NULL, state INTEGER NOT NULL, at_ms INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS audit (
+    id INTEGER PRIMARY KEY, at_ms INTEGER NOT NULL, token TEXT NOT NULL, action TEXT NOT NULL, sealed_tenant BLOB, detail TEXT NOT NULL
+);
+"""  # noqa: E501
+
+decode_proof = msgspec.msgpack.Decoder(tuple[list[int], list[Custodian]]).decode
+
+
+class Batch(Struct, array_like=True):
+    id: int
+    position: int
+    tenant: bytes
+    digests: bytes
+    kinds: bytes
+    reference: str | None
+    blocked_ms: int
+    state: int = 0
+    latest_ms: int = 0  # clocks differ, and a later step must not be shown before an earlier one
+
+
+def counts_by_kind(removed: Sequence[int]) -> dict[str, int]:
+    return dict(zip(REMOVED, removed or [0] * len(REMOVED), strict=True))
+
+
+class Book:
+    def __init__(self, db: apsw.Connection, cluster_id: str) -> None:
+        self.db, self.cluster_id = db, cluster_id
+        db.execute(_SCHEMA)
+        self.merkle = MerkleLog(db)
+        db.execute("BEGIN")
+
+    def last_checkpoint(self) -> tuple[bytes, bytes] | None:
+        found: tuple[bytes, bytes] | None = self.db.execute("SELECT state, tally FROM checkpoint").get
+        return found
+
+    def checkpoint(self, state: bytes, tally: bytes) -> None:
+        self.db.execute("REPLACE INTO checkpoint VALUES (1, ?, ?); COMMIT", (state, tally))
+        move_under_checksums(self.db)
+        self.db.execute("BEGIN")
+
+    @property
+    def size(self) -> int:
+        count: int = self.db.execute("SELECT coalesce(max(number), 0) FROM erasures").get
+        return count
+
+    def add(self, entry: c.Entry, command: c.Erase) -> Batch | None:
+        """Opens an erasure for each target that has none."""
+        targets = dict(zip(unpack(command.digests), command.kinds, strict=True))
+        known = self.db.execute(
+            "SELECT value FROM carray(?) JOIN erasures ON digest = value", (apsw.carray(tuple(targets)),)
+        )
+        for (digest,) in list(known):
+            del targets[digest]
+        if not targets:
+            return None
+        first, at_ms = self.size + 1, entry.at_ms
+        self.db.executemany(
+            "INSERT INTO erasures VALUES (?, ?, ?, NULL)",
+            ((number, *target) for number, target in enumerate(targets.items(), first)),
+        )
+        self.db.execute(
+            "INSERT INTO batches (id, count, position, tenant, reference, token, state, blocked_ms)"
+            " VALUES (?, ?, ?, ?, ?, ?, 0, ?); INSERT INTO events VALUES (NULL, ?, 0, ?)",
+            (first, len(targets), entry.position, command.tenant, command.reference, command.by, at_ms, first, at_ms),
+        )
+        kinds = bytes(targets.values())
+        return Batch(
+            first, entry.position, command.tenant, b"".join(targets), kinds, command.reference, at_ms, 0, at_ms
+        )
+
+    def advance(self, batches: Sequence[Batch], state: int, at_ms: int) -> None:
+        """Moves to this state those of the batches that are before it. Nothing moves back."""
+        moved = [batch for batch in batches if batch.state < state]
+        for batch in moved:
+            batch.state, batch.latest_ms = state, max(batch.latest_ms, at_ms)
+        rows = [(state, batch.latest_ms, batch.id) for batch in moved]
+        self.db.executemany(f"UPDATE batches SET state = ?, {STATES[state]}_ms = ? WHERE id = ?", rows)
+        self.db.executemany("INSERT INTO events (state, at_ms, batch) VALUES (?, ?, ?)", rows)
+
+    def complete(
+        self,
+        batches: Sequence[Batch],
+        at_ms: int,
+        shards: list[int],
+        custodians: list[Custodian],
+        removed: dict[bytes, list[int]],
+    ) -> None:
+        self.advance(batches, COMPLETE, at_ms)
+        self.db.execute("INSERT INTO proofs VALUES (NULL, ?)", (msgspec.msgpack.encode((shards, custodians)),))
+        proof, listed = self.db.last_insert_rowid(), custodians_digest(custodians)
+        leaves: list[bytes] = []
+        counted, placed = [], []
+        first_leaf = self.merkle.size
+        for batch in batches:
+            placed.append((proof, first_leaf + len(leaves), batch.id))
+            for at, kind in enumerate(batch.kinds):
+                digest = batch.digests[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]
+                counts = removed.pop(digest, [])
+                completion = Completion(
+                    self.cluster_id, digest, c.TARGET_KINDS[kind], batch.position, batch.blocked_ms, batch.latest_ms,
+                    batch.reference, shards, counts_by_kind(counts), custodians,
+                )  # fmt: skip
+                leaves.append(leaf(completion, listed))
+                if counts:
+                    counted.append((msgspec.msgpack.encode(counts), batch.id + at))
+        self.merkle.append(leaves)
+        self.db.executemany("UPDATE batches SET proof = ?, first_leaf = ? WHERE id = ?", placed)
+        self.db.executemany("UPDATE erasures SET removed = ? WHERE number = ?", counted)
+
+    def audit(self, entry: c.Entry, command: c.Command) -> None:
+        """Notes each command that a token asked for."""
+        tenant = None
+        match command:
+            case c.Erase():
+                count = len(command.kinds)
+                what = command.digests.hex() if count == 1 else f"{count} targets"
+                reference = f", reference {command.reference}" if command.reference else ""
+                action, tenant, detail = "erase", command.sealed_name, what + reference
+            case c.AddToken():
+                action, tenant, detail = "create_token", command.sealed_tenant, f"{command.id}, role {command.role}"
+            case c.RemoveToken():
+                action, detail = "revoke_token", command.id
+            case c.AddNode():
+                action, detail = "add_node", command.member.name
+                detail += f", to replace {command.replaces}" if command.replaces else ""
+            case c.Retire():
+                action, detail = "remove_node", command.node
+            case c.TakeSnapshot() | c.DeleteSnapshot() if command.by:
+                action = "create_snapshot" if isinstance(command, c.TakeSnapshot) else "delete_snapshot"
+                detail = command.id
+            case c.StartRebuild():
+                action, detail = "rebuild", f"from snapshot {command.snapshot}"
+            case c.EndRebuild() if command.by:
+                action, detail = "cancel_rebuild", command.id
+            case _:
+                return
+        self.db.execute(
+            "INSERT INTO audit VALUES (NULL, ?, ?, ?, ?, ?)", (entry.at_ms, command.by, action, tenant, detail)
+        )

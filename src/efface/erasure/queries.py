@@ -1,0 +1,213 @@
+"""Answers about erasures, from the book."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+
+from efface.api import schemas as s
+from efface.base.errors import Refused
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.snapshots import CUSTODIAN
+from efface.erasure import calls
+from efface.erasure.ledger import Ledger
+from efface.erasure.ledger_store import COMPLETE, STATES, counts_by_kind, decode_proof
+from efface.gate.witness import Announcer
+from efface.proof import certificate
+from efface.proof.completion import Completion
+from efface.proof.documents import rfc3339
+from efface.proof.receipt import Signer
+
+Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
+
+DUE_MS = 24 * 3600 * 1000
+_EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
+_LAST = 1 << 62
+
+
+class Row(NamedTuple):
+    number: int
+    digest: bytes
+    kind: int
+    removed: bytes | None
+    batch: int
+    position: int
+    tenant: bytes
+    reference: str | None
+    token: str
+    state: int
+    blocked_ms: int
+    purging_ms: int | None
+    verifying_ms: int | None
+    complete_ms: int | None
+    proof: int | None
+    first_leaf: int | None
+
+
+_COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
+
+
+class Inquiries:
+    def __init__(self, mirror: Mirror, ledger: Ledger, signer: Signer, is_away: Callable[[str], bool]) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
+        self._announcer = Announcer(mirror.env, mirror.state)
+        self._answer(calls.GetStates, lambda call: [STATES[self._find(e, None).state] for e in call.erasures])
+        self._answer(calls.GetErasure, lambda call: self._describe(self._find(call.erasure, call.tenant)))
+        self._answer(calls.GetCertificate, self._certificate)
+        self._answer(calls.ListErasures, self._list)
+        self._answer(calls.GetEvents, self._events)
+        self._answer(calls.GetAuditTrail, self._audit_trail)
+        self._answer(calls.GetProofHead, lambda _: certificate.signed_head(ledger.book.merkle, signer))
+        self._answer(calls.GetConsistency, self._consistency)
+
+    def _answer(self, kind: type[Asked], read: Callable[[Asked], object]) -> None:
+        async def handle(call: Asked) -> object:
+            await self._mirror.reach(call.position)
+            position, answer = self._state.position, read(call)
+            await self._announcer.announce(position)
+            return answer
+
+        self._env.net.handle(kind, handle)
+
+    def gauges(self) -> dict[str, float]:
+        batches = [batch for batches in self._ledger.tally.open.values() for batch in batches]
+        batches += [batch for proven in self._ledger.tally.proven for batch in proven.batches]
+        ages_ms = [(self._env.wall_ms() - batch.blocked_ms, len(batch.kinds)) for batch in batches]
+        return {
+            "efface_erasures_total": self._ledger.book.size,
+            "efface_erasures_open": sum(count for _, count in ages_ms),
+            "efface_erasures_at_risk": sum(count for age_ms, count in ages_ms if age_ms > DUE_MS // 4),
+            "efface_oldest_open_erasure_seconds": max(ages_ms, default=(0,))[0] / 1000,
+        }
+
+    def _find(self, erasure: bytes, tenant: bytes | None) -> Row:
+        found = self._db.execute(
+            f"SELECT {_COLUMNS} FROM erasures JOIN batches ON id = (SELECT max(id) FROM batches WHERE id <= number)"
+            " WHERE digest = ?",
+            (erasure,),
+        ).fetchone()
+        if found is None or tenant not in (None, Row(*found).tenant):
+            raise Refused(404, "unknown_erasure", "there is no erasure with this id")
+        return Row(*found)
+
+    def _tenant_name(self, tenant: bytes) -> str:
+        return self._env.sealer.open_name(self._state.tenants[tenant].sealed_name)
+
+    def _describe(self, row: Row) -> s.Erasure:
+        times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
+        return s.Erasure(
+            id=row.digest.hex(),
+            state=STATES[row.state],
+            tenant=self._tenant_name(row.tenant),
+            target=c.TARGET_KINDS[row.kind],
+            reference=row.reference,
+            requested_by=row.token,
+            blocked_at=rfc3339(row.blocked_ms),
+            due_at=rfc3339(row.blocked_ms + DUE_MS),
+            completed_at=None if row.complete_ms is None else rfc3339(row.complete_ms),
+            timeline=[s.Step(state, rfc3339(at)) for state, at in zip(STATES, times, strict=True) if at is not None],
+            waiting_on=[] if row.state == COMPLETE else self._waiting_on(row),
+        )
+
+    def _waiting_on(self, row: Row) -> list[s.Waiting]:
+        owed: dict[str, list[int]] = {}
+        for name, shard in self._ledger.custodians_of(row.tenant):
+            if self._ledger.signed_through(name, shard) < row.position:
+                owed.setdefault(name, []).append(shard)
+        if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
+            reason = self._state.snapshots.trouble or "has yet to copy the receipts into the recovery bundle"
+            return [s.Waiting(CUSTODIAN, CUSTODIAN, reason)]
+        return [self._explain(name, shards) for name, shards in owed.items()]
+
+    def _explain(self, name: str, shards: list[int]) -> s.Waiting:
+        node = self._state.nodes.get(name)
+        if node is None:
+            return s.Waiting(
+                name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items"
+            )
+        if node.revoked_at:
+            reason = "is revoked, and a majority of the keepers has yet to destroy its key"
+        elif self._is_away(name):
+            revocable = self._env.settings.encrypt
+            reason = "is away; it must come back" + (", or be revoked after evict_after_s" if revocable else "")
+        elif node.stray_key:
+            reason = "has a replaced disk, whose key is destroyed once the other replicas and the keepers are up"
+        elif any(name not in self._state.shards[shard].trusted for shard in shards):
+            reason = "must catch up, or delete its copy, before it can sign"
+        else:
+            reason = "has yet to purge and verify"
+        return s.Waiting(name, "node", f"{reason} (shards {', '.join(map(str, shards))})")
+
+    def _certificate(self, call: calls.GetCertificate) -> dict[str, Any]:
+        row = self._find(call.erasure, call.tenant)
+        if row.complete_ms is None or row.first_leaf is None:
+            raise Refused(409, "not_complete", f"the erasure is {STATES[row.state]}; it has no certificate yet")
+        proof = self._db.execute("SELECT shards_and_custodians FROM proofs WHERE id = ?", (row.proof,)).get
+        shards, custodians = decode_proof(proof)
+        removed = counts_by_kind(msgspec.msgpack.decode(row.removed) if row.removed else [])
+        completion = Completion(
+            self._env.config.cluster_id, row.digest, c.TARGET_KINDS[row.kind], row.position, row.blocked_ms,
+            row.complete_ms, row.reference, shards, removed, custodians,
+        )  # fmt: skip
+        index = row.first_leaf + row.number - row.batch
+        return certificate.issue(completion, index, self._ledger.book.merkle, self._signer)
+
+    def _list(self, call: calls.ListErasures) -> s.Erasures:
+        """Newest first. The cursor is the number of the last erasure shown."""
+        state = None if call.state is None else STATES.index(call.state)
+        given = {"tenant": call.tenant, "reference": call.reference, "state": state}
+        conditions = [f"{column} = :{column}" for column, value in given.items() if value is not None]
+        where = " AND ".join(conditions + (["state < 3"] if state is not None and state < COMPLETE else ["true"]))
+        found = self._db.execute(
+            f"SELECT {_COLUMNS} FROM batches CROSS JOIN erasures ON number >= id AND number < min(id + count, :before)"
+            f" WHERE {where} AND id < :before ORDER BY id DESC, number DESC LIMIT :limit",
+            given | {"before": call.cursor or _LAST, "limit": call.limit + 1},
+        )
+        rows = [Row(*row) for row in found]
+        if call.tenant is None and call.reference is None and state in (None, COMPLETE):
+            still_open = self._db.execute("SELECT total(count) FROM batches WHERE state < 3").get
+            total = self._ledger.book.size - (still_open if state else 0)
+        else:
+            total = self._db.execute(f"SELECT total(count) FROM batches WHERE {where}", given).get
+        more = len(rows) > call.limit
+        page = rows[: call.limit]
+        return s.Erasures([self._describe(row) for row in page], int(total), str(page[-1].number) if more else None)
+
+    def _events(self, call: calls.GetEvents) -> s.Events:
+        """The cursor names an event of a batch, and how many of the batch's erasures have been shown."""
+        event, shown = call.cursor >> _EVENT_SHIFT, call.cursor % (1 << _EVENT_SHIFT)
+        rows: list[Any] = self._db.execute(
+            "SELECT events.id, number - batch + 1, digest, tenant, events.state, at_ms FROM events"
+            " CROSS JOIN batches ON batches.id = batch"
+            " CROSS JOIN erasures ON number >= batch + iif(events.id = :event, :shown, 0) AND number < batch + count"
+            " WHERE events.id >= :event AND (:tenant IS NULL OR tenant = :tenant)"
+            " ORDER BY events.id, number LIMIT :limit",
+            {"event": event, "shown": shown, "tenant": call.tenant, "limit": call.limit},
+        ).fetchall()
+        events = [
+            s.Event(digest.hex(), self._tenant_name(tenant), STATES[state], rfc3339(at_ms))
+            for _, _, digest, tenant, state, at_ms in rows
+        ]
+        return s.Events(events, str(rows[-1][0] << _EVENT_SHIFT | rows[-1][1] if rows else call.cursor))
+
+    def _audit_trail(self, call: calls.GetAuditTrail) -> s.AuditTrail:
+        known = self._state.tenants.get(call.tenant or b"")
+        if call.tenant and not known:
+            return s.AuditTrail([], None)
+        rows: list[Any] = self._db.execute(
+            "SELECT * FROM audit WHERE id < ?1 AND (?2 IS NULL OR sealed_tenant = ?2) ORDER BY id DESC LIMIT ?3",
+            (call.cursor or _LAST, known and known.sealed_name, call.limit + 1),
+        ).fetchall()
+        entries = [
+            s.AuditEntry(rfc3339(at_ms), token, action, sealed and self._env.sealer.open_name(sealed), detail)
+            for _, at_ms, token, action, sealed, detail in rows[: call.limit]
+        ]
+        return s.AuditTrail(entries, str(rows[call.limit - 1][0]) if len(rows) > call.limit else None)
+
+    def _consistency(self, call: calls.GetConsistency) -> dict[str, Any]:
+        try:
+            return certificate.consistency_proof(self._ledger.book.merkle, call.first, call.second)
+        except ValueError as problem:
+            raise Refused(400, "bad_range", str(problem)) from None

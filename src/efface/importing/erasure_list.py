@@ -1,0 +1,130 @@
+"""Reads a list of ids to erase. Every row becomes one id or stops the command: none is skipped and none is guessed.
+
+Some doubts cannot be settled from the file alone. Is the text above the header a title, or a person whom sorting moved
+there? Are the spaces around an id part of it? Such text is looked up in the cluster, and stops the command only if the
+other reading would name someone too.
+"""
+
+import re
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from efface.api import limits
+from efface.importing.sheet import BadFile, MissingHeading, Row, Sheet, heading, ruined_id
+
+PROBLEMS_SHOWN = 20
+# Two ids in a cell, a sentence, a formula, or a number with decimals.
+_ODD = re.compile(r"""[\s,;|"]|^['=]|^\d+\.0+$""")
+
+
+class Entry(NamedTuple):
+    line: int | None
+    id: str
+
+
+class Doubt(NamedTuple):
+    """If the cluster knows `id`, the file is ambiguous, for the reason given."""
+
+    line: int
+    id: str
+    reason: str
+
+
+@dataclass
+class ErasureList:
+    entries: list[Entry] = field(default_factory=list)
+    doubts: list[Doubt] = field(default_factory=list)
+    title_lines: list[int] = field(default_factory=list)
+
+    def settle(self, known: Callable[[Sequence[str]], Sequence[bool]]) -> None:
+        """`known` tells, for each id, whether the cluster holds or has erased something under it."""
+        odd = [entry for entry in self.entries if _ODD.search(entry.id) or not entry.id.isprintable()]
+        doubts = [doubt for doubt in self.doubts if 0 < len(doubt.id.encode()) <= limits.ID_BYTES]
+        problems = [
+            (doubt.line, doubt.reason)
+            for doubt, found in zip(doubts, known([doubt.id for doubt in doubts]), strict=True)
+            if found
+        ] + [
+            (line or 0, f"{name!r} matches nothing and does not look like one id; correct or delete the row")
+            for (line, name), found in zip(odd, known([entry.id for entry in odd]), strict=True)
+            if not found
+        ]
+        _refuse(sorted(problems))
+
+
+def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureList:
+    """With no `column`, the file has one id a line and no header. An id that is listed twice is kept once."""
+    try:
+        sheet = Sheet(lines, column)
+    except MissingHeading as error:
+        fix = "Name the column of ids with --column, or pass --no-header if the file is only ids, one a line."
+        raise BadFile(*error.args, fix) from error
+    index = 0 if column is None else sheet.column(column)
+    tenant_columns = [other for other in sheet.columns("tenant") if other != index]
+    found = ErasureList(title_lines=[row.line for row in sheet.title])
+    for row in sheet.title:
+        for name in {cell.strip() for cell in row.cells[index : index + 1] + row.cells[:1]}:
+            reason = (
+                f"{name!r} is a known id, but above the header; move it below line {sheet.header.line} or delete it"
+            )
+            found.doubts.append(Doubt(row.line, name, reason))
+    problems: list[tuple[int, str]] = []
+    entries: dict[str, Entry] = {}
+    for row in sheet.rows():
+        problem = sheet.misfit(row, max([index, *tenant_columns])) or _other_tenant(row, tenant_columns, tenant)
+        if column and _is_header(row, sheet.header, index):
+            problem = "it looks like a second header, unlike the first; keep one table in the file"
+        if problem := problem or _bad_id(row.cells[index].strip()):
+            problems.append((row.line, problem))
+            continue
+        name = row.cells[index].strip()
+        entries.setdefault(name, Entry(row.line, name))
+        found.doubts += _doubts(row, index, sheet.separator)
+    _refuse(problems)
+    if not entries:
+        raise BadFile("it lists no ids")
+    found.entries = list(entries.values())
+    return found
+
+
+def _other_tenant(row: Row, columns: list[int], tenant: str) -> str | None:
+    for other in (row.cells[index].strip() for index in columns):
+        if other != tenant:
+            return f"its tenant is {other!r}, not {tenant!r}; make one list for each tenant"
+    return None
+
+
+def _is_header(row: Row, header: Row, index: int) -> bool:
+    """A second table may have its columns in another order, and its rows would then name other people."""
+    key, cells = heading(header.cells[index]), list(map(heading, row.cells))
+    return key in cells and (cells.index(key) == index or len({*cells} & {*map(heading, header.cells)} - {""}) > 1)
+
+
+def _bad_id(name: str) -> str | None:
+    if not name:
+        return "its id is empty; fill it in or delete the row"
+    if len(name.encode()) > limits.ID_BYTES:
+        return f"its id is longer than {limits.ID_BYTES} bytes; check the quotes and the column"
+    return ruined_id(name)
+
+
+def _doubts(row: Row, index: int, separator: str) -> Iterable[Doubt]:
+    cell = row.cells[index]
+    if cell != cell.strip():
+        reason = f"an id with these spaces, {cell!r}, exists; remove them, or erase that id as an argument"
+        yield Doubt(row.line, cell, reason)
+    for cell in row.cells:
+        # Two stray quotes make one valid cell of all the rows between them.
+        for inner in cell.splitlines()[1:]:
+            for name in inner.split(separator)[index : index + 1]:
+                reason = f"a quoted cell runs on over a row for {name.strip()!r}; check the quotes"
+                yield Doubt(row.line, name.strip(), reason)
+
+
+def _refuse(problems: Sequence[tuple[int, str]]) -> None:
+    if problems:
+        lines = [f"line {line}: {problem}" for line, problem in problems[:PROBLEMS_SHOWN]]
+        if len(problems) > PROBLEMS_SHOWN:
+            lines.append(f"and {len(problems) - PROBLEMS_SHOWN} more")
+        raise BadFile("nothing was erased, because of these rows:", *lines)

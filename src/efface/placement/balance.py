@@ -1,0 +1,156 @@
+"""Evens out the nodes, a few replicas at a time. Pure functions of the state and of a survey.
+
+A replica moves only to a zone that suits its shard at least as well, and only if that clearly narrows the gap between
+the two nodes. Each move thus lowers the zones' overlap or the sum of the squared loads, so moving comes to an end.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
+
+from efface.base.config.settings import Settings
+from efface.cluster.control import commands as c
+from efface.cluster.control.model import Shard
+from efface.cluster.control.placement import REPLICAS, Pool
+from efface.cluster.control.state import ClusterState
+from efface.placement.load import Survey
+
+# Below these, for each shard on average, size and searches count for less: there is nothing yet to even out.
+SMALL_CHUNKS = 20_000
+FEW_SEARCHES_PER_S = 100.0
+EMPTY_WEIGHT = 0.25  # of a shard with nothing in it; size and searches each add 1 to the average shard
+TOLERANCE = 0.1  # of the average node's load
+NOISE = 0.25  # of a shard's weight
+COPIES_A_NODE = 2  # at once, in or out
+NODES_A_COPY = 8
+HANDOVERS_A_STEP = 8
+HOT_SEARCHES_PER_S = 1000.0  # for each serving process of a replica's node
+FILL_AFTER_SPREAD = 0.75
+
+
+def weights(survey: Survey) -> list[float]:
+    loads = survey.shards
+    chunks = max(sum(load.chunks for load in loads) / len(loads), SMALL_CHUNKS)
+    searches = max(sum(load.searches_per_s for load in loads) / len(loads), FEW_SEARCHES_PER_S)
+    return [EMPTY_WEIGHT + load.chunks / chunks + load.searches_per_s / searches for load in loads]
+
+
+def node_loads(state: ClusterState, weight: Sequence[float]) -> defaultdict[str, float]:
+    """As they will be once every replica is where it is wanted."""
+    load: defaultdict[str, float] = defaultdict(float)
+    for shard, its_weight in zip(state.shards, weight, strict=True):
+        for name in shard.wanted:
+            load[name] += its_weight
+    return load
+
+
+def is_settled(shard: Shard, present: Collection[str]) -> bool:
+    wanted = shard.wanted
+    return len(shard.members) == len(wanted) and all(name in present and name in shard.trusted for name in wanted)
+
+
+def is_repairing(state: ClusterState, present: Collection[str]) -> bool:
+    """Whether a shard that is short of replicas is getting one."""
+    return any(
+        sum(name in present for name in shard.trusted) < REPLICAS
+        and any(name in present for name in shard.joining + shard.suspect)
+        for shard in state.shards
+    )
+
+
+def move_replicas(
+    state: ClusterState, present: Sequence[str], weight: Sequence[float], spared: Collection[int] = ()
+) -> list[c.Want]:
+    """`present` are the nodes that are up and staying. The shards in `spared` stay where they are."""
+    members = {name: state.nodes[name].member for name in present}
+    movable: defaultdict[str, list[int]] = defaultdict(list)
+    copies: Counter[str] = Counter()
+    for number, shard in enumerate(state.shards):
+        if is_settled(shard, members) and number not in spared:
+            for name in shard.wanted:
+                movable[name].append(number)
+        for name in shard.wanted:
+            if name in members and name not in shard.trusted:
+                copies.update((name, shard.primary))
+    load = node_loads(state, weight)
+    pool = Pool((member for name, member in members.items() if copies[name] < COPIES_A_NODE), load)
+    tolerance = TOLERANCE * REPLICAS * sum(weight) / max(len(present), 1)
+    budget = max(COPIES_A_NODE, len(present) // NODES_A_COPY) - copies.total() // 2
+    wants: dict[int, c.Want] = {}
+
+    def offer(donor: str, number: int) -> tuple[int, float, int, str] | None:
+        """The shards of a zone that the move would part, and what it would take off the sum of squares."""
+        shard, its_weight = state.shards[number], weight[number]
+        beside = [members[name] for name in shard.wanted if name != donor]
+        if number in wants or copies[shard.primary] >= COPIES_A_NODE or (taker := pool.best(beside)) is None:
+            return None
+        zones = [member.zone for member in beside]
+        parted = zones.count(members[donor].zone) - zones.count(taker.zone)
+        narrowed = load[donor] - load[taker.name] - its_weight
+        worth_it = parted > 0 or (parted == 0 and narrowed > max(tolerance, NOISE * its_weight))
+        return (parted, its_weight * narrowed, number, taker.name) if worth_it else None
+
+    for donor in sorted(movable, key=lambda name: -load[name]):
+        if len(wants) >= budget:
+            break
+        if offers := list(filter(None, (offer(donor, number) for number in movable[donor]))):
+            _, _, number, taker = max(offers)
+            shard = state.shards[number]
+            wants[number] = c.Want(number, (*(name for name in shard.wanted if name != donor), taker))
+            for name, change in (donor, -weight[number]), (taker, weight[number]):
+                load[name] += change
+                pool.burden(name, change)
+            for name in taker, shard.primary:
+                copies[name] += 1
+                if copies[name] >= COPIES_A_NODE:
+                    pool.remove(name)
+    return list(wants.values())
+
+
+def even_primaries(state: ClusterState, present: Collection[str], spared: Collection[int] = ()) -> list[c.Want]:
+    """A handover copies nothing, but it pauses the shard's writes and fences its leases, so only a few go at once."""
+    led = Counter(shard.wanted[0] for shard in state.shards)
+    wants = []
+    for number, shard in enumerate(state.shards):
+        first, heir = shard.wanted[0], min(shard.wanted, key=led.__getitem__)
+        may_change = first == shard.primary and number not in spared
+        if led[first] > led[heir] + 1 and may_change and is_settled(shard, present):
+            wants.append(c.Want(number, (heir, *(name for name in shard.wanted if name != heir))))
+            led[first] -= 1
+            led[heir] += 1
+            if len(wants) == HANDOVERS_A_STEP:
+                break
+    return wants
+
+
+def shards_to_avoid(weight: Sequence[float]) -> tuple[int, ...]:
+    """Those clearly above the lightest half."""
+    limit = sorted(weight)[(len(weight) - 1) // 2] * (1 + NOISE)
+    return tuple(number for number, its_weight in enumerate(weight) if its_weight > limit)
+
+
+def spread_tenants(state: ClusterState, survey: Survey, settings: Settings) -> list[c.Spread]:
+    """More shards for each tenant that has outgrown its own, or that keeps the nodes of one of them busy.
+
+    Every search goes to all of a tenant's shards, so spreading cools only a large tenant, and only onto other nodes.
+    """
+    weight, spreads = weights(survey), dict[bytes, c.Spread]()
+    for (number, key), load in sorted(survey.large.items(), key=lambda each: -each[1].chunks):
+        tenant, shard_rate = state.tenants[key], survey.shards[number].searches_per_s
+        full = load.chunks > settings.spread_at_chunks
+        hot = shard_rate > REPLICAS * settings.workers * HOT_SEARCHES_PER_S and 2 * load.searches_per_s > shard_rate
+        if not (full or hot) or tenant.gone or key in state.spreading or key in spreads:
+            continue
+        others = sorted(set(range(len(weight))).difference(tenant.shards), key=weight.__getitem__)
+        if full:
+            needed = load.chunks * len(tenant.shards) / (FILL_AFTER_SPREAD * settings.spread_at_chunks)
+            added = others[: math.ceil(needed) - len(tenant.shards)]
+        else:
+            busy = {name for shard in tenant.shards for name in state.shards[shard].wanted}
+            cool = (other for other in others if 2 * survey.shards[other].searches_per_s < shard_rate)
+            added = [other for other in cool if busy.isdisjoint(state.shards[other].wanted)][:1]
+        for other in added:
+            weight[other] += weight[number] * len(tenant.shards) / (len(tenant.shards) + len(added))
+        if added:
+            spreads[key] = c.Spread(key, len(tenant.shards) + len(added), tuple(added))
+    return list(spreads.values())

@@ -1,0 +1,105 @@
+"""Who is away. Every node reports to the control nodes, and hears back what each of them sees."""
+
+from msgspec import Struct
+
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt_all, every, together
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import majority
+from efface.cluster.control.state import ClusterState
+
+BEAT_S = 0.5
+AWAY_S = 3.0
+NODES_AT_FULL_PACE = 125
+
+
+def slowdown(state: ClusterState) -> int:
+    """A large cluster's nodes call the control nodes less often, which keeps the work of each about constant."""
+    return 1 + (state.size - 1) // NODES_AT_FULL_PACE if state.size else 1
+
+
+class View(Struct, array_like=True):
+    away_s: dict[str, float]
+    problems: list[str]
+    balanced_at: int
+
+
+class Heartbeat(Call[View]):
+    node: str
+
+
+class Health:
+    """Absence is counted in this process's own beats, so that its pause or its clock blames nobody."""
+
+    def __init__(self, mirror: Mirror) -> None:
+        self._env, self._state = mirror.env, mirror.state
+        self._unheard_s: dict[str, float] = {}
+        self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
+        self._ticks = 0
+        self.own_problems: list[str] = []
+        self.problems: list[str] = []  # of the control nodes
+        self.away_s: dict[str, float] = {}  # by a majority of the control nodes
+        self.in_touch = False
+        self.balanced_at = 0  # the last position at which a leader found nothing to move
+        self._env.net.handle(Heartbeat, self._heard)
+        mirror.on_command.append(self._on_command)
+
+    async def run(self) -> None:
+        await together(every(BEAT_S, self._count), every(BEAT_S, self._beat))
+
+    def is_away(self, node: str) -> bool:
+        return node in self.away_s
+
+    def is_lost(self, node: str) -> bool:
+        """Nobody waits for the return of a node that is being removed."""
+        return node in self.away_s and (
+            self.away_s[node] >= self._env.settings.evict_after_s
+            or (node in self._state.nodes and self._state.nodes[node].leaving)
+        )
+
+    @property
+    def leader(self) -> str | None:
+        return next((name for name in self._state.keepers if name not in self.away_s), None) if self.in_touch else None
+
+    @property
+    def leads(self) -> bool:
+        """Whether this node should do the cluster's chores. Two nodes may think so at once, which does no harm."""
+        return self.leader == self._env.node
+
+    def _on_command(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Rejoin):  # or the absence that it was revoked for would revoke it again
+            self._heard(Heartbeat(command.node))
+            self.away_s.pop(command.node, None)
+
+    def _heard(self, call: Heartbeat) -> View:
+        self._unheard_s[call.node] = 0
+        self._silent_s.pop(call.node, None)
+        return View(self._silent_s, self.own_problems, self.balanced_at)
+
+    async def _count(self) -> None:
+        state, limit_s = self._state, AWAY_S * slowdown(self._state)
+        watched = [name for name, node in state.nodes.items() if node.state != "removed"] if self._controls else []
+        self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
+        self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
+
+    @property
+    def _controls(self) -> bool:
+        return self._env.node in self._state.control
+
+    async def _beat(self) -> None:
+        self._ticks += 1
+        if self.in_touch and not self._controls and self._ticks % slowdown(self._state):
+            return
+        control, beat = self._state.control, Heartbeat(self._env.node)
+        answers = await attempt_all(self._env.net.call(Address(node, "steward"), beat, 2 * BEAT_S) for node in control)
+        views, needed = [view for view in answers if view], majority(len(control))
+        self.in_touch = len(views) >= needed
+        self.problems = sorted({problem for view in views for problem in view.problems})
+        self.balanced_at = max([self.balanced_at, *(view.balanced_at for view in views)])
+        if self.in_touch:
+            nodes = sorted({node for view in views for node in view.away_s})
+            agreed = {node: sorted(view.away_s.get(node, 0) for view in views)[-needed] for node in nodes}
+            self.away_s = {node: s for node, s in agreed.items() if s}
+        else:
+            self.away_s = {node: AWAY_S for node, view in zip(control, answers, strict=True) if not view}

@@ -1,0 +1,125 @@
+"""How large and how busy each shard is. Every node measures itself, and reports to whichever control node leads.
+
+A search costs one increment in the serving process that runs it. All else happens once in several seconds.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from msgspec import Struct
+
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt_all, every, now_s
+from efface.cluster.control.follower import Mirror
+from efface.placement.health import Health, slowdown
+from efface.shard.calls import Weigh
+
+K = TypeVar("K")
+
+REPORT_S = 5.0
+MEMORY_S = 120.0  # of the search rates; a short spike is not worth copying a shard for
+CALL_S = 2.0
+LARGE_SHARE = 8  # a slice is reported by name from this fraction of `spread_at_chunks`
+
+SliceId = tuple[int, bytes]  # the shard and the tenant
+
+
+class Load(Struct, array_like=True):
+    chunks: int = 0
+    searches_per_s: float = 0.0
+
+
+class CountSearches(Call[list[tuple[SliceId, int]]]):
+    """How often a serving process has searched each slice since it was last asked."""
+
+
+class Report(Call[None]):
+    node: str
+    position: int
+    shards: dict[int, Load]
+    large: list[tuple[SliceId, Load]]
+
+
+@dataclass
+class Survey:
+    """A shard's size is that of one replica, and its searches are those of all of them."""
+
+    shards: list[Load]
+    large: dict[SliceId, Load]
+
+
+class Meter:
+    def __init__(self, mirror: Mirror, health: Health) -> None:
+        self._env, self._state, self._health = mirror.env, mirror.state, health
+        self._shard_rates: dict[int, float] = {}
+        self._slice_rates: dict[SliceId, float] = {}
+        self._counted_s = self._reported_s = now_s()
+        self._reports: dict[str, tuple[float, Report]] = {}
+        self._env.net.handle(Report, self._hear)
+
+    async def run(self) -> None:
+        await every(REPORT_S, self._report)
+
+    async def _report(self) -> None:
+        env, position = self._env, self._state.position
+        if (leader := self._health.leader) is None or now_s() < self._reported_s + self._interval_s() - REPORT_S:
+            return
+        self._reported_s = now_s()
+        weigh = Weigh(position, env.settings.spread_at_chunks // LARGE_SHARE)
+        stores = [Address(env.node, "store", slot) for slot in range(env.settings.stores)]
+        sizes = list(filter(None, await attempt_all(env.net.call(store, weigh, CALL_S) for store in stores)))
+        chunks = {shard: count for size in sizes for shard, count in size.shards.items()}
+        large = {(shard, tenant): count for size in sizes for shard, tenant, count in size.large}
+        await self._update_rates(large)
+        shards = {n: Load(chunks.get(n, 0), self._shard_rates.get(n, 0)) for n in sorted({*chunks, *self._shard_rates})}
+        named = [(name, Load(count, self._slice_rates.get(name, 0))) for name, count in large.items()]
+        await env.net.call(Address(leader, "steward"), Report(env.node, position, shards, named), CALL_S)
+
+    async def _update_rates(self, large: Collection[SliceId]) -> None:
+        env = self._env
+        workers = [Address(env.node, "serve", slot) for slot in range(env.settings.workers)]
+        answers = await attempt_all(env.net.call(worker, CountSearches(), CALL_S) for worker in workers)
+        counts = [count for answer in answers for count in answer or ()]
+        elapsed_s, self._counted_s = now_s() - self._counted_s, now_s()
+        self._shard_rates = _blend(self._shard_rates, ((name[0], count) for name, count in counts), elapsed_s)
+        self._slice_rates = _blend(self._slice_rates, (each for each in counts if each[0] in large), elapsed_s)
+
+    def _interval_s(self) -> float:
+        return REPORT_S * slowdown(self._state)
+
+    def _hear(self, report: Report) -> None:
+        self._reports[report.node] = now_s(), report
+
+    def survey(self) -> Survey | None:
+        """None until every shard has been weighed lately, as just after a change of leader."""
+        state, oldest_s = self._state, now_s() - 4 * self._interval_s()
+        self._reports = {node: heard for node, heard in self._reports.items() if heard[0] >= oldest_s}
+        shards: dict[int, Load] = {}
+        large: dict[SliceId, Load] = {}
+        for _, report in self._reports.values():
+            _add(shards, report.shards.items())
+            # A size from before the tenant's last move would have it spread twice for one cause.
+            known = ((name, load) for name, load in report.large if name[1] in state.tenants)
+            _add(large, (each for each in known if report.position >= state.tenants[each[0][1]].shaped_at))
+        if len(shards) < len(state.shards):
+            return None
+        return Survey([shards[number] for number in range(len(shards))], large)
+
+
+def _add(totals: dict[K, Load], loads: Iterable[tuple[K, Load]]) -> None:
+    for name, load in loads:
+        total = totals.setdefault(name, Load())
+        total.chunks = max(total.chunks, load.chunks)
+        total.searches_per_s += load.searches_per_s
+
+
+def _blend(rates: dict[K, float], counts: Iterable[tuple[K, int]], elapsed_s: float) -> dict[K, float]:
+    """Moving averages. One that has faded to nothing is forgotten."""
+    totals: Counter[K] = Counter()
+    for name, count in counts:
+        totals[name] += count
+    window_s = MEMORY_S + elapsed_s
+    blended = {name: (rates.get(name, 0) * MEMORY_S + totals[name]) / window_s for name in (*rates, *totals)}
+    return {name: rate for name, rate in blended.items() if rate > 0.01}

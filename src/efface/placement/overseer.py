@@ -1,0 +1,201 @@
+"""Carries out the plan on whichever control node leads, and keeps every node's etcd and keys in step with the log."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Collection
+
+from efface.api import schemas as s
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt, every, now_s, together
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.cluster.etcd.calls import SetControl
+from efface.cluster.keys.vault import Vault
+from efface.erasure.ledger import Ledger
+from efface.gate.witness import Announcer
+from efface.placement import balance, plan
+from efface.placement.health import Health, slowdown
+from efface.placement.load import Meter
+
+log = logging.getLogger(__name__)
+
+STEP_S = 0.5
+BALANCE_S = 1.0
+AVOID_S = 30.0  # between changes to the shards that new tenants avoid
+REJOIN_S = 5.0  # how long a revoked node that is up keeps its places, while it wipes itself
+LEAST_OVERDUE_S = 120.0  # a pass takes time, however soon absent nodes are evicted
+LEAST_CATCH_UP_S = 3600.0  # and so does the copy of a large replica
+YIELD_S = 600.0  # how long balancing gives way to erasures that never stop coming
+
+
+class GetCluster(Call[s.Cluster]):
+    pass
+
+
+class Overseer:
+    def __init__(self, mirror: Mirror, health: Health, ledger: Ledger, vault: Vault) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._health, self._ledger, self._vault = health, ledger, vault
+        self._announcer = Announcer(self._env, self._state)
+        self._owing_s: dict[tuple[str, int, int], float] = {}
+        self._etcd_in_step = False
+        self._meter = Meter(mirror, health)
+        self._weights: list[float] = []  # of the shards, at the last survey
+        self._stirred_at = self._looks = 0
+        self._avoided_s = -AVOID_S
+        self._yielded_s = self._rejoin_by_s = 0.0
+        self._moved_at = 0  # the position of the latest change to where replicas should be
+        mirror.on_command.append(self._on_command)
+        self._env.net.handle(GetCluster, lambda _: self.describe())
+
+    async def run(self) -> None:
+        await together(
+            every(STEP_S, self._oversee),
+            every(1.0, self._look_after_node),
+            self._meter.run(),
+            every(BALANCE_S, self._balance),
+        )
+
+    def _on_command(self, entry: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Want | c.Configure | c.Restarted | c.Retire):
+            self._stirred_at = entry.position
+        if isinstance(command, c.Want):
+            self._moved_at = entry.position
+        if isinstance(command, c.Revoke) and not self._health.is_away(command.node):
+            self._rejoin_by_s = now_s() + REJOIN_S
+
+    def _awaits_rejoin(self) -> bool:
+        return now_s() < self._rejoin_by_s and any(node.state == "revoked" for node in self._state.nodes.values())
+
+    def describe(self) -> s.Cluster:
+        state, health, tls = self._state, self._health, self._env.settings.tls
+        held = Counter(name for shard in state.shards for name in shard.trusted)
+        wanted = Counter(name for shard in state.shards for name in shard.wanted)
+        nodes = [
+            s.Node(
+                name,
+                plan.shown_state(node, health.is_away(name)),
+                node.member.url(tls),
+                node.member.zone,
+                name in state.control,
+                held[name],
+                wanted[name],
+            )
+            for name, node in state.nodes.items()
+            if node.state != "removed" or not state.is_destroyed(node.secret)
+        ]
+        problems = plan.problems(state, health.away_s) + health.problems
+        if not health.in_touch or not self._mirror.booted:
+            problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
+        changes = plan.changes(state) or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
+        return s.Cluster(nodes, len(state.shards), not problems, problems, changes)
+
+    async def left_etcd(self) -> None:
+        """A removed node's member of etcd may be needed for the vote that removes it."""
+        while not self._etcd_in_step:
+            await asyncio.sleep(STEP_S)
+
+    async def _look_after_node(self) -> None:
+        state, me = self._state, self._env.node
+        if self._mirror.booted:
+            wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
+            self._etcd_in_step = bool(await attempt(self._env.net.call(Address(me, "supervisor"), wanted, 2.0)))
+            self._looks += 1
+            if self._env.settings.encrypt and self._looks % slowdown(state) == 0:
+                await attempt(self._vault.mend(everyones=self._health.leads))
+        self._health.own_problems = [
+            f"{keeper} has yet to be dealt its key shares" for keeper in self._vault.incomplete
+        ]
+        if not self._etcd_in_step:
+            self._health.own_problems.append("the members of etcd are changing")
+
+    async def _oversee(self) -> None:
+        state, settings, away = self._state, self._env.settings, self._health.away_s
+        if not self._health.leads or not self._mirror.booted:
+            self._owing_s = {}
+            return
+        if self._awaits_rejoin():
+            return
+        lost = set(filter(self._health.is_lost, away)) | self._overdue()
+        commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
+        for revoke in plan.revocations(state, away, lost, settings.encrypt):
+            log.warning("revoking %s", revoke.node)
+            commands.append(revoke)
+        if state.former_control:
+            changed_at = state.control_changed_at
+            await self._announcer.announce(changed_at)
+            commands.append(c.SettleControl(changed_at))
+        elif change := plan.choose_control(state, away, lost):
+            commands.append(change)
+        if commands:
+            await self._mirror.propose(*commands)
+
+    async def _balance(self) -> None:
+        state, health, position = self._state, self._health, self._state.position
+        busy = state.snapshots.rebuilding or state.snapshots.restoring or self._awaits_rejoin()
+        if not health.leads or not self._mirror.booted or busy or (survey := self._meter.survey()) is None:
+            return
+        self._weights = weights = balance.weights(survey)
+        present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
+        wants = self._moves(present, ())
+        spreads = balance.spread_tenants(state, survey, self._env.settings)
+        commands: list[c.Command] = [*self._giving_way(wants, present), *spreads]
+        # A node that has just started may still count as away, and is then yet to be given its share.
+        if not wants and not spreads and len(present) == len(plan.staying(state, ())):
+            health.balanced_at = position
+        if (
+            avoided := balance.shards_to_avoid(weights)
+        ) != state.avoided_shards and now_s() >= self._avoided_s + AVOID_S:
+            self._avoided_s = now_s()
+            commands.append(c.AvoidShards(avoided))
+        if commands:
+            await self._mirror.propose(*commands)
+
+    def _moves(self, present: list[str], spared: Collection[int]) -> list[c.Want]:
+        moves = balance.move_replicas(self._state, present, self._weights, spared)
+        return moves or balance.even_primaries(self._state, set(present), spared)
+
+    def _giving_way(self, wants: list[c.Want], present: list[str]) -> list[c.Want]:
+        """Repairs come first. A new holder must sign for its shard's open erasures, so such shards wait too.
+
+        They do not wait for ever, but no erasure sees moves begin on its shards more than once.
+        """
+        if not wants and not plan.changes(self._state):  # while copies use up the budget, more moves may follow
+            self._yielded_s = 0.0
+        if not wants or balance.is_repairing(self._state, set(present)):
+            return []
+        oldest = self._oldest_open()
+        if self._yielded_s >= YIELD_S:
+            oldest = {shard: position for shard, position in oldest.items() if position <= self._moved_at}
+        if any(want.shard in oldest for want in wants):
+            self._yielded_s += BALANCE_S
+            return self._moves(present, oldest)
+        return wants
+
+    def _oldest_open(self) -> dict[int, int]:
+        """For each shard that has open erasures, the position of the first."""
+        oldest: dict[int, int] = {}
+        for tenant, batches in self._ledger.tally.open.items():
+            for shard in self._state.tenants[tenant].shards:
+                oldest[shard] = min(oldest.get(shard, batches[0].position), batches[0].position)
+        return oldest
+
+    def _overdue(self) -> set[str]:
+        """Nodes that have long owed a receipt that another holder of the same shard has given.
+
+        While a replica is being copied, a holder that is not in sync can neither sign nor let go, and gets longer.
+        """
+        ledger, settings = self._ledger, self._env.settings
+        limit_s = max(settings.evict_after_s, LEAST_OVERDUE_S) + settings.purge_interval_s
+        owing_s = {}
+        for number, position in self._oldest_open().items():
+            shard = self._state.shards[number]
+            signed = {name: ledger.signed_through(name, number) for name in shard.holders}
+            for name, through in signed.items():
+                if through < position <= max(signed.values()) and self._state.usable(name):
+                    is_copying = name not in shard.trusted and bool(shard.joining or shard.suspect)
+                    step_s = STEP_S * min(1.0, limit_s / LEAST_CATCH_UP_S) if is_copying else STEP_S
+                    owing_s[name, number, through] = self._owing_s.get((name, number, through), 0) + step_s
+        self._owing_s = owing_s
+        return {name for (name, _, _), owed_s in owing_s.items() if owed_s >= limit_s}

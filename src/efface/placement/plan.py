@@ -1,0 +1,140 @@
+"""What the cluster should do about nodes that are lost, leaving or new. Pure functions of the state and of absences."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from efface.cluster.control import commands as c
+from efface.cluster.control.model import Node
+from efface.cluster.control.placement import REPLICAS, Pool, ranked
+from efface.cluster.control.state import ClusterState
+from efface.placement.balance import node_loads
+
+
+def staying(state: ClusterState, lost: Collection[str]) -> list[str]:
+    return [name for name, node in state.nodes.items() if node.state == "active" and node.started and name not in lost]
+
+
+def replace_replicas(
+    state: ClusterState, away: Collection[str], lost: Collection[str], weights: Sequence[float] = ()
+) -> list[c.Want]:
+    """Takes lost and leaving nodes out of each shard's wanted ones, and fills up from the rest."""
+    stay = {name: state.nodes[name].member for name in staying(state, lost)}
+    enough = min(REPLICAS, len(stay))
+    short = [
+        (number, shard)
+        for number, shard in enumerate(state.shards)
+        if len(shard.wanted) < enough or not all(map(stay.__contains__, shard.wanted))
+    ]
+    if not short:
+        return []
+    weights = weights or [1.0] * len(state.shards)
+    pool = Pool((member for name, member in stay.items() if name not in away), node_loads(state, weights))
+    wants = []
+    for number, shard in short:
+        wanted = [stay[name] for name in shard.wanted if name in stay]
+        spares = [stay[name] for name in shard.members if name in stay and name not in away]
+        while len(wanted) < enough and (lightest := pool.best(wanted)):
+            wanted.append(ranked([*spares, lightest], wanted, {})[0])  # a spare has nothing to copy
+            pool.burden(wanted[-1].name, weights[number])
+        if wanted and (names := tuple(member.name for member in wanted)) != shard.wanted:
+            wants.append(c.Want(number, names))
+    return wants
+
+
+def control_size(state: ClusterState) -> int:
+    return 5 if state.size >= 5 else 3 if state.size >= 3 else 1
+
+
+def choose_control(state: ClusterState, away: Collection[str], lost: Collection[str]) -> c.ChangeControl | None:
+    """One step towards the right number of control nodes, all of them staying, and evenly over the zones."""
+    size, stay, control = control_size(state), staying(state, lost), state.control
+    going = [name for name in control if name not in stay]
+    beside = [state.nodes[name].member for name in control if name in stay]
+    others = [state.nodes[name].member for name in stay if name not in control and name not in away]
+    best = tuple(member.name for member in ranked(others, beside, {})[:1])
+    zones = Counter(member.zone for member in beside)
+    crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]
+    calm = not any(name in away for name in control)
+    if len(control) > size:
+        out = (going or [name for name in control if name in away] or [crowded[0].name])[-1]
+        after = tuple(name for name in control if name != out)
+    elif best and going:
+        after = tuple(name for name in control if name != going[0]) + best
+    elif best and calm and len(control) < size:
+        after = control + best
+    elif best and calm and zones[state.nodes[best[0]].member.zone] + 1 < zones[crowded[0].zone]:
+        after = tuple(name for name in control if name != crowded[0].name) + best
+    else:
+        return None
+    return c.ChangeControl(control, after)
+
+
+def revocations(state: ClusterState, away: Collection[str], lost: Collection[str], encrypt: bool) -> list[c.Revoke]:
+    """An absent node's disk counts towards the copies of earlier writes, so its key stays until they are made again.
+
+    Without encryption a revocation would prove nothing, so only a node that holds nothing is then revoked.
+    """
+    for name, node in state.nodes.items():
+        if not (name in lost or node.leaving) or not state.can_revoke(name) or (node.leaving and name in state.control):
+            continue
+        held = [shard for shard in state.shards if name in shard.holders]
+        copies = min((sum(n != name and n not in away for n in shard.trusted) for shard in held), default=REPLICAS)
+        keeps = any(name in dealing.keepers for dealing in state.dealings.values())
+        drained = node.leaving and not held and (not keeps or name in away)
+        abandoned = encrypt and node.started and (name in lost or name in away) and copies >= state.min_disks
+        if drained or abandoned:
+            return [c.Revoke(name, node.incarnation)]
+    return []
+
+
+def shown_state(node: Node, is_away: bool) -> str:
+    if node.revoked_at:
+        return "leaving" if node.leaving else "revoked"
+    if not node.started:
+        return "added"
+    return "away" if is_away or node.stopping else node.state
+
+
+def problems(state: ClusterState, away: Collection[str]) -> list[str]:
+    """Why the cluster is not healthy, if it is not. A replica on its way to another node is no reason."""
+    found: dict[str, list[int]] = {}
+    for number, shard in enumerate(state.shards):
+        whole = sum(name not in away for name in shard.trusted) >= REPLICAS
+        for name in shard.wanted:
+            if name in away or state.nodes[name].stopping:
+                found.setdefault(f"{name} is away", []).append(number)
+            elif name not in shard.trusted and (not whole or name in shard.suspect):
+                found.setdefault(f"{name} is catching up", []).append(number)
+        if len(shard.wanted) < min(REPLICAS, state.size):
+            found.setdefault("too few nodes are up for all replicas", []).append(number)
+    stray = [
+        f"{name} has yet to replace its earlier disk's key" for name, node in state.nodes.items() if node.stray_key
+    ]
+    return _with_shards(found) + stray
+
+
+def changes(state: ClusterState) -> list[str]:
+    """What is under way, in words."""
+    found: dict[str, list[int]] = {}
+    for number, shard in enumerate(state.shards):
+        for name in shard.wanted:
+            if name not in shard.trusted:
+                found.setdefault(f"copying to {name}", []).append(number)
+        for name in shard.holders:
+            if name not in shard.wanted:
+                found.setdefault(f"taking off {name}", []).append(number)
+    told = _with_shards(found)
+    for name, node in state.nodes.items():
+        if not node.started and not node.leaving:
+            told.append(f"waiting for {name} to start")
+        elif node.state == "leaving" or (node.leaving and not state.is_destroyed(node.secret)):
+            told.append(f"removing {name}")
+    if state.former_control or len(state.control) != control_size(state):
+        told.append("changing the control nodes")
+    if state.spreading:
+        told.append(f"spreading tenants over more shards ({len(state.spreading)} left)")
+    return told
+
+
+def _with_shards(found: dict[str, list[int]]) -> list[str]:
+    return [f"{what} (shards {', '.join(map(str, shards))})" for what, shards in found.items()]

@@ -1,0 +1,82 @@
+"""One serving process's search results.
+
+An entry names the position of its tenant's latest tombstone when it was made, and is a hit only while that is still the
+latest. So it passes the gate on every hit, for everything that it holds. A tombstone also drops the tenant's entries.
+
+A write that adds a subject can reach a replica after that subject's tombstone, and only the replica learns what died
+of it. So an entry is made only from this node's replicas, and is void once the board says that they have changed.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from efface.cluster.control.model import Tenant
+
+GENERATION_BYTES = 8 << 20
+MOST_CREDIT = 4096  # entries that are stored before any is asked for again
+FILLS_A_REPEAT = 64
+SAMPLED_ONE_IN = 31
+STALE_S = 0.5  # the longest that an entry hides a write
+
+
+class Entry(NamedTuple):
+    erased_at: int
+    opened: int  # what the board said of the tenant's shards
+    writes: int  # a number that changes with any write to the tenant
+    made_s: float
+    hits: bytes
+
+
+class ResultCache:
+    """Two generations bound its size: when the young one is full, the old one is dropped."""
+
+    def __init__(self, writes: Callable[[bytes, Tenant], int], now_s: Callable[[], float]) -> None:
+        self._writes, self._now_s, self._credit = writes, now_s, MOST_CREDIT
+        self._young: dict[bytes, dict[bytes, Entry]] = {}
+        self._old: dict[bytes, dict[bytes, Entry]] = {}
+        self._young_bytes = 0
+
+    def get(self, key: bytes, tenant: Tenant, query: bytes, opened: int) -> bytes | None:
+        for generation in self._young, self._old:
+            if key in generation and (entry := generation[key].get(query)):
+                self._credit = min(MOST_CREDIT, self._credit + FILLS_A_REPEAT)
+                recent = self._now_s() - entry.made_s < STALE_S or entry.writes == self._writes(key, tenant)
+                return entry.hits if recent and entry.erased_at == tenant.erased_at and entry.opened == opened else None
+        return None
+
+    def has_appetite(self) -> bool:
+        """Whether to store the result of this miss. While no query comes twice, only a sample is stored."""
+        if self._credit <= -SAMPLED_ONE_IN:
+            self._credit = 0
+        self._credit -= 1
+        return self._credit >= -1
+
+    def put(self, key: bytes, query: bytes, entry: Entry) -> None:
+        if key not in self._young:
+            self._young[key] = {}
+        self._young[key][query] = entry
+        self._young_bytes += len(query) + len(entry.hits) + 200
+        if self._young_bytes > GENERATION_BYTES:
+            self._young, self._old, self._young_bytes = {}, self._young, 0
+
+    def drop(self, key: bytes) -> None:
+        self._young.pop(key, None)
+        self._old.pop(key, None)
+
+    def drop_void(self, opened: Callable[[bytes], int]) -> None:
+        for generation in self._young, self._old:
+            for key, entries in list(generation.items()):
+                now = opened(key)
+                if any(entry.opened != now for entry in entries.values()):
+                    del generation[key]
+
+    def find_stale(self, erased_at: Callable[[bytes], int]) -> list[bytes]:
+        """For verification: the tenant of each entry that is older than a tombstone."""
+        return [
+            key
+            for generation in (self._young, self._old)
+            for key, entries in generation.items()
+            for latest in [erased_at(key)]
+            for entry in entries.values()
+            if entry.erased_at != latest
+        ]

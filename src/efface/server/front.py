@@ -1,0 +1,76 @@
+"""What every part of the service shares."""
+
+from functools import lru_cache
+from typing import Any, TypeVar
+
+from efface.base.errors import Refused
+from efface.base.net.rpc import Address, Call
+from efface.cluster.control import commands as c
+from efface.cluster.control import local_log as archive
+from efface.cluster.control.follower import Mirror
+from efface.cluster.control.model import Tenant
+from efface.gate.witness import Announcer
+from efface.shard.routing import Readers
+
+T = TypeVar("T")
+
+STEWARD_S = 10.0
+
+
+class Front:
+    def __init__(self, mirror: Mirror) -> None:
+        self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
+        self.digests, self.sealer = self.env.digests, self.env.sealer
+        self.readers = Readers(mirror)
+        self.tombstones = archive.Tombstones(self.env.open_database(archive.DATABASE))
+        self.tenant_key = lru_cache(65536)(self.digests.tenant)
+        self._announcer = Announcer(self.env, self.state)
+
+    def living(self, key: bytes) -> Tenant | None:
+        """The tenant, if it may have anything to read."""
+        tenant = self.state.tenants.get(key)
+        return tenant if tenant and tenant.shards and not tenant.gone else None
+
+    async def decide(self, *commands: c.Command) -> int:
+        """Appends the commands, and returns once every later request to any node will see them."""
+        position = await self.mirror.propose(*commands)
+        await self._announcer.announce(position)
+        return position
+
+    async def ensure_tenant(self, key: bytes, sealed_name: bytes, dim: int, shards: int = 1) -> Tenant:
+        """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
+        tenant = self.state.tenants.get(key)
+        if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
+            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim))
+            tenant = self.state.tenants[key]
+        await self._announcer.announce(tenant.shaped_at)
+        if dim and tenant.dim not in (0, dim):
+            raise Refused(400, "bad_vector", f"a vector has {dim} dimensions where {tenant.dim} are expected")
+        return tenant
+
+    async def ask_steward(self, call: Call[T]) -> T:
+        return await self.env.net.call(Address(self.env.node, "steward"), call, STEWARD_S)
+
+
+def number_in(cursor: str | None) -> int:
+    if cursor is None:
+        return 0
+    if not (cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
+        raise bad_cursor()
+    return int(cursor)
+
+
+def bad_cursor() -> Refused:
+    return Refused(400, "bad_cursor", "`cursor` must be the `next` of an earlier page")
+
+
+def not_found(what: str) -> Refused:
+    return Refused(404, f"unknown_{what}", f"there is no such {what}")
+
+
+def group(keys: list[Any]) -> dict[Any, list[int]]:
+    """The places at which each key stands."""
+    places: dict[Any, list[int]] = {}
+    for at, key in enumerate(keys):
+        places.setdefault(key, []).append(at)
+    return places

@@ -1,0 +1,1 @@
+"""The HTTP server that carries the public API: connections, bounds, routing and the OpenAPI description."""

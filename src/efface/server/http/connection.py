@@ -1,0 +1,172 @@
+"""One client's connection: runs its exchanges and sends their responses in order.
+
+Pipelined reads run side by side; a request that changes something runs alone, in its turn. A client can make the
+server hold only a bounded amount for a bounded time, whether it sends too much, too slowly, or reads nothing.
+"""
+
+import asyncio
+from collections import deque
+from contextlib import suppress
+from typing import cast
+
+from efface.server.http.exchange import OVERLOADED, Desk, Exchange
+from efface.server.http.intake import Intake
+from efface.server.http.responses import failure
+from efface.server.http.router import Match
+
+_TOO_SLOW = failure(408, "too_slow", "the request did not arrive in time")
+_HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
+_NOTHING = memoryview(b"")
+_PIECE_BYTES = 256 << 10  # a transport copies all that it is given, and under TLS does not even report it
+
+
+class Connection(asyncio.Protocol):
+    _transport: asyncio.Transport
+
+    def __init__(self, desk: Desk, peers: dict["Connection", None]) -> None:
+        """`peers` are the open connections of this process, oldest first."""
+        self._desk, self._peers = desk, peers
+        self._held: deque[Exchange] = deque()
+        self._running: deque[Exchange] = deque()
+        self._intake = Intake(desk, self._held, self._advance)
+        self._exclusive = self._advancing = False
+        self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
+        self._stalled_bytes = 0  # not 0: the client is behind with reading, by this much at the last look
+        self._unsent = _NOTHING  # of the first response, once its head has gone
+        self._active_s = desk.now_s
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._peers[self] = None
+        if len(self._peers) > self._desk.capacity.connections:
+            # The oldest idle one gives way, so that hoarding connections cannot lock out an erasure.
+            next(peer for peer in self._peers if not peer._is_busy()).abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._peers.pop(self, None)
+        self._intake.close()
+        self._drop_held()
+        while self._running:
+            self._running.pop().abandon()
+        self._unsent = _NOTHING
+
+    def data_received(self, data: bytes) -> None:
+        self._intake.feed(data)
+        self._advance()
+        if self._held and not self._transport.is_closing():
+            self._set_backlog(self._backlog_bytes + len(data) + len(self._held) * _HELD_OVERHEAD_BYTES)
+            if self._desk.backlog_bytes <= self._desk.capacity.backlog_bytes:
+                self._transport.pause_reading()
+            else:
+                self._drop_held()
+                self._intake.end_with(Exchange(self._desk, OVERLOADED, b"", self._advance))
+
+    def eof_received(self) -> bool:
+        self._intake.end()
+        if not self._transport.can_write_eof():  # TLS has no half-open state
+            return False
+        self._advance()
+        return True
+
+    def pause_writing(self) -> None:
+        self._stalled_bytes = self._transport.get_write_buffer_size()
+        self._active_s = self._desk.now_s
+
+    def resume_writing(self) -> None:
+        self._stalled_bytes = 0
+        self._advance()
+
+    def check_patience(self) -> None:
+        capacity, now_s, intake = self._desk.capacity, self._desk.now_s, self._intake
+        quiet_s = now_s - self._active_s
+        if unsent := self._transport.get_write_buffer_size():
+            if unsent < self._stalled_bytes:
+                self._stalled_bytes, self._active_s = unsent, now_s
+            elif quiet_s > capacity.stall_s:
+                self.abort()
+        elif self._running:
+            return
+        elif intake.began_s is not None:
+            # Time spent waiting for earlier replies is not the client's fault.
+            spent_s = min(now_s - intake.began_s, quiet_s)
+            if spent_s > capacity.request_s + len(intake.body) / capacity.slowest_bytes_per_s:
+                intake.refuse(_TOO_SLOW)
+                self._advance()
+        elif quiet_s > (capacity.linger_s if intake.ended else capacity.idle_s):
+            self.abort()
+
+    def finish(self) -> None:
+        """Closes once the requests that have begun to arrive are answered."""
+        if self._intake.began_s is None:
+            self._intake.end()
+            self._advance()
+
+    def abort(self) -> None:
+        self._peers.pop(self, None)
+        self._transport.abort()
+
+    def _advance(self) -> None:
+        """Sends the responses that are due and starts the requests that may start."""
+        if self._advancing:
+            return
+        self._advancing = True
+        desk, held, running, transport, intake = self._desk, self._held, self._running, self._transport, self._intake
+        while not transport.is_closing():
+            if running and not self._stalled_bytes and (response := running[0].response):
+                if self._unsent:
+                    transport.write(bytes(self._unsent[:_PIECE_BYTES]))
+                    self._unsent = self._unsent[_PIECE_BYTES:] or _NOTHING  # an empty slice would keep the body
+                else:
+                    body, size = b"" if running[0].head_only else response.body, len(response.body)
+                    if size > _PIECE_BYTES:
+                        body, self._unsent = b"", memoryview(body)
+                    last = b"Connection: close\r\n" if intake.ended and len(running) == 1 and not held else b""
+                    transport.write(b"%b%bContent-Length: %d\r\n\r\n%b" % (response.head, last, size, body))
+                self._active_s = desk.now_s
+                if not self._unsent:
+                    desk.reply_bytes -= running.popleft().reply_bytes
+            elif held and not self._stalled_bytes:
+                match = held[0].match
+                exclusive = not (type(match) is Match and match.route.reads_only)
+                if running and (
+                    exclusive
+                    or self._exclusive
+                    or len(running) >= desk.capacity.pipeline
+                    or desk.reply_bytes >= desk.capacity.reply_bytes
+                ):
+                    break
+                self._exclusive = exclusive
+                running.append(held.popleft())
+                running[-1].start()
+            else:
+                if self._backlog_bytes and not held:
+                    self._set_backlog(0)
+                    transport.resume_reading()
+                if (intake.ended or intake.owes_continue) and not running and not held:
+                    self._when_answered()
+                break
+        self._advancing = False
+
+    def _when_answered(self) -> None:
+        if self._intake.owes_continue:
+            self._intake.owes_continue = False
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        elif not self._intake.cut_short:
+            self._transport.close()
+        elif self._transport.can_write_eof():
+            # Closing with unread input would reset the connection, and the client would never see its refusal.
+            with suppress(OSError):
+                self._transport.write_eof()
+
+    def _is_busy(self) -> bool:
+        is_answered = bool(self._running) and not self._stalled_bytes
+        return is_answered or len(self._intake.body) > self._desk.capacity.unchecked_body_bytes
+
+    def _drop_held(self) -> None:
+        while self._held:
+            self._held.pop().release()
+        self._set_backlog(0)
+
+    def _set_backlog(self, size: int) -> None:
+        self._desk.backlog_bytes += size - self._backlog_bytes
+        self._backlog_bytes = size

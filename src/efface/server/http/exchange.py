@@ -1,0 +1,214 @@
+"""One request's way to its response: freshness round, token, role and tenant, decoding, the service, encoding.
+
+The token is judged after the round, so a revocation that was acknowledged before the request arrived is seen. Whatever
+goes wrong, the exchange ends with a response, and never with a 500.
+"""
+
+import asyncio
+import logging
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from types import CoroutineType
+from typing import Any
+
+import msgspec
+
+from efface.api.routes import HTML, JSON, PROMETHEUS, Call
+from efface.api.service import Grant, Service
+from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.server.http.capacity import Allowance, Capacity
+from efface.server.http.pacing import Pacer
+from efface.server.http.responses import Response, failure, head
+from efface.server.http.router import Match, Router
+
+log = logging.getLogger(__name__)
+
+_encode = msgspec.json.Encoder().encode
+_OK = {
+    JSON: head(200, JSON),
+    PROMETHEUS: head(200, PROMETHEUS),
+    HTML: head(200, HTML, content_security_policy="default-src 'none'; style-src 'unsafe-inline'; sandbox"),
+}
+_NOT_FRESH = failure(503, "unavailable", "this node cannot reach a majority of the control nodes")
+_NEW_TOKEN = failure(503, "unavailable", "this node has only just learnt of the token; send the request again")
+_BROKEN = failure(503, "internal", "the node failed to answer; its log says where")
+_DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
+OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")
+_NOBODY = Grant("", "read", "")  # stands in on routes that need no token
+
+
+class Desk:
+    """What all connections and exchanges of a process share."""
+
+    def __init__(self, service: Service, router: Router, capacity: Capacity, pacer: Pacer | None = None) -> None:
+        self.service, self.router, self.capacity = service, router, capacity
+        self.pacer = pacer or Pacer(capacity.beat_s, time.sleep, ())
+        self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
+        self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
+        self.backlog_bytes = self.reply_bytes = 0
+        self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
+        self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
+        self.tasks: set[asyncio.Task[None]] = set()
+        self.now_s = 0.0  # a coarse clock
+        self.draining = False
+
+    def has_room_for_reply(self, size: int) -> bool:
+        """A reply that is larger than the whole allowance fits while no other large one waits."""
+        capacity = self.capacity
+        room = capacity.reply_bytes // 2 if size > capacity.large_reply_bytes else capacity.reply_bytes
+        return self.reply_bytes + size <= room or self.reply_bytes < min(size, room // 2)
+
+
+class Exchange(msgspec.Struct, eq=False):
+    desk: Desk
+    match: Match | Response
+    token: bytes
+    done: Callable[[], None]
+    body: bytes | bytearray | None = b""  # None: it was left unread because of the token
+    head_only: bool = False
+    response: Response | None = None
+    reply_bytes: int = 0  # its part of the desk's, until it is sent or abandoned
+    _abandoned: bool = False
+    _write: asyncio.Task[Any] | None = None
+    _allowance: Allowance | None = None
+    _reserved_bytes: int = 0
+
+    def is_permitted(self) -> bool:
+        """A first look at the token, by state that may be stale. It decides only what is spent on the request."""
+        if not isinstance(self.match, Match):
+            return False
+        try:
+            self.match.route.authorize(self.desk.service.grant(self.token), self.match.tenant)
+        except (Refused, Unavailable):
+            return False
+        return True
+
+    def reserve(self, size: int) -> bool:
+        """Claims room for a body of this size in all, until `release`."""
+        allowance = self._allowance or self._choose_allowance()
+        more = size - self._reserved_bytes
+        if more > allowance.body_bytes:
+            return False
+        allowance.body_bytes -= more
+        self._reserved_bytes = size
+        return True
+
+    def release(self) -> None:
+        if self._allowance:
+            self._allowance.body_bytes += self._reserved_bytes
+            self._reserved_bytes = 0
+
+    def abandon(self) -> None:
+        """Its client has gone."""
+        self.desk.reply_bytes -= self.reply_bytes
+        self.reply_bytes, self._abandoned = 0, True
+        if self._write:
+            self._write.cancel()
+
+    def start(self) -> None:
+        """Works out `response`, then calls `done`."""
+        match, allowance = self.match, self._allowance or self._choose_allowance()
+        allowance.requests -= 1
+        if not isinstance(match, Match):
+            self._finish(match)
+        elif match.route.roles is None:
+            self._run(True)
+        elif not match.route.fresh:
+            try:  # for the token's sake: a node that can learn of a revocation does so first
+                self.desk.service.when_fresh(lambda _: self._run(True), False)
+            except Overloaded:
+                self._run(True)
+        elif allowance.requests < 0:
+            self._finish(OVERLOADED)
+        elif self.desk.pacer.beats_left and allowance is self.desk.ordinary:
+            self.desk.pacer.held.append(self._join_round)
+        else:
+            self._join_round()
+
+    def _join_round(self) -> None:
+        try:
+            self.desk.service.when_fresh(self._run, self._allowance is self.desk.urgent)
+        except Exception as error:
+            self._finish(_response_to(error))
+
+    def _choose_allowance(self) -> Allowance:
+        urgent = type(self.match) is Match and self.match.route.urgent and self.is_permitted()
+        self._allowance = self.desk.urgent if urgent else self.desk.ordinary
+        return self._allowance
+
+    def _run(self, fresh: bool) -> None:
+        match: Match = self.match  # type: ignore[assignment]  # start() has checked, and cast() costs a call
+        route, service = match.route, self.desk.service
+        if not fresh or (self._abandoned and route.overwrites):
+            self._finish(_DROPPED if fresh else _NOT_FRESH)
+            return
+        try:
+            grant = _NOBODY if route.roles is None else route.authorize(service.grant(self.token), match.tenant)
+            if self.body is None:
+                response = _NEW_TOKEN
+            else:
+                body, self.body = self.body, b""
+                answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body)))
+                if type(answer) is CoroutineType:
+                    answer = asyncio.create_task(answer)
+                    self._write = answer if route.overwrites else None
+                    self.desk.tasks.add(answer)
+                    answer.add_done_callback(self.desk.tasks.discard)
+                if isinstance(answer, asyncio.Future):
+                    answer.add_done_callback(self._answered)
+                    return
+                response = _success(answer, route.media)
+        except Exception as error:
+            response = _response_to(error)
+        self._finish(response)
+
+    def _answered(self, answer: asyncio.Future[Any]) -> None:
+        self._write = None
+        try:
+            response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in _run
+        except asyncio.CancelledError:
+            response = _DROPPED if self._abandoned else _BROKEN
+        except Exception as error:
+            response = _response_to(error)
+        self._finish(response)
+
+    def _finish(self, response: Response) -> None:
+        desk, match = self.desk, self.match
+        if type(match) is Match and not self._abandoned:  # other responses are constants
+            size = len(response.body)
+            if (
+                size <= desk.capacity.small_reply_bytes
+                or self._allowance is desk.urgent
+                or desk.has_room_for_reply(size)
+            ):
+                self.reply_bytes = size
+                desk.reply_bytes += size
+            else:
+                response = OVERLOADED
+        self.response = None if self._abandoned else response
+        self._allowance.requests += 1  # type: ignore[union-attr]  # start() has chosen it
+        if self._reserved_bytes:
+            self.release()
+        desk.replies[match.route.name if type(match) is Match else "other", response.status] += 1
+        desk.pacer.send_soon(self.done)
+
+
+def _success(answer: Any, media: str) -> Response:
+    if type(answer) is not bytes:
+        answer = _encode(answer) if media is JSON else answer.encode()
+    return Response(200, _OK[media], answer)
+
+
+def _response_to(error: Exception) -> Response:
+    if isinstance(error, Refused):
+        return failure(error.status, error.code, error.message)
+    if isinstance(error, Overloaded):
+        return OVERLOADED
+    if isinstance(error, Unavailable):
+        return failure(503, "unavailable", str(error) or "no answer now; try again, on any node")
+    # The exception's own text may quote an id or content, which must stay out of the log.
+    frames = " < ".join(f"{f.filename}:{f.lineno}" for f in reversed(traceback.extract_tb(error.__traceback__)))
+    log.error("a request failed with %s at %s", type(error).__name__, frames)
+    return _BROKEN

@@ -1,0 +1,182 @@
+"""Turns the bytes of one connection into exchanges, holding only a bounded amount of any request.
+
+A request that cannot be read to its end (malformed, too large, or large and not permitted) becomes the last exchange.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from typing import cast
+
+import httptools
+
+from efface.api import limits
+from efface.server.http.exchange import OVERLOADED, Desk, Exchange
+from efface.server.http.responses import Response, failure
+from efface.server.http.router import Match
+
+_END_OF_HEAD = b"\r\n\r\n"
+_KNOWN_HEADS = 1 << 15
+_KNOWN_HEAD_BYTES = 1024
+_HEAD_TOO_LARGE = failure(431, "too_large", f"the URL and headers are larger than {limits.HEAD_BYTES} bytes")
+_BAD_ENCODING = failure(415, "unsupported_encoding", "the body must be sent uncompressed")
+
+
+class _NoMoreRequests(Exception):
+    """Raised in a callback to stop the parser."""
+
+
+class Intake:
+    def __init__(self, desk: Desk, arrived: deque[Exchange], done: Callable[[], None]) -> None:
+        self._desk, self._arrived, self._done = desk, arrived, done
+        self.began_s: float | None = None  # None between requests
+        self.body = bytearray()
+        self.owes_continue = False
+        self.ended = False  # no further request is read
+        self.cut_short = False  # ended inside a request, so the client may still be sending
+        self._url = bytearray()
+        self._headers: dict[bytes, bytes] = {}
+        # The parser calls these two directly, which costs no Python frame.
+        self.on_url, self.on_header = self._url.extend, self._headers.__setitem__
+        self._parser = httptools.HttpRequestParser(self)
+        self._arriving: Exchange | None = None
+        self._chunked = self._keep_alive = False
+        self._unparsed_bytes = 0
+        self._new_head = b""
+
+    def feed(self, data: bytes) -> None:
+        if self.ended:
+            return
+        at, size = 0, len(data)
+        # A client's searches repeat the same head byte for byte, so the parser's verdict on it is reused.
+        while self.began_s is None and (end := data.find(_END_OF_HEAD, at, at + _KNOWN_HEAD_BYTES)) >= 0:
+            head = data[at:end]
+            if not (known := self._desk.known_heads.get(head)):
+                self._new_head = head
+                break
+            match, token, body_bytes = known
+            stop = end + 4 + body_bytes
+            if stop > size:
+                break
+            self._arrived.append(Exchange(self._desk, match, token, self._done, body=data[end + 4 : stop]))
+            if stop == size:
+                return
+            at = stop
+        self._unparsed_bytes += size - at
+        try:
+            self._parse(memoryview(data)[at:])
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            self.refuse(failure(400, "invalid_http", f"this is not valid HTTP/1.1: {error}"))
+        self._new_head = b""
+        if self._unparsed_bytes > limits.HEAD_BYTES:
+            self.refuse(_HEAD_TOO_LARGE)
+
+    def refuse(self, response: Response) -> None:
+        if not self.ended:
+            self.end_with(Exchange(self._desk, response, b"", self._done))
+
+    def end_with(self, exchange: Exchange) -> None:
+        self.end()
+        self.cut_short = True
+        self._arrived.append(exchange)
+
+    def end(self) -> None:
+        if self._arriving:
+            self._arriving.release()
+        self.ended, self.owes_continue, self.cut_short = True, False, False
+        self._arriving = self.began_s = None
+        self.body = bytearray()
+
+    def close(self) -> None:
+        """Breaks the reference cycles, so that the memory is freed without waiting for the collector."""
+        self.end()
+        del self._parser, self._done
+
+    def _parse(self, data: memoryview) -> None:
+        while True:
+            try:
+                self._parser.feed_data(data)
+                return
+            except httptools.HttpParserUpgrade as upgrade:
+                data = data[upgrade.args[0] :]
+            # Java's client offers HTTP/2 by default, and the parser then skips the body. Decline by parsing the head
+            # again without the offer.
+            lines = [b"%b %b HTTP/1.1" % (self._parser.get_method(), bytes(self._url))]
+            lines += [b"%b: %b" % header for header in self._headers.items() if header[0].lower() != b"upgrade"]
+            self._parser = httptools.HttpRequestParser(self)
+            self._parser.feed_data(b"\r\n".join(lines) + _END_OF_HEAD)
+
+    # The parser's callbacks
+
+    def on_message_begin(self) -> None:
+        if self.ended:
+            raise _NoMoreRequests
+        self.began_s = self._desk.now_s
+        self._url.clear()
+        self._headers.clear()
+
+    def on_headers_complete(self) -> None:
+        head, self._new_head = self._new_head, b""
+        if self._head_bytes() > limits.HEAD_BYTES:
+            self.refuse(_HEAD_TOO_LARGE)
+            raise _NoMoreRequests
+        self._unparsed_bytes = 0
+        parser = self._parser
+        if parser.should_upgrade():
+            return
+        headers = {name.lower(): value for name, value in self._headers.items()}
+        credentials = headers.get(b"authorization", b"")
+        token = credentials[7:].strip() if credentials[:7].lower() == b"bearer " else b""
+        method = parser.get_method()
+        match = self._desk.router.find(method, bytes(self._url))
+        if headers.get(b"content-encoding", b"identity") != b"identity":
+            match = _BAD_ENCODING
+        self._arriving = Exchange(self._desk, match, token, self._done, head_only=method == b"HEAD")
+        self._keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
+        self._chunked = b"transfer-encoding" in headers
+        self.owes_continue = b"expect" in headers
+        size = int(headers.get(b"content-length", 0))
+        if size > self._desk.capacity.unchecked_body_bytes:
+            self._admit(self._arriving, size)
+        elif head.startswith(b"POST ") and self._keep_alive and not self._chunked and not self.owes_continue:
+            self._remember(head, match, token, size)
+
+    def on_body(self, part: bytes) -> None:
+        self._unparsed_bytes = 0
+        if self._chunked and (size := len(self.body) + len(part)) > self._desk.capacity.unchecked_body_bytes:
+            self._admit(cast(Exchange, self._arriving), size)
+        self.body += part
+
+    def on_message_complete(self) -> None:
+        if exchange := self._arriving:
+            exchange.body, self.body = self.body, bytearray()
+            self._arriving = self.began_s = None
+            self._url.clear()
+            self.owes_continue = False
+            self.ended = not self._keep_alive or self._desk.draining
+            self._arrived.append(exchange)
+
+    def _head_bytes(self) -> int:
+        return len(self._url) + sum(len(name) + len(value) + 4 for name, value in self._headers.items())
+
+    def _remember(self, head: bytes, match: Match | Response, token: bytes, body_bytes: int) -> None:
+        # The URL of a POST names no person or record. A bare line feed might have ended the head earlier.
+        if isinstance(match, Match) and not match.query and head.count(b"\n") == head.count(b"\r\n"):
+            known = self._desk.known_heads
+            if len(known) >= _KNOWN_HEADS:
+                known.clear()
+            known[head] = match, token, body_bytes
+
+    def _admit(self, exchange: Exchange, size: int) -> None:
+        """Makes room for a large body, or answers without reading it."""
+        match = exchange.match
+        if not isinstance(match, Match):
+            self.refuse(match)
+        elif size > match.route.body_bytes:
+            self.refuse(failure(413, "too_large", f"the body is larger than {match.route.body_bytes} bytes"))
+        elif not exchange.is_permitted():
+            exchange.body = None
+            self.end_with(exchange)
+        elif not exchange.reserve(size):
+            self.refuse(OVERLOADED)
+        if self.ended:
+            raise _NoMoreRequests

@@ -1,0 +1,130 @@
+"""From a request's method and URL to its route, and from its bytes to a typed request.
+
+Paths are split before they are unescaped and are never normalised, so an id may hold `/` or be `..`.
+"""
+
+import re
+from collections.abc import Mapping
+from typing import Any
+from urllib.parse import unquote_to_bytes
+
+import httptools
+import msgspec
+
+from efface.api import limits
+from efface.api.routes import ROUTES, Route
+from efface.base.errors import Refused
+from efface.server.http.responses import Response, failure
+
+_BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
+_PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
+_MESSAGE_CHARS = 500  # msgspec quotes an unknown field's name, which may be huge
+
+
+class Match(msgspec.Struct, frozen=True, gc=False):
+    route: Route
+    tenant: str
+    id: str
+    query: bytes
+    decoder: msgspec.json.Decoder[Any] | None
+
+    def decode(self, body: bytes | bytearray) -> Any:
+        """The route's request: its body or its query. Raises Refused."""
+        try:
+            if self.route.query:
+                return msgspec.convert(_parameters(self.query), self.route.query, strict=False)
+            if self.query:
+                raise Refused(400, "invalid_request", "this call takes no query parameters")
+            if len(body) > limits.BODY_BRACKETS:
+                _check_density(body)
+            return self.decoder and self.decoder.decode(body or b"{}")
+        except msgspec.ValidationError as error:
+            raise Refused(400, "invalid_request", str(error)[:_MESSAGE_CHARS]) from None
+        except msgspec.DecodeError as error:
+            raise Refused(400, "invalid_json", f"the body is not valid JSON: {error}") from None
+        except UnicodeDecodeError:
+            raise Refused(400, "invalid_json", "the body is not UTF-8") from None
+        except RecursionError:
+            raise Refused(400, "invalid_json", "the body is nested too deeply") from None
+
+
+class Router:
+    def __init__(self, pages: Mapping[str, Response]) -> None:
+        self._pages = {path.encode(): page for path, page in pages.items()}
+        self._decoders = {route: route.body and msgspec.json.Decoder(route.body) for route in ROUTES}
+        self._routes: dict[tuple[bytes, ...], dict[bytes, Route]] = {}
+        for route in ROUTES:
+            shape = tuple(re.sub(rb"\{\w+\}", b"{}", route.path.encode()).split(b"/"))
+            self._routes.setdefault(shape, {})[route.method.encode()] = route
+        self._before_ids = {shape[:at] for shape in self._routes for at, part in enumerate(shape) if part == b"{}"}
+
+    def find(self, method: bytes, url: bytes) -> Match | Response:
+        """The route to run, or else the response: a fixed page or a refusal."""
+        try:
+            return self._find(b"GET" if method == b"HEAD" else method, url)
+        except Refused as refusal:
+            return failure(refusal.status, refusal.code, refusal.message)
+
+    def _find(self, method: bytes, url: bytes) -> Match | Response:
+        try:
+            parts = httptools.parse_url(url)
+        except httptools.HttpParserInvalidURLError:
+            raise Refused(400, "invalid_url", "the URL cannot be parsed") from None
+        if parts.fragment is not None:
+            raise Refused(400, "invalid_url", "a `#` in a URL must be percent-encoded")
+        path = parts.path or b"/"
+        if path in self._pages:
+            return self._pages[path] if method == b"GET" else _wrong_method([b"GET"])
+        shape: tuple[bytes, ...] = ()
+        ids = []
+        for part in path.split(b"/", _PATH_PARTS):
+            if shape in self._before_ids:
+                ids.append(part)
+                part = b"{}"
+            shape += (part,)
+        if not (methods := self._routes.get(shape)):
+            raise Refused(404, "no_such_path", "no endpoint has this path; /openapi.json lists them")
+        if not (route := methods.get(method)):
+            return _wrong_method(list(methods))
+        tenant = _id("tenant", ids.pop(0)) if "{tenant}" in route.path else ""
+        return Match(route, tenant, _id("id", ids[0]) if ids else "", parts.query or b"", self._decoders[route])
+
+
+def _check_density(body: bytes | bytearray) -> None:
+    if body.count(b",") > limits.BODY_COMMAS or body.count(b"[") + body.count(b"{") > limits.BODY_BRACKETS:
+        excess = f"more than {limits.BODY_COMMAS} commas or {limits.BODY_BRACKETS} opening brackets"
+        raise Refused(413, "too_large", f"the body has {excess}; send smaller batches")
+
+
+def _wrong_method(allowed: list[bytes]) -> Response:
+    names = b", ".join(allowed + [b"HEAD"] * (b"GET" in allowed)).decode()
+    return failure(405, "wrong_method", f"this path takes {names}", allow=names)
+
+
+def _id(name: str, escaped: bytes) -> str:
+    text = _unescape(escaped)
+    if not 0 < len(text.encode()) <= limits.ID_BYTES:
+        raise Refused(400, "invalid_request", f"the {name} in the path must be 1 to {limits.ID_BYTES} bytes")
+    return text
+
+
+def _parameters(query: bytes) -> dict[str, str]:
+    """A parameter with an empty value counts as absent, as it does in a form."""
+    parameters: dict[str, str] = {}
+    for pair in query.replace(b"+", b" ").split(b"&"):
+        escaped_name, _, value = pair.partition(b"=")
+        if value:
+            name = _unescape(escaped_name)
+            if name in parameters:
+                raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` is given twice")
+            parameters[name] = _unescape(value)
+    return parameters
+
+
+def _unescape(escaped: bytes) -> str:
+    if _BAD_ESCAPE.search(escaped):
+        raise Refused(400, "invalid_url", "a `%` in the URL is not followed by two hex digits")
+    try:
+        return unquote_to_bytes(escaped).decode()
+    except UnicodeDecodeError:
+        raise Refused(400, "invalid_url", "the URL is not percent-encoded UTF-8") from None

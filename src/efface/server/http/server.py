@@ -1,0 +1,85 @@
+"""The public HTTP server of one serving process. A node's processes all listen on one port."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Mapping
+
+import msgspec
+
+from efface.api.routes import JSON
+from efface.api.service import Service
+from efface.server.http import openapi
+from efface.server.http.capacity import Capacity
+from efface.server.http.connection import Connection
+from efface.server.http.exchange import Desk
+from efface.server.http.pacing import Pacer, Rest
+from efface.server.http.responses import Response, head
+from efface.server.http.router import Router
+
+_BACKLOG = 4096
+_DRAIN_POLL_S = 0.02
+
+
+class Server:
+    def __init__(self, listener: asyncio.Server, desk: Desk, connections: dict[Connection, None]) -> None:
+        self._listener, self._desk, self._connections = listener, desk, connections
+        self._watcher = asyncio.create_task(self._watch())
+        self.port: int = listener.sockets[0].getsockname()[1]
+
+    def reply_counts(self) -> dict[tuple[str, int], int]:
+        """How many replies this process has given, by route name and status."""
+        return dict(self._desk.replies)
+
+    async def drain(self) -> None:
+        """Takes no new request, answers those that have begun, and cuts off what is left after `drain_s`."""
+        self._listener.close()
+        self._desk.draining = True
+        for connection in list(self._connections):
+            connection.finish()
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._desk.capacity.drain_s
+        while (self._connections or self._desk.tasks) and loop.time() < deadline:
+            await asyncio.sleep(_DRAIN_POLL_S)
+        for connection in list(self._connections):
+            connection.abort()
+        tasks = [self._watcher, *self._desk.tasks]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    async def _watch(self) -> None:
+        tick_s = self._desk.capacity.tick_s
+        while True:
+            await asyncio.sleep(tick_s)
+            # Counting ticks, not reading the clock: time that this process spent frozen is not the clients' fault.
+            self._desk.now_s += tick_s
+            for connection in list(self._connections):
+                connection.check_patience()
+
+
+async def serve(
+    service: Service,
+    host: str,
+    port: int,
+    tls: ssl.SSLContext | None,
+    pages: Mapping[str, Response] | None = None,
+    capacity: Capacity | None = None,
+    rest: Rest = time.sleep,
+) -> Server:
+    """Starts listening. `pages` are fixed responses, by path, that need no token."""
+    capacity = capacity or Capacity()
+    description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
+    router = Router({"/openapi.json": description, **(pages or {})})
+    connections: dict[Connection, None] = {}
+    desk = Desk(service, router, capacity, Pacer(capacity.beat_s, rest, connections))
+    listener = await asyncio.get_running_loop().create_server(
+        lambda: Connection(desk, connections),
+        host,
+        port,
+        backlog=_BACKLOG,
+        reuse_port=True,
+        ssl=tls,
+        ssl_handshake_timeout=capacity.request_s if tls else None,
+    )
+    return Server(listener, desk, connections)

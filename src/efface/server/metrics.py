@@ -1,0 +1,86 @@
+"""A node's metrics as Prometheus text. Each process keeps its own, and they are combined when asked for."""
+
+from collections.abc import Iterable
+
+from efface.base.environment import Environment
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt_all
+from efface.cluster.control.calls import Stats
+
+STATS_S = 2.0
+
+HELP = {
+    "efface_node_cpu_seconds_total": "CPU time of all the node's processes, etcd included.",
+    "efface_memory_bytes": "Resident memory of the node, with shared memory counted once.",
+    "efface_disk_bytes": "Size of the node's data folder.",
+    "efface_tls_expiry_timestamp_seconds": "When the node's TLS certificate expires. etcd needs it even with tls off.",
+    "efface_processes_silent": "Processes of this node that did not report their metrics.",
+    "efface_http_replies_total": "Replies, by operation and status.",
+    "efface_log_position": "How much of the control log the node has.",
+    "efface_gate_lag_entries": "Entries that a round has learnt of and a store process has yet to apply.",
+    "efface_gate_waits_total": "Searches that waited for a replica to apply a tombstone.",
+    "efface_omitted_shards_total": "Shards whose candidates a search left out, because the gate could not decide.",
+    "efface_freshness_rounds_total": "Freshness rounds.",
+    "efface_freshness_failures_total": "Freshness rounds that reached no majority.",
+    "efface_cache_hits_total": "Searches answered from the result cache.",
+    "efface_records": "Living records on this node's replicas.",
+    "efface_chunks": "Living chunks on this node's replicas.",
+    "efface_artifacts": "Living artifacts on this node's replicas.",
+    "efface_lineage_bytes": "Record numbers, subject digests, their indexes, artifacts' sources, and stand-ins.",
+    "efface_primaries": "Shards that this node leads.",
+    "efface_failovers_total": "Attempts to take over from a silent primary.",
+    "efface_items_levelled_total": "Items sent to or dropped from other replicas to bring them level.",
+    "efface_records_moved_total": "Records that the shards led by this node have handed to other shards.",
+    "efface_disk_errors_total": "Failed reads, writes and syncs.",
+    "efface_corruption_total": "Times that a checksum failed.",
+    "efface_jobs_waiting": "Jobs of the shards that this node leads.",
+    "efface_oldest_job_seconds": "How long the oldest job has waited under its present primary.",
+    "efface_summaries_invalidated_total": "Built artifacts with a recipe that an erasure took.",
+    "efface_summaries_rebuilt_total": "Artifacts rebuilt after an erasure.",
+    "efface_purge_bytes_written_total": "Bytes written by purges.",
+    "efface_purge_bytes_erased_total": "Stored bytes of the items that purges buried.",
+    "efface_verified_bytes_total": "Bytes read by verification and the audit.",
+    "efface_leftovers_found_total": "What verification or the audit found that should not be there, by kind.",
+    "efface_audited_slices_total": "Slices that the audit has reread.",
+    "efface_audit_passes_total": "Audits of all of a store process's replicas.",
+    "efface_probe_asks_total": "Times that the probe has asked this node for canaries.",
+    "efface_probe_living_total": "Living canaries that the probe found, as it should.",
+    "efface_probe_leaks_total": "Erased canaries that the probe found. Must be 0.",
+    "efface_erasures_total": "Erasures in the cluster.",
+    "efface_erasures_open": "Erasures in the cluster that are not complete.",
+    "efface_erasures_at_risk": "Erasures that have used a quarter of their 24 hours.",
+    "efface_oldest_open_erasure_seconds": "Age of the oldest erasure that is not complete.",
+    "efface_snapshots_failed_total": "Snapshots that failed while this node kept the archive.",
+    "efface_snapshot_age_seconds": "Age of the newest snapshot. With none, the cluster's, or 0 if none is scheduled.",
+    "efface_snapshot_errands_failed_total": "Steps that a node could not do in the snapshot stores, and this one took.",
+    "efface_snapshot_items_saved_total": "Items that this node wrote to snapshots.",
+    "efface_snapshot_items_loaded_total": "Items that this node's replicas took from a snapshot.",
+    "efface_cluster_healthy": "1 if every shard has all its replicas in sync.",
+}
+_HIGHEST = {
+    "efface_tls_expiry_timestamp_seconds",
+    "efface_gate_lag_entries",
+    "efface_oldest_job_seconds",
+}  # the rest are summed
+
+
+async def collect(env: Environment) -> list[dict[str, float]]:
+    me, settings = env.node, env.settings
+    processes = [Address(me, "log"), Address(me, "steward")]
+    processes += [Address(me, "store", slot) for slot in range(settings.stores)]
+    processes += [Address(me, "serve", slot) for slot in range(settings.workers)]
+    reports = await attempt_all(env.net.call(process, Stats(), STATS_S) for process in processes)
+    return [*filter(None, reports), {"efface_processes_silent": reports.count(None)}]
+
+
+def render(reports: Iterable[dict[str, float]]) -> str:
+    families: dict[str, dict[str, float]] = {name: {} for name in HELP}
+    for report in reports:
+        for series, value in report.items():
+            values = families[series.partition("{")[0]]
+            values[series] = max(values.get(series, 0), value) if series in _HIGHEST else values.get(series, 0) + value
+    lines = []
+    for name, values in families.items():
+        lines += [f"# HELP {name} {HELP[name]}", f"# TYPE {name} {'counter' if name.endswith('_total') else 'gauge'}"]
+        lines += [f"{series} {value:.15g}" for series, value in sorted(values.items()) or [(name, 0)]]
+    return "\n".join(lines) + "\n"

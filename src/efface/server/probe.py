@@ -1,0 +1,88 @@
+"""A probe that keeps asking its node for erased canaries, through the same calls as a client.
+
+One node writes a new canary now and then, and erases the older ones. Every node counts the living ones that it finds,
+which shows that it could see a leak, and the erased ones, which must be none.
+"""
+
+import asyncio
+import contextlib
+import logging
+from typing import NoReturn
+
+import msgspec
+
+from efface.api import limits
+from efface.api import schemas as s
+from efface.base.errors import Refused, Unavailable
+from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
+from efface.server.service import NodeService
+
+log = logging.getLogger(__name__)
+
+TENANT = "canaries".ljust(limits.ID_BYTES + 1, ".")  # too long for any client to name
+WORD = "canary"
+VECTOR = [1.0]
+ASK_S = 15.0
+ASKS_A_CANARY = 40
+
+
+class Probe:
+    def __init__(self, service: NodeService) -> None:
+        self._service, self._env = service, service.env
+        self._tenant = service.tenant_key(TENANT)
+        self._seen: list[str] = []
+
+    async def run(self) -> NoReturn:
+        asks = ASKS_A_CANARY - 8  # the first canary comes two minutes after a start
+        while True:
+            await asyncio.sleep(ASK_S)
+            living = await attempt(self.ask())
+            asks += 1
+            if living is not None and asks >= ASKS_A_CANARY and self._service.state.keepers[:1] == (self._env.node,):
+                asks = 0
+                await attempt(self.replace(living))
+
+    async def replace(self, living: list[str]) -> None:
+        service = self._service
+        name = f"{WORD}{service.state.position}"
+        await service.write_records(TENANT, s.WriteRecords([s.Record(name, [name], [s.Chunk(WORD, VECTOR)], [name])]))
+        if living:
+            digests = b"".join(service.digests.of(self._tenant, "subject", name) for name in living)
+            sealed_name = service.sealer.seal_name(TENANT)
+            await service.decide(c.Erase(self._tenant, sealed_name, digests, bytes(len(living)), None, c.BY_PROBE))
+            await self.ask()
+
+    async def ask(self) -> list[str]:
+        """Returns the canaries that are rightly found."""
+        service, metrics = self._service, self._env.metrics
+        if service.living(self._tenant) is None:
+            return []
+        fresh: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        service.when_fresh(lambda ok: None if fresh.done() else fresh.set_result(ok))
+        if not await fresh:
+            raise Unavailable("the freshness round failed")
+        position = service.state.position
+        found = await self._read()
+        subjects = {service.digests.of(self._tenant, "subject", name): name for name in found}
+        leaked = {subjects[digest] for digest in service.tombstones.among(list(subjects), position)}
+        if leaked:
+            log.critical("the probe has read an erased canary")
+        metrics["efface_probe_asks_total"] += 1
+        metrics["efface_probe_living_total"] += len(found) - len(leaked)
+        metrics["efface_probe_leaks_total"] += len(leaked)
+        return [name for name in found if name not in leaked]
+
+    async def _read(self) -> list[str]:
+        """Every canary that any kind of read shows, the ones seen last time being asked for by id."""
+        service, found = self._service, []
+        for request in s.Search(text=WORD, k=100), s.Search(VECTOR, k=100):
+            reply = service.search(TENANT, request)
+            hits = msgspec.json.decode(reply if isinstance(reply, bytes) else await reply, type=s.Hits).hits
+            found += [hit.record for hit in hits if hit.record]
+        found += [each.text for each in (await service.suggest(TENANT, s.Suggest(WORD, 100))).suggestions]
+        for name in self._seen:
+            with contextlib.suppress(Refused):
+                found.append((await service.get_record(TENANT, name)).id)
+        self._seen = list(dict.fromkeys([*self._seen, *found]))[-8:]
+        return list(dict.fromkeys(found))

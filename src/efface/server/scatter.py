@@ -1,0 +1,137 @@
+"""Searching the shards that this node cannot answer for: one call for each node, and another replica when one is slow.
+
+Each shard counts once in the result, however many replicas answer. Every call carries the caller's position, so the
+callee's gate is at least as fresh. It runs on callbacks, since a Task for each call would cost more than the search.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+
+from efface.base.net.rpc import ANY, Address, Call
+from efface.engine.index.query import Gathered, Query
+from efface.server.front import Front
+from efface.shard.routing import HEDGE_S
+
+GATHER_S = 2.0
+HELD_BYTES = 128 << 20
+
+
+class Share(Struct, array_like=True):
+    """What one node found in those of the shards that it may answer for."""
+
+    shards: list[int]
+    found: Gathered | None = None
+    hits: bytes = b""  # in place of `found`, if these are all of the tenant's shards: the finished JSON array
+    flipped_at: int = 0  # in place of all else: records moved at this position, which the caller had not reached
+
+    def size(self) -> int:
+        if self.found is None:
+            return len(self.hits)
+        matches = sum([sum(map(len, each.hits)) for each in self.found.matches])
+        return matches + sum([len(hit) for _, hit in self.found.nearest])
+
+
+class Holding:
+    """The bytes of the shares that all of a process's scatters hold while they wait for the rest."""
+
+    def __init__(self) -> None:
+        self.size = 0
+
+    def is_full(self, own: int = 0) -> bool:
+        """Only others' shares count, so that a search which is alone always finishes."""
+        return self.size - own > HELD_BYTES
+
+
+class Gather(Call[Share]):
+    position: int
+    tenant: bytes
+    shards: list[int]
+    query: Query
+    whole: bool  # the tenant has no other shards
+
+
+class Scatter:
+    def __init__(
+        self,
+        front: Front,
+        tenant: bytes,
+        shards: Sequence[int],
+        query: Query,
+        own: Share,
+        holding: Holding,
+        done: Callable[[list[Share] | None], object],
+    ) -> None:
+        """Calls `done` once, when every shard has been answered for or has no replica left to ask.
+
+        `done` gets the shares, `own` first, or None if there was no room for them.
+        """
+        self._front, self._tenant, self._query, self._done = front, tenant, query, done
+        self._whole_count = 0 if own.shards else len(shards)
+        self._holding, self._held_bytes = holding, 0
+        self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
+        self._open: dict[asyncio.Future[Share], tuple[str, list[int]]] = {}
+        self._shares: list[Share] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._hold(own)
+        self._ask(shards)
+
+    def _hold(self, share: Share) -> None:
+        self._shares.append(share)
+        self._held_bytes += (size := share.size())
+        self._holding.size += size
+
+    def _ask(self, shards: Sequence[int]) -> None:
+        groups: dict[str, list[int]] = {}
+        for shard in shards:
+            if untried := self._untried.get(shard):
+                node = next((node for node in untried if node in groups), untried[0])
+                untried.remove(node)
+                groups.setdefault(node, []).append(shard)
+        net, position = self._front.env.net, self._front.state.position
+        for node, group in groups.items():
+            call = Gather(position, self._tenant, group, self._query, len(group) == self._whole_count)
+            reply = asyncio.ensure_future(net.call(Address(node, "serve", ANY), call, GATHER_S))
+            reply.add_done_callback(self._answered)
+            self._open[reply] = node, group
+        if not self._untried or not self._open:
+            self._finish(self._shares)
+        elif groups and not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._hedge)
+
+    def _hedge(self) -> None:
+        self._timer = None
+        for node, _ in self._open.values():
+            self._front.readers.shun(node)
+        self._ask(list(self._untried))
+
+    def _answered(self, reply: asyncio.Future[Share]) -> None:
+        share = None if reply.cancelled() or reply.exception() else reply.result()
+        if reply not in self._open:
+            return
+        node, group = self._open.pop(reply)
+        if share is None:
+            self._front.readers.shun(node)
+        elif share.flipped_at:
+            self._shares.append(share)
+            self._untried.clear()
+        elif all(shard in self._untried for shard in share.shards):
+            self._hold(share)
+            for shard in share.shards:
+                del self._untried[shard]
+            if self._untried and self._holding.is_full(self._held_bytes):
+                self._finish(None)
+                return
+        else:  # a hedge has answered for some of them, and their hits cannot be told from the rest
+            for shard in self._untried.keys() & share.shards:
+                self._untried[shard].insert(0, node)
+        self._ask(group)
+
+    def _finish(self, shares: list[Share] | None) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._open.clear()
+        self._holding.size -= self._held_bytes
+        self._shares = []  # a call that is still open keeps this object alive
+        self._done(shares)

@@ -1,0 +1,259 @@
+"""Search. Shards that are here and open are searched in shared memory, and the rest on other nodes.
+
+The searches of one turn of the loop go through each stage together: all pass the gate, then all enter the index in one
+call, then all are answered. The code and data of a stage so stay in the processor's caches.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from efface.api import schemas as s
+from efface.server.vectors import unit
+from efface.base.errors import Overloaded, Unavailable
+from efface.cluster.control import commands as c
+from efface.cluster.control.model import Tenant
+from efface.engine.index.query import Gathered, Query
+from efface.engine.index.reader import IndexReader, merge
+from efface.erasure.calls import VerifyCache
+from efface.gate.gate import Gate, Verdict
+from efface.placement.load import CountSearches, SliceId
+from efface.server.cache import Entry, ResultCache
+from efface.server.front import Front
+from efface.server.scatter import Gather, Holding, Scatter, Share
+
+LAG_POLL_S = 0.001
+LAG_POLLS = 25  # then another replica is asked
+GATHER_LAG_POLLS = 250
+MOVE_POLLS = 4000
+TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the HTTP layer has sent or refused these
+
+_REPLY = b'{"hits":%b,"partial":false,"cached":false}'
+_PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
+_CACHED = b'{"hits":%b,"partial":false,"cached":true}'
+_NOTHING = _REPLY % b"[]"
+_NO_ROOM = "the searches that wait for other nodes hold too many hits"
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class _Search(msgspec.Struct, gc=False):
+    key: bytes
+    tenant: Tenant
+    query: Query
+    reply: asyncio.Future[bytes]
+    polls: int = 0
+    awaited: int = 0  # the position of a move of the tenant's records that another node has told of
+    # As they were when it passed the gate:
+    shards: tuple[int, ...] = ()
+    opened: int = 0
+    erased_at: int = 0
+    flipped_at: int = 0
+    # If the cache wants its result:
+    asked: bytes = b""
+    writes: int = 0
+
+
+class Searcher:
+    def __init__(self, front: Front, index: IndexReader) -> None:
+        self._front, self._index, self._env, self._state = front, index, front.env, front.state
+        self._gate, self._metrics, self._loop = Gate(front.mirror), front.env.metrics, asyncio.get_running_loop()
+        self._passed: list[_Search] = []
+        self._lagging: list[_Search] = []
+        self._holding = Holding()
+        self._searches: defaultdict[SliceId, int] = defaultdict(int)
+        self.cache = ResultCache(self._writes, self._loop.time)
+        front.mirror.on_command.append(self._on_command)
+        self._env.net.handle(Gather, self._gather)
+        self._env.net.handle(CountSearches, self._count_searches)
+        self._env.net.handle(VerifyCache, self._verify_cache)
+
+    def search(self, tenant: str, request: s.Search) -> bytes | asyncio.Future[bytes]:
+        front = self._front
+        key = front.tenant_key(tenant)
+        known = front.living(key)
+        vector = None if request.vector is None else unit(request.vector, known.dim if known else None)
+        if known is None:
+            return _NOTHING
+        query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        if narrowing := request.filter:
+            query.subject = front.digests.of(key, "subject", narrowing.subject) if narrowing.subject else None
+            query.meta = narrowing.meta
+        search = _Search(key, known, query, self._loop.create_future())
+        return self._begin(search) or search.reply
+
+    def _begin(self, search: _Search) -> bytes | None:
+        """The reply, if it is known at once."""
+        tenant = search.tenant
+        if tenant.gone:
+            return _NOTHING
+        search.shards, search.erased_at, search.flipped_at = tenant.shards, tenant.erased_at, tenant.flipped_at
+        if search.awaited > search.flipped_at:
+            if search.polls > MOVE_POLLS:
+                raise Unavailable("this node lags the control log")
+            self._front.mirror.chase(search.awaited)
+            self._retry_soon(search)
+        elif opened := self._gate.opened(tenant, tenant.shards):
+            asked = _encode(search.query)
+            if hits := self.cache.get(search.key, tenant, asked, opened):
+                self._metrics["efface_cache_hits_total"] += 1
+                return _CACHED % hits
+            if self.cache.has_appetite():
+                search.asked, search.writes = asked, self._writes(search.key, tenant)
+            search.opened = opened
+            if not self._passed:
+                self._loop.call_soon(self._search_passed)
+            self._passed.append(search)
+        elif search.polls < LAG_POLLS and self._lags(tenant, tenant.shards):
+            self._metrics["efface_gate_waits_total"] += not search.polls
+            self._retry_soon(search)
+        else:
+            self._search_widely(search)
+        return None
+
+    def _lags(self, tenant: Tenant, shards: Sequence[int]) -> bool:
+        return any(self._gate.check(tenant, shard) is Verdict.LAGGING for shard in shards)
+
+    def _writes(self, key: bytes, tenant: Tenant) -> int:
+        return sum([self._index.generation(shard, key) for shard in tenant.shards])
+
+    def _retry_soon(self, search: _Search) -> None:
+        search.polls += 1
+        if not self._lagging:
+            self._loop.call_later(LAG_POLL_S, self._retry_lagging)
+        self._lagging.append(search)
+
+    def _retry_lagging(self) -> None:
+        searches, self._lagging = self._lagging, []
+        made = 0
+        for search in searches:
+            if made < TURN_BYTES:
+                made += _settle(search, self._begin)
+            else:
+                self._retry_soon(search)
+
+    def _search_passed(self) -> None:
+        searches, self._passed = self._passed, []
+        found = self._index.search_plain([(search.shards, search.key, search.query) for search in searches])
+        made = 0
+        for search, hits in zip(searches, found, strict=True):
+            if hits or made < TURN_BYTES:
+                made += _settle(search, self._conclude, hits)
+            else:
+                self._retry_soon(search)
+
+    def _conclude(self, search: _Search, hits: bytes) -> bytes | None:
+        tenant, is_partial = search.tenant, False
+        if tenant.flipped_at != search.flipped_at:
+            return self._begin(search)
+        if not hits:
+            hits, is_partial = self._index.search([(shard, search.key) for shard in search.shards], search.query)
+        if is_partial or not self._gate.stayed(search.shards, search.opened):
+            self._search_widely(search)
+            return None
+        for shard in search.shards:
+            self._searches[shard, search.key] += 1
+        if search.asked and search.erased_at == tenant.erased_at:
+            entry = Entry(search.erased_at, search.opened, search.writes, self._loop.time(), hits)
+            self.cache.put(search.key, search.asked, entry)
+        return _REPLY % hits
+
+    def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
+        counted, self._searches = self._searches, defaultdict(int)
+        return list(counted.items())
+
+    # Shards on several nodes
+
+    def _search_widely(self, search: _Search) -> None:
+        if self._holding.is_full():
+            raise Overloaded(_NO_ROOM)
+        own = self._share(search.key, search.tenant, search.shards, search.query, whole=False)
+        elsewhere = [shard for shard in search.shards if shard not in own.shards]
+        done = partial(_settle, search, self._merge)
+        Scatter(self._front, search.key, elsewhere, search.query, own, self._holding, done)
+
+    def _merge(self, search: _Search, shares: list[Share] | None) -> bytes | None:
+        if shares is None:
+            raise Overloaded(_NO_ROOM)
+        search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
+        if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
+            return self._begin(search)
+        omitted = len(search.shards) - sum([len(share.shards) for share in shares])
+        self._metrics["efface_omitted_shards_total"] += omitted
+        if omitted == len(search.shards):
+            raise Unavailable("no replica of this tenant may answer now")
+        hits = shares[-1].hits or merge([share.found for share in shares if share.found], search.query)[0]
+        return (_PARTIAL if omitted else _REPLY) % hits
+
+    def _share(self, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool) -> Share:
+        here = [shard for shard in shards if self._gate.check(tenant, shard) is Verdict.OPEN]
+        if not (opened := self._gate.opened(tenant, here)):
+            return Share([])
+        slices = [(shard, key) for shard in here]
+        for name in slices:
+            self._searches[name] += 1
+        if whole and len(here) == len(shards):
+            hits, is_partial = self._index.search(slices, query)
+            share = Share(here, hits=hits)
+        else:
+            found = self._index.gather(slices, query)
+            share, is_partial = Share(here, found), found.partial
+        return share if self._gate.stayed(here, opened) and not is_partial else Share([])
+
+    def _gather(self, call: Gather) -> Share | Coroutine[Any, Any, Share]:
+        needed = max(call.position, *map(self._env.board.flipped, call.shards))
+        if self._state.position < needed or self._lags(self._state.tenants[call.tenant], call.shards):
+            return self._gather_later(call, needed)
+        return self._gather_now(call)
+
+    async def _gather_later(self, call: Gather, position: int) -> Share:
+        await self._front.mirror.reach(position)
+        for polls in range(GATHER_LAG_POLLS):
+            if not self._lags(self._state.tenants[call.tenant], call.shards):
+                break
+            self._metrics["efface_gate_waits_total"] += not polls
+            await asyncio.sleep(LAG_POLL_S)
+        return self._gather_now(call)
+
+    def _gather_now(self, call: Gather) -> Share:
+        tenant = self._state.tenants[call.tenant]
+        if tenant.gone:
+            return Share(call.shards, Gathered([], [], False))
+        if tenant.flipped_at > call.position:
+            return Share([], flipped_at=tenant.flipped_at)
+        share = self._share(call.tenant, tenant, call.shards, call.query, call.whole)
+        if not share.shards:
+            raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
+        return share
+
+    # The cache as part of this node's custody
+
+    def _on_command(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Erase):
+            self.cache.drop(command.tenant)
+
+    async def _verify_cache(self, call: VerifyCache) -> None:
+        await self._front.mirror.reach(call.position)
+        tenants = self._state.tenants
+        self.cache.drop_void(lambda key: self._gate.opened(tenants[key], tenants[key].shards))
+        if stale := self.cache.find_stale(lambda key: tenants[key].erased_at):
+            self._metrics['efface_leftovers_found_total{kind="cache"}'] += len(stale)
+            for key in stale:
+                self.cache.drop(key)
+            raise Unavailable("verification found entries in a cache")
+
+
+def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> int:
+    """Takes a search one step on, and returns the size of its reply. Its failure holds up no other search."""
+    if search.reply.done():
+        return 0
+    try:
+        if reply := step(search, *arguments):
+            search.reply.set_result(reply)
+            return len(reply)
+    except Exception as error:
+        search.reply.set_exception(error)
+    return 0

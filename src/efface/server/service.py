@@ -1,0 +1,74 @@
+"""The public API of one serving process, put together from its parts."""
+
+import asyncio
+import contextlib
+
+from efface.base.tasks import attempt, every, now_s
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import Mirror
+from efface.engine.index.reader import IndexReader
+from efface.gate.rounds import Rounds
+from efface.server import metrics
+from efface.server.access import Access
+from efface.server.erasing import Erasing
+from efface.server.operating import Operating
+from efface.server.reading import Reading
+from efface.server.search import Searcher
+from efface.server.snapshotting import Snapshotting
+from efface.server.working import Working
+from efface.server.writing import Writing
+
+READY_ROUND_S = 1.0
+HAND_OVER_S = 2.0
+
+
+class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Snapshotting):
+    def __init__(self, mirror: Mirror, index: IndexReader) -> None:
+        super().__init__(mirror)
+        self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
+        self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search
+        self._caught_up = self._stopping = False
+
+    async def run(self) -> None:
+        """An idle process still runs a round now and then, so that it knows whether it is ready."""
+
+        async def probe() -> None:
+            if not self._round_succeeded_within(READY_ROUND_S):
+                self.when_fresh(lambda _: None)
+            if not self.mirror.booted:
+                return
+            self._caught_up = self._caught_up or self._has_caught_up()
+            if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
+                await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
+
+        await every(0.25, probe)
+
+    async def hand_over(self) -> None:
+        """Before a stop: other nodes take over this node's shards, and no longer ask it. Not worth a long wait."""
+        self._stopping = True
+        if self.env.me.slot == 0 and self._round_succeeded_within(3 * READY_ROUND_S):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(HAND_OVER_S):
+                    await attempt(self.decide(c.Stopping(self.env.node, self.env.boot)))
+
+    def _has_caught_up(self) -> bool:
+        me = self.env.node
+        return all(me in shard.trusted for shard in self.state.shards if me in shard.wanted and me in shard.holders)
+
+    def _round_succeeded_within(self, age_s: float) -> bool:
+        return self.rounds.succeeded_s is not None and now_s() - self.rounds.succeeded_s < age_s
+
+    def ready(self) -> bool:
+        """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted."""
+        me, board = self.env.node, self.env.board
+        if self._stopping or not self._caught_up or not self.state.usable(me):
+            return False
+        loaded = all(board.serving(n) & 1 for n, shard in enumerate(self.state.shards) if me in shard.trusted)
+        return loaded and not self.state.snapshots.restoring and self._round_succeeded_within(3 * READY_ROUND_S)
+
+    async def metrics(self) -> str:
+        return metrics.render(await metrics.collect(self.env))
+
+    def gauges(self) -> dict[str, float]:
+        applied = min(map(self.env.board.applied, range(self.env.settings.stores)))
+        return {"efface_gate_lag_entries": max(self.rounds.head - applied, 0)}

@@ -1,0 +1,75 @@
+"""Snapshots and rebuilds. A call only puts its wish in the log; the archivist does the work."""
+
+import secrets
+from typing import TypeVar
+
+from efface.api import schemas as s
+from efface.base.errors import Overloaded, Refused
+from efface.cluster.control import commands as c
+from efface.cluster.control.placement import REPLICAS
+from efface.proof.documents import rfc3339
+from efface.server.front import Front, not_found
+
+T = TypeVar("T")
+
+QUEUED_SNAPSHOTS = 16
+
+
+class Snapshotting(Front):
+    async def create_snapshot(self, grant: s.Grant) -> s.SnapshotStarted:
+        if sum(snapshot.state == "running" for snapshot in self.state.snapshots.by_id.values()) >= QUEUED_SNAPSHOTS:
+            raise Overloaded(f"{QUEUED_SNAPSHOTS} snapshots are already waiting to be taken")
+        snapshot = secrets.token_hex(8)
+        await self.decide(c.TakeSnapshot(snapshot, self.env.wall_ms(), grant.id))
+        return s.SnapshotStarted(snapshot)
+
+    async def list_snapshots(self) -> s.Snapshots:
+        return await self.settled(s.Snapshots([self._snapshot(name) for name in reversed(self.state.snapshots.by_id)]))
+
+    async def get_snapshot(self, snapshot: str) -> s.Snapshot:
+        return await self.settled(self._snapshot(snapshot))
+
+    async def delete_snapshot(self, grant: s.Grant, snapshot: str) -> s.Empty:
+        self._snapshot(snapshot)
+        await self.decide(c.DeleteSnapshot(snapshot, grant.id))
+        if snapshot in self.state.snapshots.by_id:
+            raise Refused(409, "snapshot_in_use", "replicas are being filled from this snapshot")
+        return s.Empty()
+
+    async def rebuild(self, grant: s.Grant, snapshot: str) -> s.OperationStarted:
+        snapshots = self.state.snapshots
+        if (state := self._snapshot(snapshot).state) != "ready":
+            raise Refused(409, "snapshot_not_ready", f"the snapshot is {state}")
+        if self.state.size < REPLICAS:
+            raise Refused(409, "too_few_nodes", f"a rebuild rewrites live replicas, so it needs {REPLICAS} nodes")
+        operation = secrets.token_hex(8)
+        await self.decide(c.StartRebuild(operation, snapshot, grant.id))
+        if operation in snapshots.rebuilds:
+            return s.OperationStarted(operation)
+        if (running := snapshots.rebuilding) and snapshots.rebuilds[running].snapshot == snapshot:
+            return s.OperationStarted(running)
+        raise Refused(409, "busy", "another rebuild or a restore is running, or the snapshot has just been deleted")
+
+    async def get_operation(self, operation: str) -> s.Operation:
+        if (rebuild := self.state.snapshots.rebuilds.get(operation)) is None:
+            raise not_found("operation")
+        progress = f"{len(rebuild.shards_done)} of {len(self.state.shards)} shards rebuilt"
+        return await self.settled(s.Operation(operation, rebuild.state, rebuild.detail or progress))
+
+    async def cancel_operation(self, grant: s.Grant, operation: str) -> s.Operation:
+        """One that has ended stays as it ended."""
+        if operation == self.state.snapshots.rebuilding:
+            await self.decide(c.EndRebuild(operation, "cancelled", grant.id))
+        return await self.get_operation(operation)
+
+    async def settled(self, answer: T) -> T:
+        """So that no node gives an older answer afterwards."""
+        await self._announcer.announce(self.state.position)
+        return answer
+
+    def _snapshot(self, name: str) -> s.Snapshot:
+        snapshots = self.state.snapshots
+        if (snapshot := snapshots.by_id.get(name)) is None:
+            raise not_found("snapshot")
+        detail = snapshot.detail or (snapshots.trouble if snapshot.state != "failed" else "")
+        return s.Snapshot(name, snapshot.state, rfc3339(snapshot.at_ms), detail)

@@ -1,0 +1,79 @@
+"""Vectors as they arrive (a list of numbers, or float32 bytes) to vectors as they are kept: float32 of length 1.
+
+A vector that already has length 1 keeps its bits.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.api.schemas import Vector
+from efface.base.errors import Refused
+from efface.engine.index.kernel import lib
+
+_FLOAT32 = np.dtype("<f4")
+_squared_length = lib.ix_squared_length  # a quarter of what numpy takes to get started
+_UNIT_TOLERANCE = 1e-5  # of the squared length; above what rounding to float32 leaves at any allowed size
+
+
+def dimensions(vector: Vector) -> int:
+    if isinstance(vector, list):
+        return len(vector)
+    if len(vector) % 4:
+        raise Refused(400, "bad_vector", "a base64 vector must hold whole float32 values, of 4 bytes each")
+    return len(vector) // 4
+
+
+def unit(vector: Vector, dim: int | None = None) -> bytes:
+    """One vector, which must have `dim` dimensions if that is given."""
+    if isinstance(vector, bytes) and len(vector) == 4 * (dim or len(vector) // 4):
+        squared = _squared_length(vector, len(vector))
+        if abs(squared - 1) < _UNIT_TOLERANCE:
+            return vector
+        if 1e-20 < squared < 1e20:
+            return (np.frombuffer(vector, _FLOAT32) / math.sqrt(squared)).tobytes()
+    return units([vector], dim)[0]
+
+
+def units(vectors: Sequence[Vector], dim: int | None = None) -> list[bytes]:
+    """Many vectors, which must all have `dim` dimensions, or else as many as the first."""
+    if not vectors:
+        return []
+    dim = dim or dimensions(vectors[0])
+    size = 4 * dim
+    packed = [vector for vector in vectors if isinstance(vector, bytes) and len(vector) == size]
+    if len(packed) == len(vectors):
+        rows = np.frombuffer(b"".join(packed), _FLOAT32).reshape(-1, dim).astype(np.float64)
+    else:
+        rows = np.empty((len(vectors), dim))
+        for at, vector in enumerate(vectors):
+            _check_size(vector, dim)
+            rows[at] = vector if isinstance(vector, list) else np.frombuffer(vector, _FLOAT32)
+    joined = _scaled(rows).tobytes()
+    return [joined[at : at + size] for at in range(0, len(joined), size)]
+
+
+def _scaled(rows: NDArray[np.float64]) -> NDArray[np.float32]:
+    squared = np.einsum("ij,ij->i", rows, rows)
+    extreme = ~((squared > 1e-200) & (squared < 1e200))
+    if extreme.any():
+        largest = np.abs(rows[extreme]).max(axis=1, keepdims=True)
+        if not ((largest > 0) & (largest < math.inf)).all():
+            raise _no_direction()
+        rows[extreme] /= largest
+        squared = np.einsum("ij,ij->i", rows, rows)
+    squared[np.abs(squared - 1) < _UNIT_TOLERANCE] = 1
+    rows /= np.sqrt(squared)[:, None]
+    return rows.astype(_FLOAT32)
+
+
+def _check_size(vector: Vector, dim: int | None) -> None:
+    given = dimensions(vector)
+    if dim and given != dim:
+        raise Refused(400, "bad_vector", f"a vector has {given} dimensions where {dim} are expected")
+
+
+def _no_direction() -> Refused:
+    return Refused(400, "bad_vector", "a vector is all zeros, or holds NaN or infinity")

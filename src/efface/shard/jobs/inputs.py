@@ -1,0 +1,126 @@
+"""Gathers what builds are made from. Each shard reads its own records and sends only what the job will use.
+
+The tenant's first shard runs all its builds, so its work for each parent is kept to a few look-ups in bulk.
+"""
+
+import asyncio
+from collections.abc import Container, Iterable, Sequence
+from itertools import chain
+
+from efface.api.limits import DIMENSIONS, JOB_INPUT_BYTES
+from efface.base.items import Chunk
+from efface.shard.calls import ArtifactDraft, Described
+from efface.shard.jobs import calls, recipes
+from efface.shard.jobs.calls import Form, Input
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import ask_primary, by_shard
+from efface.shard.spread.describing import differences
+from efface.shard.spread.remote_parents import Abroad
+
+STEP_CHUNKS = 1024
+STEP_BYTES = 1 << 20
+REPLY_BYTES = 16 << 20  # of stored items behind one reply
+
+
+class Inputs:
+    """Of one tenant, by key. An item that is dead, unknown, out of reach or waiting for a job has none."""
+
+    def __init__(self, primary: Primary, tenant: bytes) -> None:
+        self._primary, self._tenant = primary, tenant
+        self.abroad = Abroad(primary, tenant)
+        self.found: dict[bytes, Input | None] = {}
+        self.unembedded: set[bytes] = set()
+        self.truncated = False
+
+    async def read_for_builtin(self, drafts: Sequence[ArtifactDraft]) -> None:
+        records = chain.from_iterable(draft.records for draft in drafts)
+        await self._read(records, (key for draft in drafts for key, _ in draft.artifacts), Form(None))
+
+    async def read_for_outside(self, drafts: Sequence[ArtifactDraft]) -> None:
+        """Of one job, within its limits. Long texts are read twice: their sizes decide how much of each is wanted."""
+        [draft] = drafts
+        keys, artifacts = [*draft.records, *(key for key, _ in draft.artifacts)], dict(draft.artifacts)
+        most = JOB_INPUT_BYTES // (4 * (self._primary.state.tenants[self._tenant].dim or DIMENSIONS))
+
+        async def read(wanted: Container[bytes], text_bytes: int) -> None:
+            for part, vectors in (keys[:most], True), (keys[most:], False):
+                some = list(filter(wanted.__contains__, part))
+                records = [key for key in some if key not in artifacts]
+                await self._read(records, filter(artifacts.__contains__, some), Form(text_bytes, vectors))
+
+        even = JOB_INPUT_BYTES // max(len(keys), 1)
+        await read(set(keys), even)
+        sizes = {key: one.whole_bytes for key, one in self.found.items() if one}
+        share = recipes.fair_share(sizes.values(), JOB_INPUT_BYTES)
+        if long := {key: one for key, one in self.found.items() if one and one.whole_bytes > even}:
+            await read(long, share or max(sizes.values()))
+            # One that has changed meanwhile might not fit.
+            self.found |= {key: None for key, one in long.items() if _version(self.found[key]) != one.version}
+        self.truncated = share is not None or (
+            len(keys) > most and any(one and one.vector for one in self.found.values())
+        )
+
+    async def _read(self, records: Iterable[bytes], artifacts: Iterable[bytes], form: Form) -> None:
+        async def describer(shard: int, keys: list[bytes], versions: list[int]) -> Described:
+            mirror = self._primary.mirror
+            answer = await ask_primary(mirror, shard, calls.ReadInputs, self._tenant, keys, versions, form)
+            self._take(keys, answer.inputs, answer.unembedded)
+            return answer.described
+
+        own = await self.abroad.ask(list(dict.fromkeys(records)), describer)
+        for keys, of_records in (own, True), (list(dict.fromkeys(artifacts)), False):
+            while keys:
+                inputs, unembedded = await _read_stored(self._primary, self._tenant, keys, form, of_records)
+                self._take(keys, inputs, unembedded)
+                keys = keys[len(inputs) :]
+
+    def _take(self, keys: list[bytes], inputs: list[Input | None], unembedded: list[bytes]) -> None:
+        self.found.update(zip(keys, inputs, strict=False))
+        self.unembedded.update(unembedded)
+
+
+def _version(one: Input | None) -> int:
+    return one.version if one else 0
+
+
+async def read_inputs(primary: Primary, call: calls.ReadInputs) -> calls.ReadAnswer:
+    """Content that has not been committed might be lost, and the lineage of its new subjects with it."""
+    await primary.writable()
+    inputs, unembedded = await _read_stored(primary, call.tenant, call.keys, call.form, of_records=True)
+    described = differences(primary, call.tenant, call.keys[: len(inputs)], call.versions[: len(inputs)])
+    await primary.committed()
+    return calls.ReadAnswer(described, inputs[: described.used], unembedded)
+
+
+async def _read_stored(
+    primary: Primary, tenant: bytes, keys: list[bytes], form: Form, of_records: bool
+) -> tuple[list[Input | None], list[bytes]]:
+    """The inputs of the first keys, and those that wait for a job. In steps, since they may hold gigabytes."""
+    inputs: list[Input | None] = []
+    waiting: list[bytes] = []
+    read_bytes = 0
+    while len(inputs) < len(keys) and read_bytes < REPLY_BYTES:
+        await asyncio.sleep(0)
+        held = primary.slice(tenant)
+        primary.replica.pass_gate(tenant)
+        some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
+        versions, pending = held.catalog.living(some)[0].tolist(), held.catalog.waiting
+        if (
+            of_records and (known := primary.state.tenants[tenant]).flipped_at
+        ):  # what has moved may have left a stand-in
+            ours = set(by_shard(known, some).get(held.shard, ()))
+            versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
+        items: list[list[Chunk]] = []
+        chunks = size = 0
+        with primary.replica.guard(tenant):
+            for key, version in zip(some, versions, strict=True):
+                if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
+                    break
+                items.append(held.shelf.get_chunks(key) if version and key not in pending else [])
+                chunks += len(items[-1])
+                size += held.shelf.stored_bytes(key) if version else 0
+        made = recipes.as_inputs(items, versions, form, of_records)
+        inputs += [one if one.version and key not in pending else None for key, one in zip(some, made, strict=False)]
+        waiting += filter(pending.__contains__, some[: len(items)]) if of_records else ()
+        read_bytes += size
+    return inputs, waiting

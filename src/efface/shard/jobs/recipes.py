@@ -1,0 +1,94 @@
+"""The built-in simulated workers. They are deterministic, and stand in for real models."""
+
+import zlib
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.base.items import Chunk
+from efface.shard.jobs.calls import Form, Input
+
+DEFAULT_DIM = 64
+SUMMARY = "summary"
+SUMMARY_BYTES = 8000
+
+
+def embed(text: str, dim: int) -> bytes:
+    """Each word adds or takes one, in a dimension that its hash chooses."""
+    hashes = np.array([zlib.crc32(word.encode()) for word in text.casefold().split()], np.int64)
+    total = np.bincount((hashes >> 1) % dim, (hashes & 1) * 2.0 - 1, dim)
+    return _unit(total) or np.eye(1, dim, dtype="<f4").tobytes()
+
+
+def summarise(texts: Iterable[str], vectors: Iterable[bytes | None]) -> Chunk:
+    """Of inputs in the built-in summary's form."""
+    text, rows = _cut(_distinct(" ".join(texts)), SUMMARY_BYTES), list(filter(None, vectors))
+    return Chunk(text, _unit(_matrix(rows).sum(0)) if rows else None)
+
+
+def as_inputs(items: Sequence[Sequence[Chunk]], versions: Iterable[int], form: Form, of_records: bool) -> list[Input]:
+    """Each item as one input of a job: its chunks' texts, a line each, and the mean of their vectors."""
+    vectors = _means(items) if form.vectors else [None] * len(items)
+    if form.text_bytes is None:
+        texts = [(text, 0) for text in map(_first_word if of_records else _all_words, items)]
+    else:
+        whole = ("\n".join([chunk.text for chunk in chunks]) for chunks in items)
+        texts = [(_cut(text, form.text_bytes), len(text.encode())) for text in whole]
+    return [Input(v, text, vector, size) for (text, size), vector, v in zip(texts, vectors, versions, strict=False)]
+
+
+def fair_share(sizes: Iterable[int], limit_bytes: int) -> int | None:
+    """The length to cut the longest texts to, which leaves the shorter ones whole. None if all fit."""
+    ordered, room = sorted(sizes), limit_bytes
+    for at, size in enumerate(ordered):
+        if size > (share := room // (len(ordered) - at)):
+            return share
+        room -= size
+    return None
+
+
+def _means(items: Sequence[Sequence[Chunk]]) -> list[bytes | None]:
+    """Items with equally many vectors are done in one operation."""
+    means: list[bytes | None] = [None] * len(items)
+    alike: dict[int, tuple[list[int], list[bytes]]] = {}
+    for at, chunks in enumerate(items):
+        if vectors := [chunk.vector for chunk in chunks if chunk.vector]:
+            places, rows = alike.get(len(vectors)) or alike.setdefault(len(vectors), ([], []))
+            places.append(at)
+            rows += vectors
+    for count, (places, rows) in alike.items():
+        packed, size = _matrix(rows).reshape(len(places), count, -1).mean(1).tobytes(), len(rows[0])
+        for row, at in enumerate(places):
+            means[at] = packed[row * size : (row + 1) * size]
+    return means
+
+
+def _matrix(vectors: list[bytes]) -> NDArray[np.float32]:
+    return np.frombuffer(b"".join(vectors), "<f4").reshape(len(vectors), -1)
+
+
+def _cut(text: str, limit_bytes: int) -> str:
+    return text if 4 * len(text) <= limit_bytes else text.encode()[:limit_bytes].decode(errors="ignore")
+
+
+def _distinct(text: str) -> str:
+    return " ".join(dict.fromkeys(text.split()))
+
+
+def _first_word(chunks: Sequence[Chunk]) -> str:
+    for chunk in chunks:
+        if words := chunk.text.split(None, 1):
+            return words[0][:SUMMARY_BYTES]
+    return ""
+
+
+def _all_words(chunks: Sequence[Chunk]) -> str:
+    """As many as could reach a summary. The last may be cut short, and lies far enough out not to matter."""
+    text = chunks[0].text if chunks else ""
+    return text if len(text) <= SUMMARY_BYTES else _distinct(text)[: 2 * SUMMARY_BYTES]
+
+
+def _unit(total: NDArray[np.number]) -> bytes | None:
+    length = float(np.linalg.norm(total))
+    return (total / length).astype("<f4").tobytes() if length > 1e-6 else None

@@ -1,0 +1,134 @@
+"""Jobs in a store process: a set for each shard that it leads, outside workers' calls, and the built-in workers."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import aclosing
+from typing import NoReturn
+
+from efface.api.schemas import JobStatus
+from efface.base.items import EMBED, Chunk
+from efface.base.tasks import attempt, every, now_s, together
+from efface.cluster.control import commands as c
+from efface.shard.jobs import blocked, calls, inputs, nightly, recipes
+from efface.shard.jobs.leases import Jobs, Work
+from efface.shard.replication.primary import Primary
+from efface.shard.store import Store
+
+LEASE_BYTES = 16 << 20
+BUILTIN_LEASE_S = 60.0
+BUILTIN_BATCH = 32
+SUMMARIES_A_STEP = 8  # they share a sync and a call to each replica
+BUILTIN_WORKERS = 4  # for each shard, so that waiting for other shards' records overlaps
+IDLE_S = 0.1
+
+
+class JobDesk:
+    def __init__(self, store: Store, purging: Callable[[], bool]) -> None:
+        self._store, self._env, self._purging = store, store.env, purging
+        self._jobs: dict[Primary, Jobs] = {}
+        self._turn = 0
+        store.duties.append(self._serve)
+        store.mirror.on_command.append(self._on_command)
+        store.env.net.handle(calls.LeaseJobs, self._lease)
+        store.as_primary(calls.CompleteJobs, self._complete)
+        store.as_primary(calls.ReadInputs, inputs.read_inputs)
+        store.as_primary(calls.StillUnembedded, blocked.still_unembedded)
+        store.as_primary(calls.Condense, lambda primary, call: nightly.condense(primary, call.tenant))
+
+    def gauges(self) -> dict[str, float]:
+        oldest = [next(iter(jobs.queue.since_s.values())) for jobs in self._jobs.values() if jobs.queue.since_s]
+        return {"efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0}
+
+    def _on_command(self, entry: c.Entry, command: c.Command) -> None:
+        for jobs in self._jobs.values():
+            jobs.on_command(entry, command)
+
+    async def _serve(self, primary: Primary) -> None:
+        jobs = self._jobs[primary] = Jobs(primary, self._purging)
+
+        async def forget() -> None:
+            jobs.forget_expired()
+
+        settings = self._env.settings
+        try:
+            await together(
+                every(10.0, forget),
+                jobs.blocked.run(),
+                *(self._work(jobs) for _ in range(BUILTIN_WORKERS if settings.builtin_workers else 0)),
+                *([nightly.run_nightly(primary)] if settings.nightly_at else []),
+            )
+        finally:
+            del self._jobs[primary]
+
+    async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
+        await self._store.mirror.reach(call.position)
+        leased: list[calls.Leased] = []
+        size = 0
+        self._turn += 1
+        everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable]
+        for at in range(len(everyone)):
+            jobs = everyone[(self._turn + at) % len(everyone)]
+            while len(leased) < call.count and size < LEASE_BYTES:
+                if (work := await attempt(_lease_one(jobs, call))) is None:
+                    break
+                chunks = list(map(Chunk, work.texts, work.vectors))
+                leased.append(calls.Leased(work.ticket, work.recipe, chunks, work.truncated))
+                size += sum(len(given.text) + len(given.vector or b"") for given in chunks)
+                await asyncio.sleep(0)
+        return leased
+
+    async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
+        await primary.writable()
+        statuses: list[JobStatus] = []
+        for ticket, outputs in call.results:
+            jobs = self._jobs.get(primary)
+            statuses.append((jobs and await attempt(jobs.complete(ticket, outputs))) or "unavailable")
+            await asyncio.sleep(0)
+        await primary.committed()
+        return statuses
+
+    async def _work(self, jobs: Jobs) -> NoReturn:
+        while True:
+            if not jobs.queue.since_s or not await attempt(self._work_batch(jobs)):
+                await jobs.queue.stirred.wait(IDLE_S if jobs.queue.since_s else 60)
+
+    async def _work_batch(self, jobs: Jobs) -> int:
+        """Some jobs of one tenant, whose results share one sync. The batch before is committed meanwhile."""
+        await jobs.primary.writable()
+        tickets: list[calls.Ticket] = []
+        outputs = []
+        try:
+            batch = jobs.lease([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S, BUILTIN_BATCH, builtin=True)
+            async with aclosing(batch):
+                async for work in batch:
+                    tickets.append(work.ticket)
+                    outputs.append(await self._outputs(work))
+                    await self._between_jobs(work.ticket)
+            await jobs.primary.committed()
+            for done, (ticket, output) in enumerate(zip(tickets, outputs, strict=True), 1):
+                await jobs.complete(ticket, output, just_leased=True)
+                if ticket.embeds or not done % SUMMARIES_A_STEP:
+                    await self._between_jobs(ticket)
+        finally:
+            for ticket in tickets:
+                jobs.release(ticket.lease)
+        return len(tickets)
+
+    async def _between_jobs(self, done: calls.Ticket) -> None:
+        """Summaries give way to requests. Embeddings do not: a write is not searchable without them."""
+        await (asyncio.sleep(0) if done.embeds else self._env.pace.rest())
+
+    async def _outputs(self, work: Work) -> list[Chunk]:
+        if work.recipe != EMBED:
+            return [recipes.summarise(work.texts, work.vectors)]
+        tenant = self._store.state.tenants[work.ticket.tenant]
+        if not tenant.dim:
+            await self._store.mirror.propose(
+                c.PutTenant(work.ticket.tenant, tenant.sealed_name, 1, recipes.DEFAULT_DIM)
+            )
+        return [Chunk(text, recipes.embed(text, tenant.dim or recipes.DEFAULT_DIM)) for text in work.texts]
+
+
+async def _lease_one(jobs: Jobs, call: calls.LeaseJobs) -> Work | None:
+    async with aclosing(jobs.lease(call.recipes, call.tenant, call.lease_s, 1)) as leased:
+        return await anext(leased, None)

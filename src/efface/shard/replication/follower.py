@@ -1,0 +1,169 @@
+"""The primary's connection to one other member: an ordered stream of changes, and the comparison that levels it.
+
+Levelling is the only way in which replicas are ever reconciled: after a failover, a restart, or an old or damaged
+disk, and for a new replica. It compares what is stored, so there is no second log of content to purge. It shares
+the stream with new writes and reads each item as it queues it, so a later change always arrives later.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from typing import Any, NoReturn, TypeVar
+
+from efface.base.errors import Unavailable
+from efface.base.items import Item, Kind
+from efface.base.net.rpc import Call
+from efface.base.tasks import Signal, now_s
+from efface.engine.catalog import BUCKETS, stamp_in
+from efface.engine.slice import size_of
+from efface.shard import calls
+from efface.shard.replica import BATCH_BYTES, Replica, export_batch
+from efface.shard.replication.comparison import cell_prints, cells_a_bucket, marks_in
+from efface.shard.replication.crowding import copies_a_turn
+
+T = TypeVar("T")
+
+HEARTBEAT_S = 0.4
+SILENT_S = 2.0
+REPLICATE_S = 10.0
+COMPARE_S = 30.0
+LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
+RECOUNT_S = 1.0
+MARKS_A_CALL = 100_000
+
+
+class Link:
+    def __init__(self, replica: Replica, term: int, number: int, node: str, on_synced: Callable[[], None]) -> None:
+        self._replica, self._term, self._number, self.node = replica, term, number, node
+        self._address = replica.env.store_of(node, replica.number)
+        self._on_synced = on_synced
+        self._queue: deque[tuple[calls.Change, int, int]] = deque()  # with its size and its ticket
+        self._stirred = Signal()
+        self._drained = Signal()
+        self._pushed = self._sent = 0
+        self._ticks_unanswered = 0
+        self._crowd, self._recount_s = 1.0, 0.0
+        self.synced = 0  # the last ticket that the member has synced
+        self.merged = False  # the primary has taken whatever this member had that was newer
+        self.level = False
+
+    def tick(self, tick_s: float) -> bool:
+        """Whether the member is silent. Counting ticks, not seconds, keeps our own pause from blaming it."""
+        self._ticks_unanswered += 1
+        return self._ticks_unanswered * tick_s > SILENT_S
+
+    def push(self, change: calls.Change, size: int, ticket: int = 0) -> None:
+        self._queue.append((change, size, ticket))
+        self._pushed += 1
+        self._stirred.notify()
+
+    async def _call(self, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = COMPARE_S) -> T:
+        replica = self._replica
+        call = kind(replica.number, replica.state.position, self._term, self._number, *fields)
+        return await replica.env.net.call(self._address, call, timeout_s)
+
+    async def stream(self) -> NoReturn:
+        """Sends one batch at a time, and each until it is answered."""
+        batch = 0
+        while True:
+            if not self._queue and batch:
+                await self._stirred.wait(HEARTBEAT_S)
+            changes, size, ticket = [], 0, self.synced
+            while self._queue and size < BATCH_BYTES:
+                change, more, its_ticket = self._queue.popleft()
+                changes.append(change)
+                size, ticket = size + more, max(ticket, its_ticket)
+            batch += 1
+            patience_s = SILENT_S / 2
+            while True:
+                began_s = now_s()
+                try:
+                    await self._call(calls.Replicate, batch, changes, timeout_s=patience_s)
+                    break
+                except Unavailable:
+                    patience_s = min(patience_s + now_s() - began_s, REPLICATE_S)
+                    await asyncio.sleep(0.05)
+            self._ticks_unanswered, self.synced = 0, ticket
+            if changes:
+                self._sent += len(changes)
+                self._drained.notify()
+                self._on_synced()
+
+    async def drain(self, but: int = 0) -> None:
+        """Waits until the member has synced what has been pushed, except for the last few changes."""
+        pushed = self._pushed - but
+        while self._sent < pushed:
+            await self._drained.wait(1.0)
+
+    async def _differences(self) -> AsyncIterator[tuple[bytes, dict[bytes, int], dict[bytes, int]]]:
+        """For parts of tenants that differ: the tenant, our marks and the member's."""
+        replica = self._replica
+        theirs = await self._call(calls.Fingerprints)
+        for tenant in sorted({*theirs, *replica.slices}):
+            held = replica.slices.get(tenant)
+            if (held.catalog.fingerprint() if held else 0) == theirs.get(tenant, 0):
+                continue
+            their_buckets, their_count = await self._call(calls.Buckets, tenant)
+            held = replica.slices.get(tenant)
+            our_buckets = held.catalog.fingerprints if held else [0] * BUCKETS
+            differing = [bucket for bucket in range(BUCKETS) if our_buckets[bucket] != their_buckets[bucket]]
+            items = max(their_count, len(held.catalog.heads) if held else 0, 1)
+            step = max(1, MARKS_A_CALL * BUCKETS // items)
+            for at in range(0, len(differing), step):
+                buckets = differing[at : at + step]
+                prints = await cell_prints(replica.slices.get(tenant), buckets, cells_a_bucket(items))
+                cells, their_marks = await self._call(calls.Marks, tenant, buckets, prints)
+                yield tenant, await marks_in(replica.slices.get(tenant), buckets, cells), their_marks
+
+    async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
+        """Takes every item of which the member has a later stamp. Any of them may have been acknowledged."""
+        async for tenant, ours, theirs in self._differences():
+            newer = sorted(
+                (key for key, mark in theirs.items() if stamp_in(mark) > stamp_in(ours.get(key, 0))),
+                key=theirs.__getitem__,
+            )
+            while newer and not self._replica.state.tenants[tenant].gone:
+                items = await self._call(calls.Fetch, tenant, newer[:512])
+                if not items:
+                    raise Unavailable("the member changed while it was compared")
+                adopt(tenant, items)
+                del newer[: newer.index(items[-1].head.key) + 1]
+        self.merged = True
+
+    async def make_level(self) -> int:
+        """Makes the member hold just what the primary holds. Returns how many items differed."""
+        replica, differed = self._replica, 0
+        async for tenant, ours, theirs in self._differences():
+            if replica.state.tenants[tenant].gone:
+                continue
+            heads = replica.slice(tenant).catalog.heads
+            if extra := [key for key in theirs if key not in heads]:
+                self.push(calls.Change(tenant, [], extra), 16 * len(extra))
+            lacking = sorted((key for key, mark in ours.items() if theirs.get(key) != mark), key=ours.__getitem__)
+            differed += len(extra) + len(lacking)
+            # The member's door judges an artifact by its sources, so those must be right first.
+            artifacts = {key: None for key in lacking if key in heads and heads[key].kind is Kind.ARTIFACT}
+            await self._send(tenant, [key for key in lacking if key not in artifacts])
+            await self._send(tenant, list(artifacts))
+        await self.drain()
+        self.level = True
+        return differed
+
+    async def _send(self, tenant: bytes, keys: list[bytes]) -> None:
+        replica, at = self._replica, 0
+        while at < len(keys) and not replica.state.tenants[tenant].gone:
+            began_s = now_s()
+            with replica.guard(tenant):
+                items, used = export_batch(replica.slice(tenant), keys[at : at + 512])
+            self.push(calls.Change(tenant, items, []), sum(map(size_of, items)))
+            at += used
+            await self.drain(but=0 if self._crowd > 1 else 1)  # alone, it reads the next batch while this one is stored
+            await self._give_way(now_s() - began_s)
+
+    async def _give_way(self, busy_s: float) -> None:
+        """Rests for as long as the other copies at either end need for their turns."""
+        if now_s() >= self._recount_s:
+            self._crowd = copies_a_turn(self._replica.state, self._replica.number, self.node)
+            self._recount_s = now_s() + RECOUNT_S
+        if self._crowd > 1:
+            await asyncio.sleep(min(busy_s, LONGEST_TURN_S) * (self._crowd - 1))

@@ -1,0 +1,256 @@
+"""One term of a shard's primary: it numbers writes, and acknowledges them once every member has synced them.
+
+It starts by merging from the trusted members, since any of them may hold a write that it lacks, and takes no write
+until they are level. A deposed primary cannot commit: its successor was a member, and refuses the old term.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import NoReturn
+
+from efface.base.errors import Overloaded, Unavailable
+from efface.base.items import Item
+from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
+from efface.cluster.control.placement import ranked, spare_order
+from efface.engine.catalog import TERM_SHIFT
+from efface.engine.slice import Slice, size_of, steps
+from efface.gate.witness import Announcer
+from efface.shard import calls
+from efface.shard.replica import Replica
+from efface.shard.replication.follower import Link
+from efface.shard.replication.steering import merged_from, steer
+from efface.shard.replication.turns import Turns
+
+TICK_S = 0.25
+PROBE_S = 0.4
+WRITABLE_S = 4.0
+COMMIT_S = 8.0
+WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits for the replicas
+UNCOMMITTED_BYTES = 128 << 20
+RECOMPARE_S = 300.0
+VERSIONS_A_TERM = 10**9
+
+
+class Primary:
+    def __init__(self, replica: Replica, announcer: Announcer) -> None:
+        self.replica, self.env, self.state, self.mirror = replica, replica.env, replica.state, replica.mirror
+        self.term = replica.shard.term
+        self.on_job: Callable[[Slice, bytes], None] | None = None
+        self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
+        self._announcer = announcer
+        self._links: dict[str, tuple[Link, asyncio.Task[None]]] = {}
+        self._link_count = 0
+        self._epoch, self._configured_at = -1, 0
+        self._whole = False  # it has every write that was ever acknowledged
+        self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
+        self._uncommitted_bytes = 0
+        self._ticket = self._synced = self._committed = 0
+        self._unsynced: dict[Slice, bool] = {}
+        self._written = Signal()
+        self._progress = Signal()
+        self._tasks = asyncio.TaskGroup()
+        self._ended = False
+
+    # Its life
+
+    @property
+    def current(self) -> bool:
+        return not self._ended and self.replica.open and self.replica.shard.term == self.term
+
+    async def run(self) -> None:
+        """Until cancelled, which the caller does once it is no longer current."""
+        try:
+            await together(self._keep_links(), self._become_whole(), self._sync_own_disk(), self._steer())
+        finally:
+            self._ended = True
+            self.turns.let_in()
+            self._progress.notify()
+
+    async def _keep_links(self) -> None:
+        async with self._tasks:
+            while True:
+                self._match_members()
+                await self.replica.changed.wait(60)
+
+    def _match_members(self) -> None:
+        shard = self.replica.shard
+        if shard.epoch == self._epoch or not self.current:
+            return
+        self._epoch, self._configured_at = shard.epoch, self.state.position
+        for node in [node for node in self._links if node not in shard.members]:
+            self._links.pop(node)[1].cancel()
+        for node in shard.members:
+            if node != self.env.node and node not in self._links:
+                self._link_count += 1
+                link = Link(self.replica, self.term, self._link_count, node, self._advance)
+                link.synced = self._committed
+                for waiting in self._uncommitted:
+                    link.push(*waiting)
+                self._links[node] = link, self._tasks.create_task(together(link.stream(), self._level(link)))
+        self._advance()
+
+    async def _become_whole(self) -> None:
+        """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
+        if not self.replica.shard.trusted:
+            while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
+                await self._progress.wait(1.0)
+            for held in list(self.replica.slices.values()):
+                with self.replica.guard(held.tenant):
+                    await held.doom_orphans()
+            while self._synced < self._ticket:
+                await self._progress.wait(1.0)
+        self._whole = True
+        self._progress.notify()
+
+    def _to_merge(self) -> list[str]:
+        return list(filter(self.state.usable, self._others(merged_from(self.replica.shard, self.state.min_disks))))
+
+    def _others(self, nodes: Sequence[str]) -> list[str]:
+        return [node for node in nodes if node != self.env.node]
+
+    async def _level(self, link: Link) -> NoReturn:
+        if link.node in self._to_merge():
+            await insist(lambda: link.merge(self._adopt))
+            self._progress.notify()
+        while not self._whole:
+            await self._progress.wait(1.0)
+        while True:
+            self.env.metrics["efface_items_levelled_total"] += await insist(link.make_level)
+            self._progress.notify()
+            await asyncio.sleep(RECOMPARE_S)
+
+    def _adopt(self, tenant: bytes, items: list[Item]) -> None:
+        self.check()
+        held = self.slice(tenant)
+        heads = held.catalog.heads
+        newer = [i for i in items if i.head.key not in heads or heads[i.head.key].stamp < i.head.stamp]
+        if self._whole:
+            self.put(held, newer)
+        else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
+            with self.replica.guard(tenant):
+                held.admit(newer)
+            self._send(held, calls.Change(tenant, [], []), 0)
+
+    async def _steer(self) -> NoReturn:
+        async def step() -> None:
+            shard, links = self.replica.shard, [link for link, _ in self._links.values()]
+            silent = [link.node for link in links if link.tick(TICK_S)]
+            available = await self._available(len(shard.members) - len(silent))
+            level = [link.node for link in links if link.level] + [self.env.node] * self._whole
+            change = steer(self.replica.number, shard, self.env.node, self.state.min_disks, silent, level, available)
+            if change and self.current and shard.epoch == self._epoch:
+                await self.mirror.propose(change)
+
+        await every(TICK_S, step)
+
+    async def _available(self, answering: int) -> list[str]:
+        """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
+        shard, nodes = self.replica.shard, self.state.nodes
+        needed = dict.fromkeys([*shard.wanted, *self._to_merge()])
+        considered = nodes if answering < self.state.min_disks else needed
+        outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
+        candidates = [name for name in needed if name in outside]
+        if answering < self.state.min_disks:
+            order = spare_order(self.replica.number, outside)
+            if self.state.size >= 3 * len(self.state.control):  # every search and erasure waits for these few
+                order |= dict.fromkeys(self.state.control, 1 << 64)
+            order |= dict.fromkeys(shard.holders, -1)  # they have the least to copy
+            spares = [nodes[name].member for name in outside if name not in candidates and not nodes[name].leaving]
+            by_zone: dict[str, list[str]] = {}
+            for member in ranked(spares, [nodes[name].member for name in shard.members], order):
+                by_zone.setdefault(member.zone, []).append(member.name)
+            candidates += [name for names in by_zone.values() for name in names[:4]]
+
+        async def probe(node: str) -> str:
+            call = calls.Probe(self.replica.number, self.state.position)
+            await self.env.net.call(self.env.store_of(node, self.replica.number), call, PROBE_S)
+            return node
+
+        return [node for node in await attempt_all(map(probe, candidates)) if node] if candidates else []
+
+    # Writing
+
+    def check(self) -> None:
+        if not self.current:
+            raise Unavailable(f"shard {self.replica.number} has a newer primary")
+
+    @property
+    def is_writable(self) -> bool:
+        shard = self.replica.shard
+        return (
+            self._whole
+            and shard.epoch == self._epoch
+            and len(shard.members) >= self.state.min_disks
+            and self.env.node in shard.trusted
+            and all(self._links[node][0].level for node in self._others(shard.trusted))
+        )
+
+    async def writable(self) -> None:
+        problem = f"shard {self.replica.number} has too few replicas in sync"
+        await self._progress.until(lambda: not self.current or self.is_writable, WRITABLE_S, problem)
+        self.check()
+        if self._uncommitted_bytes > UNCOMMITTED_BYTES:
+            raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
+
+    def slice(self, tenant: bytes) -> Slice:
+        self.check()
+        held = self.replica.slice(tenant)
+        held.on_job = self.on_job
+        return held
+
+    def next_version(self, tenant: bytes, version: int) -> int:
+        """Each term has its own range, so a version that an earlier primary gave out and lost is never given again."""
+        return max(version, max(self.term, self.state.tenants[tenant].least_term) * VERSIONS_A_TERM) + 1
+
+    def last_stamp(self, held: Slice) -> int:
+        return max(held.catalog.last_stamp, self.term << TERM_SHIFT)
+
+    def last_number(self, held: Slice) -> int:
+        return max(held.catalog.last_number, self.term << TERM_SHIFT)
+
+    def put(self, held: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
+        """Stores stamped items here and starts them on their way. `again` are here already, and only sent."""
+        self.check()
+        with self.replica.guard(held.tenant):
+            sent = [*again, *(held.admit(items) if items else ())]
+        for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
+            self._send(held, calls.Change(held.tenant, sent[step], []), sum(map(size_of, sent[step])))
+
+    def _send(self, held: Slice, change: calls.Change, size: int) -> None:
+        self._ticket += 1
+        self._uncommitted.append((change, size, self._ticket))
+        self._uncommitted_bytes += size
+        self._unsynced[held] = self._unsynced.get(held, False) or bool(change.drops)
+        self._written.notify()
+        for link, _ in self._links.values():
+            link.push(change, size, self._ticket)
+
+    async def _sync_own_disk(self) -> NoReturn:
+        while True:
+            if not self._unsynced:
+                await self._written.wait(60)
+            ticket, touched, self._unsynced = self._ticket, self._unsynced, {}
+            await attempt(self.replica.sync(touched))
+            if self.current:  # a failed sync has closed the replica
+                self._synced = ticket
+                self._advance()
+
+    def _advance(self) -> None:
+        shard = self.replica.shard
+        if self.current and shard.epoch == self._epoch and len(shard.members) >= self.state.min_disks:
+            self._committed = min([self._synced, *(link.synced for link, _ in self._links.values())])
+            while self._uncommitted and self._uncommitted[0][2] <= self._committed:
+                self._uncommitted_bytes -= self._uncommitted.popleft()[1]
+            self.turns.let_in()
+        self._progress.notify()
+
+    async def committed(self) -> None:
+        """Returns once all that has been put is on every member's disk."""
+        ticket = self._ticket
+        problem = f"the replicas of shard {self.replica.number} did not confirm in time"
+        await self._progress.until(lambda: self._committed >= ticket or not self.current, COMMIT_S, problem)
+        if self._committed < ticket:
+            self.check()
+        # A replica that was left out must stop answering, and its next freshness round tells it so.
+        await self._announcer.announce(self._configured_at)

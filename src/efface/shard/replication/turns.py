@@ -1,0 +1,68 @@
+"""The order in which clients' writes begin at a primary: tenants take turns, and each one's calls keep their order.
+
+A write begins only when the replicas keep up and few others are at work. So a crowd waits here, where waiting costs
+nothing and a refusal wastes nothing, and neither in each turn of the loop nor for its commit.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+from efface.base.errors import Overloaded, Unavailable
+from efface.engine.slice import STEP_BYTES
+
+WAIT_S = 7.0  # leaves a write that begins at the last moment time to commit before its caller gives up
+WORKING_BYTES = 4 * STEP_BYTES  # that the calls at work take on in one turn of the loop
+WAITING_BYTES = 256 << 20
+
+
+class Turns:
+    def __init__(self, has_room: Callable[[], bool]) -> None:
+        self._has_room = has_room
+        self._waiting: dict[bytes, dict[asyncio.Future[None], int]] = {}  # by tenant, the next first; with step bytes
+        self._waiting_bytes = self._working_bytes = self._begun = 0
+
+    @asynccontextmanager
+    async def turn(self, tenant: bytes, size_bytes: int) -> AsyncIterator[None]:
+        step_bytes = min(size_bytes, STEP_BYTES)
+        if self._waiting_bytes > WAITING_BYTES and tenant in self._waiting:
+            raise Overloaded("too many of this tenant's writes wait for their shard")
+        granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._waiting.setdefault(tenant, {})[granted] = step_bytes
+        self.let_in()
+        try:
+            if not granted.done():
+                await self._wait(granted, size_bytes)
+            yield
+        finally:
+            if granted.done():
+                self._working_bytes -= step_bytes
+            else:
+                del self._waiting[tenant][granted]
+                if not self._waiting[tenant]:
+                    del self._waiting[tenant]
+            self.let_in()
+
+    async def _wait(self, granted: asyncio.Future[None], size_bytes: int) -> None:
+        begun = self._begun
+        self._waiting_bytes += size_bytes
+        try:
+            await asyncio.wait([granted], timeout=WAIT_S)
+        finally:
+            self._waiting_bytes -= size_bytes
+        if not granted.done():
+            if self._begun == begun:
+                raise Unavailable("the replicas of this shard confirm no writes")
+            raise Overloaded("too many writes wait for this shard")
+
+    def let_in(self) -> None:
+        """Call it when there may be room again."""
+        while self._waiting and self._working_bytes < WORKING_BYTES and self._has_room():
+            tenant = next(iter(self._waiting))
+            calls = self._waiting.pop(tenant)
+            granted = next(iter(calls))
+            self._working_bytes += calls.pop(granted)
+            self._begun += 1
+            granted.set_result(None)
+            if calls:
+                self._waiting[tenant] = calls

@@ -1,0 +1,1 @@
+"""Tenants that have several shards: moving ranges, and lineage that crosses shards."""

@@ -1,0 +1,68 @@
+"""What a shard's primary tells the tenant's first shard of its records (abroad.py asks). All of it is committed."""
+
+import asyncio
+
+import numpy as np
+from msgspec.structs import replace
+
+from efface.base.items import Body, Head, Item, Kind
+from efface.engine.catalog import TERM_SHIFT
+from efface.engine.slice import STEP_BYTES, Slice
+from efface.shard import calls
+from efface.shard.replica import batch_length
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import by_shard, moved
+
+SOURCE_BYTES = 512  # what reading one id counts as
+
+
+def as_source(held: Slice, record: Head) -> Item:
+    """What the shard with a tenant's artifacts keeps of another shard's living record: its id and its subjects."""
+    body = Body(held.shelf.get_id(record.key), "", [], b"")
+    return Item(Head(record.key, Kind.SOURCE, 0, record.version, 0, record.subjects), body)
+
+
+async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
+    await primary.writable()
+    await asyncio.sleep(0)  # a crowd of these calls takes one turn each, or the heartbeats would wait for them all
+    if call.settling:
+        async with primary.slice(call.tenant).writing:  # a linked write has changed its record by now, or never will
+            count = batch_length(primary.slice(call.tenant), call.keys)  # each may have to be stored again
+            described = differences(primary, call.tenant, call.keys[:count], [0] * count)
+            _outstamp(primary, primary.slice(call.tenant), [source.head.key for source in described.changed])
+    else:
+        described = differences(primary, call.tenant, call.keys, call.versions)
+    await primary.committed()
+    return described
+
+
+def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: list[int]) -> calls.Described:
+    """Only the records that differ are read. The caller commits before it answers."""
+    held, known = primary.slice(tenant), primary.state.tenants[tenant]
+    if known.flipped_at and by_shard(known, keys).keys() != {held.shard}:
+        raise moved()
+    primary.replica.pass_gate(tenant)
+    ours, numbers = held.catalog.living(keys)
+    places = np.flatnonzero((ours != np.array(versions, np.uint64)) | (numbers == 0)).tolist()
+    described, size = calls.Described(len(keys), [], [], []), 0
+    with primary.replica.guard(tenant):
+        for at in places:
+            if size >= STEP_BYTES:  # a record may have most of a megabyte of subjects
+                described.used = at
+                break
+            if (head := held.catalog.heads.get(keys[at])) is None:
+                described.unknown.append(keys[at])
+            elif held.catalog.is_dead(head):
+                described.erased.append(head.key)
+            else:
+                described.changed.append(as_source(held, head))
+                size += SOURCE_BYTES + len(head.subjects)
+    return described
+
+
+def _outstamp(primary: Primary, held: Slice, keys: list[bytes]) -> None:
+    """A write of an earlier term that lies on one former member must never be merged in, once its link has gone."""
+    with primary.replica.guard(held.tenant):
+        old = held.export([key for key in keys if held.catalog.heads[key].stamp >> TERM_SHIFT < primary.term])
+    stamped = enumerate(old, primary.last_stamp(held) + 1)
+    primary.put(held, [Item(replace(item.head, stamp=stamp), item.body) for stamp, item in stamped])

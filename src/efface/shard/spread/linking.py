@@ -1,0 +1,47 @@
+"""Settles links (cluster/control/links.py) at the tenant's first shard: it learns the records' subjects, and tells the log.
+
+    LinkSubjects -> the record changes, or does not -> its SOURCE item follows it -> UnlinkSubjects
+
+The writer asks for the last two steps before it answers. What a failure has left is settled here unasked.
+"""
+
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt_all, every
+from efface.cluster.control import commands as c
+from efface.shard import calls
+from efface.shard.replication.primary import Primary
+from efface.shard.spread.remote_parents import Abroad
+
+LEFT_S = 1.0
+
+
+async def settle_links(primary: Primary, call: calls.SettleLinks) -> int:
+    await _settle(primary, call.tenant, call.records)
+    return primary.state.position
+
+
+async def _settle(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
+    await primary.writable()
+    seen = primary.state.position
+    abroad = await Abroad(primary, tenant).describe(records, settling=True)
+    await primary.committed()
+    if settled := [record for record in records if abroad.absent.get(record) != "unavailable"]:
+        await primary.mirror.propose(c.UnlinkSubjects(tenant, seen, settled))
+    if abroad.unreachable:
+        raise Unavailable("a shard with a record that gains a subject cannot be reached")
+
+
+async def settle_leftovers(primary: Primary) -> None:
+    state, through = primary.state, 0
+
+    async def step() -> None:
+        nonlocal through
+        left = {
+            tenant: [record for record, link in links.pending.items() if link.at <= through]
+            for tenant, links in state.links.items()
+            if links.pending and state.tenants[tenant].shards[0] == primary.replica.number
+        }
+        through = state.position
+        await attempt_all(_settle(primary, tenant, records) for tenant, records in left.items() if records)
+
+    await every(LEFT_S, step)

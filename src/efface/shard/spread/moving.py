@@ -1,0 +1,158 @@
+"""Moves a tenant's records to its other shards, a small range of keys at a time. The source's primary drives it.
+
+    BeginMove -> copy -> FlipMove -> replace the copies here by stand-ins -> EndMove
+
+The range takes no write from the first step to the last, so both shards hold the same subjects for as long as both
+hold content, and an erasure finds both copies. Every step may be repeated, and a new primary goes on from the log.
+A stand-in has a later stamp than the record that it replaces, so no comparison of replicas can bring the record back.
+"""
+
+import asyncio
+import math
+
+from msgspec.structs import replace
+
+from efface.base.errors import Unavailable
+from efface.base.items import Head, Item, Kind
+from efface.base.tasks import Signal, attempt, now_s, paced
+from efface.cluster.control import commands as c
+from efface.cluster.control import ranges
+from efface.cluster.control.model import Move, Tenant
+from efface.engine.catalog import MARK_KEY, SUMMARISED
+from efface.engine.slice import STEP_ITEMS, Slice, steps
+from efface.gate.witness import Announcer
+from efface.shard import calls
+from efface.shard.replica import export_batch
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import ask_primary
+from efface.shard.spread.describing import as_source
+from efface.shard.store import Store
+
+RANGE_CHUNKS = 16_000  # about how much is frozen at once
+RETRY_S = 0.5
+BATCH_KEYS = 512
+
+
+class Mover:
+    def __init__(self, store: Store) -> None:
+        self._mirror, self._state = store.mirror, store.state
+        self._announcer = Announcer(store.env, store.state)
+        self._stirred = Signal()
+        store.duties.append(self._move_ranges)
+        store.mirror.on_command.append(self._on_command)
+        store.as_primary(calls.TakeRecords, take_records)
+
+    def _on_command(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Spread | c.BeginMove | c.EndMove):
+            self._stirred.notify()
+
+    async def _move_ranges(self, primary: Primary) -> None:
+        while True:
+            if due := self._due(primary):
+                began_s = now_s()
+                done = await attempt(self._move(primary, *due))
+                # Half of the time is left to searches, and to reads that must start again when a range moves.
+                await asyncio.sleep(min(now_s() - began_s, RETRY_S) if done else RETRY_S)
+            else:
+                await self._stirred.wait(RETRY_S if self._state.spreading else 60)
+
+    def _due(self, primary: Primary) -> tuple[bytes, Move] | None:
+        """A range that is frozen already comes first."""
+        state, tenants = self._state, self._state.tenants
+        moves = [(key, tenants[key].move) for key in state.spreading]
+        if not state.snapshots.taking:
+            moves += [(key, ranges.next_move(tenants[key])) for key, frozen in moves if frozen is None]
+        return next(((key, move) for key, move in moves if move and move.source == primary.replica.number), None)
+
+    async def _move(self, primary: Primary, key: bytes, move: Move) -> bool:
+        tenant, shaped_at = self._state.tenants[key], self._state.tenants[key].shaped_at
+        await primary.writable()
+        held = primary.slice(key)
+        async with held.condensing:  # the nightly mark must stand still while it is compared with numbers
+            if tenant.move is None:
+                await ask_primary(self._mirror, move.target, calls.Flush, key)  # or the range would freeze for long
+                move = _narrowed(move, tenant, held)
+                await self._mirror.propose(c.BeginMove(key, shaped_at, move))
+            if tenant.move != move:
+                return False
+            flipped_at = tenant.flipped_at
+            if not tenant.has_flipped:
+                await _copy(primary, held, move)
+                await self._mirror.propose(c.FlipMove(key, move, flipped_at))
+            if tenant.move != move or not tenant.has_flipped:
+                return False
+            flipped_at = tenant.flipped_at
+            await self._announcer.announce(flipped_at)
+            await _leave_stand_ins(primary, held, move)
+            await self._mirror.propose(c.EndMove(key, flipped_at))
+        return True
+
+
+def _narrowed(move: Move, tenant: Tenant, held: Slice) -> Move:
+    """Keys are digests, so each slot holds about the same."""
+    size = max(held.catalog.chunks, held.catalog.records, 1)
+    slots = math.ceil(RANGE_CHUNKS * ranges.slots_owned(tenant)[move.source] / size)
+    return replace(move, first=max(move.first, move.end - slots))
+
+
+async def _copy(primary: Primary, held: Slice, move: Move) -> None:
+    await primary.committed()  # a write from before the freeze may yet be lost, and must then not have been copied
+    keys, mark = held.catalog.records_in(move), held.catalog.heads.get(MARK_KEY)
+    summarised_through, at = mark.version if mark else 0, 0
+    while at < len(keys):
+        primary.check()
+        with primary.replica.guard(held.tenant):
+            items, used = export_batch(primary.slice(held.tenant), keys[at : at + BATCH_KEYS])
+        summarised = [not summarised_through < item.head.number < SUMMARISED for item in items]
+        await ask_primary(primary.mirror, move.target, calls.TakeRecords, held.tenant, move, items, summarised)
+        at += used
+
+
+async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
+    """At the target. A record keeps its version, and gets this shard's stamp and number."""
+    await primary.writable()
+    tenant = primary.state.tenants[call.tenant]
+    for step in steps(call.items):
+        if tenant.move != call.move or tenant.has_flipped:
+            raise Unavailable("this range is no longer being copied")
+        held = primary.slice(call.tenant)
+        fresh, repeated = [], []
+        stamp, numbers = (
+            primary.last_stamp(held),
+            [primary.last_number(held), held.catalog.last_summarised(primary.term)],
+        )
+        for item, summarised in zip(call.items[step], call.summarised[step], strict=True):
+            known = held.catalog.heads.get(item.head.key)
+            if known and known.kind is Kind.RECORD and known.version >= item.head.version:
+                repeated.append(known.key)
+            else:
+                stamp += 1
+                numbers[summarised] += 1
+                fresh.append(Item(replace(item.head, stamp=stamp, number=numbers[summarised]), item.body))
+        with primary.replica.guard(call.tenant):
+            primary.put(held, fresh, held.export(repeated))
+        await asyncio.sleep(0)
+    await primary.committed()
+
+
+async def _leave_stand_ins(primary: Primary, held: Slice, move: Move) -> None:
+    """On the first shard a stand-in keeps the record's number and subjects, which its artifacts' lineage needs."""
+    with_lineage = primary.state.tenants[held.tenant].shards[0] == move.source
+    async for keys in paced(held.catalog.records_in(move), STEP_ITEMS):
+        await primary.writable()
+        with primary.replica.guard(held.tenant):
+            if with_lineage:
+                stand_ins = [_stand_in(primary.slice(held.tenant), key) for key in keys]
+            else:
+                stand_ins = [(Item(Head(key, Kind.SOURCE), None), 0) for key in keys]
+        stamped = enumerate(stand_ins, primary.last_stamp(held) + 1)
+        primary.put(held, [Item(replace(i.head, stamp=s, number=n), i.body) for s, (i, n) in stamped])
+        primary.env.metrics["efface_records_moved_total"] += len(keys)
+    await primary.committed()
+
+
+def _stand_in(held: Slice, key: bytes) -> tuple[Item, int]:
+    head = held.catalog.heads[key]
+    if held.catalog.is_dead(head):
+        return Item(replace(held.export([key])[0].head, kind=Kind.SOURCE, chunks=0), None), head.number
+    return as_source(held, head), head.number

@@ -1,0 +1,115 @@
+"""What a tenant's first shard knows of its other shards' records: a SOURCE item each, whose subjects only grow.
+
+A shard is told the version that each SOURCE has, and speaks only of the records that differ. A version stands for its
+subjects too, so a parent that is known already costs one look-up on each side.
+"""
+
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+
+import numpy as np
+
+from efface.api.schemas import WriteStatus
+from efface.base.digests import united
+from efface.base.errors import Refused
+from efface.base.items import Head, Item, Kind
+from efface.base.tasks import attempt_all, paced
+from efface.engine.slice import STEP_ITEMS, Slice
+from efface.shard import calls
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import MOVED, ask_primary, by_shard, learn_of_move
+
+DESCRIBE_KEYS = 1024
+
+Describer = Callable[[int, list[bytes], list[int]], Awaitable[calls.Described]]  # of a shard, keys and known versions
+
+
+class Abroad:
+    """One inquiry of a tenant's other shards. Each record that is alive there gets a current SOURCE item here."""
+
+    def __init__(self, primary: Primary, tenant: bytes) -> None:
+        self._primary, self._tenant = primary, tenant
+        self.absent: dict[bytes, WriteStatus] = {}  # why a record that was asked for cannot be a parent
+        self.unreachable = False
+
+    async def describe(self, keys: Iterable[bytes], settling: bool = False) -> "Abroad":
+        def describer(shard: int, some: list[bytes], versions: list[int]) -> Awaitable[calls.Described]:
+            return ask_primary(self._primary.mirror, shard, calls.Describe, self._tenant, some, versions, settling)
+
+        if len(self._primary.state.tenants[self._tenant].shards) > 1:
+            await self.ask(list(dict.fromkeys(keys)), describer)
+        return self
+
+    async def ask(self, keys: list[bytes], describer: Describer) -> list[bytes]:
+        """Returns the keys that are this shard's own."""
+        shares = by_shard(self._primary.state.tenants[self._tenant], keys)
+        own = shares.pop(self._primary.replica.number, [])
+        await attempt_all(self._ask_shard(*share, describer) for share in shares.items())
+        return own
+
+    async def _ask_shard(self, shard: int, keys: list[bytes], describer: Describer) -> None:
+        primary, known = self._primary, self._primary.state.tenants[self._tenant]
+        try:
+            while keys:
+                flipped_at = known.flipped_at
+                try:
+                    keys = keys[await self._ask_some(shard, keys[:DESCRIBE_KEYS], describer) :]
+                except Refused as refusal:
+                    if refusal.code != MOVED:
+                        raise
+                    if all(known.shard_of(key) == shard for key in keys):
+                        await learn_of_move(primary.mirror, known, flipped_at)
+                    keys = await self.ask(keys, describer)
+                    break
+        finally:
+            if keys:
+                self.absent |= dict.fromkeys(keys, "unavailable")
+                self.unreachable = True
+
+    async def _ask_some(self, shard: int, keys: list[bytes], describer: Describer) -> int:
+        primary, catalog = self._primary, self._primary.slice(self._tenant).catalog
+        versions, numbers = catalog.living(keys)
+        heads = [catalog.heads.get(keys[at]) for at in np.flatnonzero(numbers == 0).tolist()]
+        dead = {head.key: head.stamp for head in heads if head}
+        answer = await describer(shard, keys, versions.tolist())
+        self.absent |= dict.fromkeys(answer.unknown, "unknown_parent")
+        self.absent |= dict.fromkeys(answer.erased, "erased")
+        async for sources in paced(answer.changed, 2 * STEP_ITEMS):
+            _merge_sources(primary, primary.slice(self._tenant), sources, dead)
+        return answer.used
+
+    def refusals(self, held: Slice, records: Sequence[bytes]) -> dict[bytes, WriteStatus]:
+        """Those of the records, here or abroad, that may not be parents, and why."""
+        catalog = held.catalog
+        found = {key: self.absent[key] for key in filter(self.absent.__contains__, records)} if self.absent else {}
+        for at in np.flatnonzero(catalog.living(records)[1] == 0).tolist():
+            key = records[at]
+            found[key] = "erased" if key in catalog.heads else found.get(key, "unknown_parent")
+        return found
+
+
+def _merge_sources(primary: Primary, held: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:
+    """The sources are a shard's answer, and `dead` has the stamps of those that were dead before it was asked.
+
+    A source may be outlived by its record after a restore, since the first shard is saved last. It then comes back,
+    unless anything has been said of it since: the answer might lack a subject.
+    """
+    catalog = held.catalog
+    stamp, last_number = primary.last_stamp(held), primary.last_number(held)
+    changed: list[Item] = []
+    for source in sources:
+        key, version, subjects = source.head.key, source.head.version, source.head.subjects
+        if (old := catalog.heads.get(key)) is None:
+            number = last_number = last_number + 1
+        elif old.kind is not Kind.SOURCE:
+            continue
+        elif catalog.is_dead(old):
+            if dead.get(key) != old.stamp:
+                continue
+            number = old.number
+        else:
+            number, subjects = old.number, united(old.subjects, subjects)
+            if (version, subjects) == (old.version, old.subjects):
+                continue
+        stamp += 1
+        changed.append(Item(Head(key, Kind.SOURCE, stamp, version, number, subjects), source.body))
+    primary.put(held, changed)

@@ -1,0 +1,1 @@
+"""What a primary decides about clients' records and artifacts."""

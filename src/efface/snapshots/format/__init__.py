@@ -1,0 +1,1 @@
+"""How a snapshot's files are laid out and sealed."""

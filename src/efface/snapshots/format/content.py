@@ -1,0 +1,173 @@
+"""A content file: a frame for each item's body under that row's own key, then all heads, then an index.
+
+Heads and index hold no personal data and share one key. The index is in columns, so that a purge finds its rows
+without decoding any item. With encryption off a frame is the plain body and a checksum, and a purge zeroes it.
+
+An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
+erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
+"""
+
+import zlib
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec import Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from efface.base.digests import DIGEST_BYTES
+from efface.base.items import Body, Head, Item, Kind, artifact_detail
+from efface.bundle.sealing import new_key, seal, unseal
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.snapshots.format.keytree import KeyTree
+
+_FORMAT = b"efface-content-1\n"
+_NONCE = bytes(12)  # a row's key seals one frame, once
+_CHECKSUM_BYTES = 4
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_body = msgspec.msgpack.Decoder(Body).decode
+
+
+class ContentFile(Struct, array_like=True, frozen=True):
+    """Everything that is needed to open one content file. It is kept in the bundle, never beside the file."""
+
+    name: str
+    plain: bool
+    artifacts: bool
+    items: int  # that have a body, and still a key
+    heads_at: int
+    index_at: int
+    size: int
+    index_key: bytes
+    tree: KeyTree
+
+
+class Index(Struct, array_like=True, frozen=True):
+    keys: bytes  # a digest for each row
+    stamps: bytes  # like the three below, little-endian uint64 for each row
+    numbers: bytes
+    frame_ends: bytes
+    subject_ends: bytes  # counted in digests
+    subjects: bytes
+    sources: dict[int, bytes]  # by row, for artifacts with content
+    outlines: list[int]  # each follows its artifact's row
+
+    def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
+        """Where each row's frame starts and ends. A row without a body has an empty one."""
+        ends = column(self.frame_ends)
+        return np.concatenate([np.array([len(_FORMAT)], np.uint64), ends[:-1]]), ends
+
+
+def column(packed: bytes) -> NDArray[np.uint64]:
+    return np.frombuffer(packed, "<u8")
+
+
+def prefixes(packed: bytes) -> NDArray[np.uint64]:
+    """The first eight bytes of each digest."""
+    return column(packed)[:: DIGEST_BYTES // 8]
+
+
+def digests(packed: bytes) -> list[bytes]:
+    return np.frombuffer(packed, f"V{DIGEST_BYTES}").tolist()  # type: ignore[no-any-return]
+
+
+def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
+    rows: list[Item] = []
+    sources, outlines = {}, []
+    for item in items:
+        rows.append(item)
+        if item.head.kind is Kind.ARTIFACT and item.body is not None and item.body.chunks:
+            sources[len(rows) - 1] = item.head.sources
+            if artifact_detail(item.body.detail).recipe:
+                outlines.append(len(rows))
+                rows.append(Item(item.head, replace(item.body, chunks=[])))
+    tree, index_key = KeyTree.new(len(rows)), new_key()
+    frames = [
+        b"" if row.body is None or key is None else _frame(_encode(row.body), key, plain)
+        for row, key in zip(rows, tree.keys(), strict=True)
+    ]
+    heads = [row.head for row in rows]
+    index = Index(
+        keys=b"".join([head.key for head in heads]),
+        stamps=_packed([head.stamp for head in heads]),
+        numbers=_packed([head.number for head in heads]),
+        frame_ends=_packed(len(_FORMAT) + np.cumsum([len(frame) for frame in frames])),
+        subject_ends=_packed(np.cumsum([len(head.subjects) // DIGEST_BYTES for head in heads])),
+        subjects=b"".join([head.subjects for head in heads]),
+        sources=sources,
+        outlines=outlines,
+    )
+    sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
+    data = b"".join([_FORMAT, *frames, sealed_heads, sealed_index])
+    index_at = len(data) - len(sealed_index)
+    heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
+    return ContentFile(
+        name,
+        plain,
+        artifacts,
+        sum(item.body is not None for item in items),
+        heads_at,
+        index_at,
+        len(data),
+        index_key,
+        tree,
+    ), data
+
+
+async def read_index(store: ObjectStore, file: ContentFile) -> Index:
+    return unseal(file.index_key, file.name, await store.get_range(file.name, file.index_at, file.size), Index)
+
+
+def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item]:
+    """The items of the wanted rows. Of an erased one comes its outline if that is left, or else its buried head."""
+    heads = unseal(file.index_key, f"heads of {file.name}", data[file.heads_at : file.index_at], list[Head])
+    index = unseal(file.index_key, file.name, data[file.index_at :], Index)
+    starts, ends = (bounds.tolist() for bounds in index.frames())
+    keys, outlines = file.tree.keys(), set(index.outlines)
+
+    def body(row: int) -> Body | None:
+        frame, key = data[starts[row] : ends[row]], keys[row]
+        # A crash can leave a frame zeroed whose key the purge had not yet taken.
+        if key is None or (file.plain and not frame.strip(b"\0")):
+            return None
+        return _decode_body(_open(frame, key, file))
+
+    for row in np.flatnonzero(wanted).tolist():
+        if row in outlines:
+            continue
+        if starts[row] == ends[row]:
+            yield Item(heads[row], None)
+        elif whole := body(row):
+            yield Item(heads[row], whole)
+        elif row + 1 in outlines and (outline := body(row + 1)):
+            yield Item(replace(heads[row], buried=True, job=artifact_detail(outline.detail).recipe), outline)
+        else:
+            yield Item(replace(heads[row], subjects=b"", sources=b"", job="", buried=True), None)
+
+
+def _frame(body: bytes, key: bytes, plain: bool) -> bytes:
+    return body + _checksum(body) if plain else AESGCM(key).encrypt(_NONCE, body, None)
+
+
+def _open(frame: bytes, key: bytes, file: ContentFile) -> bytes:
+    try:
+        if not file.plain:
+            return AESGCM(key).decrypt(_NONCE, frame, None)
+        if frame[-_CHECKSUM_BYTES:] == _checksum(body := frame[:-_CHECKSUM_BYTES]):
+            return body
+    except InvalidTag:
+        pass
+    raise ArchiveError(f"{file.name} is damaged")
+
+
+def _checksum(body: bytes) -> bytes:
+    return zlib.crc32(body).to_bytes(_CHECKSUM_BYTES, "little")
+
+
+def _packed(values: Any) -> bytes:
+    return np.asarray(values, "<u8").tobytes()

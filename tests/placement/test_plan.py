@@ -1,0 +1,77 @@
+"""Lost, leaving and stopping nodes, and the choice of control nodes."""
+
+from collections import Counter
+
+from efface.cluster.control import commands as c
+from efface.placement import plan
+from tests.placement.model import apply, carry_out, founded, join, member
+
+
+def settle_control(state, away=(), lost=()) -> None:
+    while change := plan.choose_control(state, away, lost):
+        assert len(set(change.before) ^ set(change.after)) <= 2
+        apply(state, change)
+        apply(state, c.SettleControl(state.control_changed_at))
+
+
+def test_a_lost_nodes_replicas_stay_in_its_zone_and_are_shared_out():
+    state = founded(9, 18)
+    wants = plan.replace_replicas(state, ["n0"], ["n0"])
+    assert Counter(want.nodes[-1] for want in wants) == {"n3": 3, "n6": 3}
+    carry_out(state, wants)
+    assert plan.replace_replicas(state, ["n0"], ["n0"]) == []
+
+
+def test_a_spare_that_has_the_shard_is_kept():
+    state = founded(9, 3)
+    number, shard = next(each for each in enumerate(state.shards) if "n0" in each[1].wanted)
+    others = tuple(name for name in shard.wanted if name != "n0")
+    apply(state, c.Configure(number, shard.epoch, others[0], (*others, "n6"), (), ()))
+    assert plan.replace_replicas(state, ["n0"], ["n0"]) == [c.Want(number, (*others, "n6"))]
+
+
+def test_from_five_nodes_up_a_key_outlives_its_node_until_three_others_have_each_shard():
+    state = founded(5, 1)
+    lost, *others = state.shards[0].wanted
+    spare = next(name for name in state.nodes if name not in state.shards[0].wanted)
+    apply(state, c.Configure(0, 0, others[0], tuple(others), (spare,), ()))
+    assert plan.revocations(state, [lost], [lost], True) == []
+    apply(state, c.Configure(0, 1, others[0], (*others, spare), (), ()))
+    assert plan.revocations(state, [lost], [lost], True) == [c.Revoke(lost, 1)]
+
+
+def test_a_replaced_node_leaves_only_when_its_successor_starts():
+    state = founded(3, 2)
+    apply(state, c.AddNode(member(3), "admin", "n0"))
+    assert (state.size, state.nodes["n0"].state) == (3, "active")
+    assert plan.changes(state) == ["waiting for n3 to start"]
+    apply(state, c.Restarted("n3", 1, False))
+    assert (state.size, state.nodes["n0"].state) == (3, "leaving")
+    settle_control(state)
+    assert plan.revocations(state, (), (), True) == []  # it still holds replicas
+    assert set(state.control) == {"n1", "n2", "n3"}
+
+
+def test_control_nodes_follow_the_size_of_the_cluster_and_its_zones():
+    state = founded(1, 1, zones="a")
+    for number in range(1, 5):
+        join(state, member(number, zones="a"))
+        settle_control(state)
+        assert len(state.control) == (1, 1, 3, 3, 5)[number]
+    for number in range(5, 9):
+        join(state, member(number, zones="bc"))
+    settle_control(state)
+    assert sorted(Counter(state.nodes[name].member.zone for name in state.control).values()) == [1, 2, 2]
+
+    lost = [state.control[0]]
+    settle_control(state, lost, lost)
+    assert len(state.control) == 5 and lost[0] not in state.control
+
+
+def test_a_stopping_node_leaves_its_shards_unless_one_copy_would_be_left():
+    state = founded(3, 3)
+    apply(state, c.Restarted("n0", 7, False), c.Stopping("n0", 6))
+    assert all("n0" in shard.members for shard in state.shards)
+    apply(state, c.Stopping("n0", 7), c.Stopping("n1", 0))
+    assert all(set(shard.trusted) == {"n1", "n2"} and shard.primary != "n0" for shard in state.shards)
+    assert plan.problems(state, ())

@@ -1,0 +1,21 @@
+from efface.cluster.control.model import Tenant
+from efface.server.cache import MOST_CREDIT, SAMPLED_ONE_IN, Entry, ResultCache
+
+TENANT = Tenant(b"")
+
+
+def ask(cache, query):
+    hits = cache.get(b"t", TENANT, query, 1)
+    if not hits and cache.has_appetite():
+        cache.put(b"t", query, Entry(0, 1, 0, 0.0, b"[]"))
+    return bool(hits)
+
+
+def test_a_stream_of_new_queries_is_only_sampled_until_one_repeats():
+    cache = ResultCache(lambda *_: 0, lambda: 0.0)
+    assert [ask(cache, b"first"), ask(cache, b"first")] == [False, True]
+    for number in range(2 * MOST_CREDIT):
+        ask(cache, b"%d" % number)
+    assert sum(cache.has_appetite() for _ in range(10 * SAMPLED_ONE_IN)) == 10
+    assert any(ask(cache, b"popular") for _ in range(SAMPLED_ONE_IN + 1))
+    assert [ask(cache, b"new"), ask(cache, b"new")] == [False, True]
