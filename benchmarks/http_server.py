@@ -23,7 +23,8 @@ import numpy as np
 import uvloop
 from aiohttp import web
 
-from efface.api import schemas, vectors
+from efface.api import schemas
+from efface.server import vectors
 from efface.server.http import server as http
 
 HITS = [schemas.Hit("chunk", 0.87654, "word " * 24, record=f"record-{n}", chunk=n) for n in range(10)]

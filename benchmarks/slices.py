@@ -30,7 +30,7 @@ from efface.engine.index.arena import create_arena
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import encode, union
 from efface.engine.purge import purge
-from efface.engine.slice import STEP_ITEMS, Fittings, Slice
+from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
 
 FIRST = 1 << 32
@@ -76,7 +76,7 @@ class Rig:
         env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board)
         door = Door(state, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests)))
         heap = IndexHeap(create_arena(1, 1, 0), 0, asyncio.to_thread)
-        self.fittings = Fittings(env, state, door, Cipher(bytes(32)), heap, "shards", lambda _: None)
+        self.context = EngineContext(env, state, door, Cipher(bytes(32)), heap, "shards", lambda _: None)
         self.cpu_s: dict[str, float] = defaultdict(float)
 
     @contextmanager
@@ -85,20 +85,20 @@ class Rig:
         yield
         self.cpu_s[name] += time.thread_time() - start
 
-    def admit(self, held: Slice, items: list[Item], name: str) -> None:
-        stamp, number = max(held.catalog.last_stamp, FIRST), max(held.catalog.last_number, FIRST)
+    def admit(self, slice_: Slice, items: list[Item], name: str) -> None:
+        seqno, number = max(slice_.catalog.last_seqno, FIRST), max(slice_.catalog.last_number, FIRST)
         for at, item in enumerate(items):
             own = 0 if item.head.kind is Kind.ARTIFACT else number + at + 1
-            items[at] = Item(replace(item.head, stamp=stamp + at + 1, number=own), item.body)
+            items[at] = Item(replace(item.head, seqno=seqno + at + 1, number=own), item.body)
         with self.timing(name):
-            held.admit(items)
+            slice_.admit(items)
         items.clear()
 
     async def fill(self, roster: Roster, shards: int, phrases: bool) -> list[Slice]:
-        slices = [Slice(self.fittings, shard, digest("t", roster.tenant)) for shard in range(shards)]
+        slices = [Slice(self.context, shard, digest("t", roster.tenant)) for shard in range(shards)]
         batches: list[list[Item]] = [[] for _ in slices]
-        for held in slices:
-            await held.load()
+        for slice_ in slices:
+            await slice_.load()
         for record in records_of(roster, phrases):
             shard = record.head.key[0] % shards
             batches[shard].append(record)
@@ -109,13 +109,13 @@ class Rig:
                 if len(batches[at]) == STEP_ITEMS:
                     self.admit(slices[at], batches[at], "admit records")
                     await slices[at].index.maintain()
-        for held, batch in zip(slices, batches, strict=True):
-            self.admit(held, batch, "admit records")
+        for slice_, batch in zip(slices, batches, strict=True):
+            self.admit(slice_, batch, "admit records")
         for summary in summaries_of(roster):
             self.admit(slices[0], [summary], "admit summaries")
-        for held in slices:
-            await held.shelf.sync()
-            while await held.index.maintain():
+        for slice_ in slices:
+            await slice_.segment_store.sync()
+            while await slice_.index.maintain():
                 pass
         return slices
 
@@ -130,18 +130,18 @@ async def measure(root: Path, workload: Workload, shards: int, phrases: bool) ->
     gc.set_threshold(50_000, 50, 1000)
     rig, chunks = Rig(root), workload.chunks
     tenants = [await rig.fill(Roster(workload, tenant), shards, phrases) for tenant in range(workload.tenants)]
-    catalogs = [held.catalog for slices in tenants for held in slices]
+    catalogs = [slice_.catalog for slices in tenants for slice_ in slices]
     print(f"lineage bytes a chunk: {sum(map(lineage_disk_bytes, catalogs)) / chunks:.2f} on disk, ", end="")
     print(f"{sum(map(lineage_memory_bytes, catalogs)) / chunks:.2f} in memory")
 
     # Memory is that of a second copy, since the first shares the process with the making of the workload.
     again, before = Rig(root), private_bytes()
-    copies = [Slice(again.fittings, held.shard, held.tenant) for slices in tenants for held in slices]
+    copies = [Slice(again.context, slice_.shard, slice_.tenant) for slices in tenants for slice_ in slices]
     with rig.timing("load"):
-        for held in copies:
-            await held.load()
-            await held.doom_orphans()
-    own, index = (private_bytes() - before) / chunks, again.fittings.heap.used_bytes / chunks
+        for slice_ in copies:
+            await slice_.load()
+            await slice_.doom_orphans()
+    own, index = (private_bytes() - before) / chunks, again.context.heap.used_bytes / chunks
     print(f"resident bytes a chunk: {own:.1f} in the process, {index:.1f} in the shared index")
     for name, cpu_s in rig.cpu_s.items():
         print(f"{name:<16}{cpu_s / workload.records * 1e6:7.2f} us a record")
@@ -151,19 +151,19 @@ async def measure(root: Path, workload: Workload, shards: int, phrases: bool) ->
             rig.admit(slices[0], [summary], "replace summaries")
     print(f"lineage in memory once every summary is replaced: {sum(map(lineage_memory_bytes, catalogs)) / chunks:.2f}")
 
-    held, owners = tenants[0][0], Roster(workload, 0).owners
-    await purge(held)
+    slice_, owners = tenants[0][0], Roster(workload, 0).owners
+    await purge(slice_)
     last = sorted(owners)[min(ERASED_RECORDS, len(owners) // 2)]
     for name, people in (("one person", [last]), ("many", range(last))):
-        targets, alive = [digest("p", int(person)) for person in people], held.catalog.records
+        targets, alive = [digest("p", int(person)) for person in people], slice_.catalog.records
         rig.erased.update(targets)
         rig.tenant.erased_at = 1
         with rig.timing(f"hide {name}"):
-            held.erase(targets)
+            slice_.erase(targets)
         with rig.timing(f"purge {name}"):
-            await purge(held)
+            await purge(slice_)
         hide_ms, purge_ms = (rig.cpu_s[f"{step} {name}"] * 1e3 for step in ("hide", "purge"))
-        print(f"{name}, {alive - held.catalog.records} records: hide {hide_ms:.2f} ms, purge {purge_ms:.0f} ms")
+        print(f"{name}, {alive - slice_.catalog.records} records: hide {hide_ms:.2f} ms, purge {purge_ms:.0f} ms")
 
 
 @click.command(help=__doc__)

@@ -83,7 +83,7 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
         async def fetch(keys):
             yield [live[tenant][key] for key in keys]
 
-        await slices.save(section, number, tenant, {key: item.head.stamp for key, item in live[tenant].items()}, fetch)
+        await slices.save(section, number, tenant, {key: item.head.seqno for key, item in live[tenant].items()}, fetch)
 
     for number, what in ((1, "full snapshot"), (2, "unchanged snapshot")):
         with timed(what):

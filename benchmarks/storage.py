@@ -23,7 +23,7 @@ from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.inspect import inspect
 from efface.engine.storage.reader import ChunkReader
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 
 T = TypeVar("T")
 FIRST = 1 << 32
@@ -56,7 +56,7 @@ def timed(name: str, count: int) -> Iterator[None]:
 
 async def watched(name: str, work: Awaitable[T]) -> T:
     """Reports the time taken, and the latest that a 1 ms timer fired meanwhile."""
-    gc.freeze()  # a collection of this script's own items is not the shelf's pause
+    gc.freeze()  # a collection of this script's own items is not the segment store's pause
     task, start, stall_s = asyncio.ensure_future(work), time.perf_counter(), 0.0
     while not task.done():
         before = time.perf_counter()
@@ -68,22 +68,22 @@ async def watched(name: str, work: Awaitable[T]) -> T:
 
 async def measure(root: Path, count: int, dim: int, cipher: Cipher) -> None:
     disk, records = RealDisk(root), make_records(count, dim)
-    shelf, locators = Shelf(disk, "slice", cipher), []
+    segment_store, locators = SegmentStore(disk, "slice", cipher), []
     with timed("put, 250 records a batch", count):
         for at in range(0, count, 250):
-            locators += shelf.put(records[at : at + 250])
+            locators += segment_store.put(records[at : at + 250])
     with timed("put, 1 record a batch", 2000):
         for item in records[-2000:]:
-            shelf.put([item])
-    print(f"{'disk bytes a chunk':<40}{shelf.nbytes / (count + 2000) / 4:8.1f}")
-    shelf.put(make_summaries(count, dim))
-    await shelf.shred()
+            segment_store.put([item])
+    print(f"{'disk bytes a chunk':<40}{segment_store.nbytes / (count + 2000) / 4:8.1f}")
+    segment_store.put(make_summaries(count, dim))
+    await segment_store.shred()
 
-    with timed("load", len(shelf)):
-        shelf = Shelf(disk, "slice", cipher)
-        for _ in shelf.load():
+    with timed("load", len(segment_store)):
+        segment_store = SegmentStore(disk, "slice", cipher)
+        for _ in segment_store.load():
             pass
-    print(f"{'memory bytes a key':<40}{shelf._table.row_bytes / len(shelf):8.1f}")
+    print(f"{'memory bytes a key':<40}{segment_store._table.row_bytes / len(segment_store):8.1f}")
     reader, wanted = (
         ChunkReader(root, cipher),
         [random.choice(one) for one in random.choices(locators[:-2000], k=100_000)],
@@ -98,24 +98,26 @@ async def measure(root: Path, count: int, dim: int, cipher: Cipher) -> None:
     ):
         with timed(f"get_many, 200 records {name}", 200 * 200):
             for batch in batches:
-                shelf.get_many(batch)
+                segment_store.get_many(batch)
 
     keys_wanted = random.choices(keys, k=40_000)
     with timed("get_chunks, scattered", len(keys_wanted)):
         for key in keys_wanted:
-            shelf.get_chunks(key)
+            segment_store.get_chunks(key)
 
-    await shelf.shred()
+    await segment_store.shred()
     tombstones = os.urandom(16 * 8000)
     for deep in (False, True):
-        look = inspect(disk, "slice", cipher, tombstones, deep=deep, upto=shelf.shredded)
+        look = inspect(disk, "slice", cipher, tombstones, deep=deep, upto=segment_store.shredded)
         await watched(f"inspect, deep={deep}", look)
     for erased in (12, count // 10):
-        shelf.drop(random.sample(keys, erased))
-        written = await watched(f"shred {erased} scattered records", shelf.shred())
+        segment_store.drop(random.sample(keys, erased))
+        written = await watched(f"shred {erased} scattered records", segment_store.shred())
     print(f"{'bytes written for each of content':<40}{written / erased / (4 * (120 + 4 * dim)):8.2f}")
-    await watched("inspect after that", inspect(disk, "slice", cipher, tombstones, deep=False, upto=shelf.shredded))
-    await watched("destroy", shelf.destroy())
+    await watched(
+        "inspect after that", inspect(disk, "slice", cipher, tombstones, deep=False, upto=segment_store.shredded)
+    )
+    await watched("destroy", segment_store.destroy())
 
 
 def main() -> None:

@@ -15,7 +15,7 @@ from efface.base.disk import RealDisk
 from efface.base.items import Item
 from efface.engine.storage import frames, reader
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 
 BLOCK_BYTES = {"a chunk": 500, "2 KiB": 2048, "4 KiB": 4096, "the record": 8192}
 
@@ -27,9 +27,12 @@ def measure_us(records: list[Item], block_bytes: int) -> tuple[float, float, flo
         patch.object(frames, "BLOCK_BYTES", block_bytes),
         patch.object(reader, "_FIRST_READ_BYTES", max(block_bytes, 2048) + 256),
     ):
-        shelf, chunks = Shelf(RealDisk(Path(root)), "slice", cipher), reader.ChunkReader(Path(root), cipher)
+        segment_store, chunks = (
+            SegmentStore(RealDisk(Path(root)), "slice", cipher),
+            reader.ChunkReader(Path(root), cipher),
+        )
         start = time.thread_time()
-        locators = [one for at in range(0, len(records), 250) for one in shelf.put(records[at : at + 250])]
+        locators = [one for at in range(0, len(records), 250) for one in segment_store.put(records[at : at + 250])]
         put = time.thread_time() - start
         wanted = [random.choice(one) for one in random.sample(locators, len(records))]
         keys = [item.head.key for item in random.sample(records, len(records))]
@@ -38,7 +41,7 @@ def measure_us(records: list[Item], block_bytes: int) -> tuple[float, float, flo
             chunks.read("slice", locator)
         middle = time.thread_time()
         for key in keys:
-            shelf.get_chunks(key)
+            segment_store.get_chunks(key)
         scale = 1e6 / len(records)
         return put * scale, (middle - start) * scale, (time.thread_time() - middle) * scale
 

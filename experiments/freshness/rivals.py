@@ -8,7 +8,7 @@ from functools import partial
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log import Log
 from efface.cluster.control.store import Tip
 from efface.gate import rounds
@@ -76,7 +76,7 @@ class Reach(Call[bool]):
 class LeaseRounds(NoRounds):
     """A witness round buys LEASE_S of reads with no round. An erasure waits for every holder, or for that long."""
 
-    def __init__(self, mirror: Mirror, clock_s: Callable[[], float]) -> None:
+    def __init__(self, mirror: StateFollower, clock_s: Callable[[], float]) -> None:
         super().__init__(mirror)
         self._clock_s, self._until_s = clock_s, 0.0
         self._renewer = asyncio.create_task(together(every(RENEW_S, self._renew), every(TICK_S, self._tick)))
@@ -139,7 +139,7 @@ class Relay(Call[int]):
 class RelayedRounds(Rounds):
     """A node's first serving process runs the rounds of all. The others have no way round it when it is stuck."""
 
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._env.net.handle(Relay, self._relay)
 

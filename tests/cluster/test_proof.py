@@ -20,7 +20,7 @@ from efface.cluster.keys.keeper import Share
 from efface.cluster.keys.vault import combine
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from efface.node.local import LocalCluster
 
 PATIENCE_S = 120
@@ -76,7 +76,9 @@ def opened(data, keys):
     for folder in data.glob("shards/*/*/*"):
         for key in keys:
             try:
-                items += [item for item, _ in Shelf(RealDisk(data), str(folder.relative_to(data)), Cipher(key)).load()]
+                items += [
+                    item for item, _ in SegmentStore(RealDisk(data), str(folder.relative_to(data)), Cipher(key)).load()
+                ]
             except Unreadable:
                 continue
     return items

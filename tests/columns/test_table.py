@@ -24,14 +24,14 @@ class Model:
     """The same in plain dictionaries."""
 
     def __init__(self):
-        self.heads, self.places, self.doomed = {}, {}, set()
+        self.heads, self.places, self.hidden = {}, {}, set()
 
     def dead(self, head):
-        return head.buried or head.key in self.doomed
+        return head.purged or head.key in self.hidden
 
     def mark(self, head):
-        given_up = head.buried and head.kind is Kind.ARTIFACT and not head.job
-        return head.stamp << 2 | given_up << 1 | self.dead(head)
+        given_up = head.purged and head.kind is Kind.ARTIFACT and not head.job
+        return head.seqno << 2 | given_up << 1 | self.dead(head)
 
     def check(self, table, rng, subjects):
         heads = self.heads.values()
@@ -91,12 +91,12 @@ def test_it_agrees_with_plain_dictionaries(size, steps):
             kind = rng.choice(list(Kind))
             number = at if kind is Kind.ARTIFACT else rng.choice([0, 1 + at, (7 << 32) + 100 * at, WORD - 1 - at])
             own = b"".join(rng.choices(subjects[: rng.choice([3, len(subjects)])], k=rng.choice([0, 1, 1, 1, 2, 5])))
-            job, buried = rng.choice(["", "", "embed", "digest"]), rng.random() < 0.2
-            head = Head(key, kind, rng.getrandbits(62), rng.getrandbits(64), number, own, b"", step, job, buried)
+            job, purged = rng.choice(["", "", "embed", "digest"]), rng.random() < 0.2
+            head = Head(key, kind, rng.getrandbits(62), rng.getrandbits(64), number, own, b"", step, job, purged)
             table.enter(head)
             model.heads[key] = head
-            model.doomed.discard(key)
-            assert table.holds(head) and not table.holds(replace(head, buried=not buried))
+            model.hidden.discard(key)
+            assert table.holds(head) and not table.holds(replace(head, purged=not purged))
         elif action < 0.7:
             place = (rng.getrandbits(30), rng.getrandbits(16), rng.getrandbits(16), step, rng.getrandbits(29))
             assert table.set_place(key, place) == model.places.get(key)
@@ -107,20 +107,20 @@ def test_it_agrees_with_plain_dictionaries(size, steps):
             assert key not in table and table.get(key) is None and table.covered(key, True) == []
         elif action < 0.9:
             head = model.heads[key]
-            assert table.doom(key) == packed([0 if head.kind is Kind.ARTIFACT else head.number])
+            assert table.hide(key) == packed([0 if head.kind is Kind.ARTIFACT else head.number])
             assert table.covered(key, True) == [key] and table.covered(key, False) == []
-            model.doomed.add(key)
+            model.hidden.add(key)
         else:
             table.remove(key)
             del model.heads[key]
-            model.doomed.discard(key)
+            model.hidden.discard(key)
         if step % max(1, size // 2) == 0:
             model.check(table, rng, subjects)
     model.check(table, rng, subjects)
 
 
 def test_it_knows_every_field_and_kind():
-    names = ["key", "kind", "stamp", "version", "number", "subjects", "sources", "chunks", "job", "buried"]
+    names = ["key", "kind", "seqno", "version", "number", "subjects", "sources", "chunks", "job", "purged"]
     assert [field.name for field in fields(Head)] == names
     assert [(kind.name, kind.value) for kind in Kind] == [("RECORD", 1), ("ARTIFACT", 2), ("SOURCE", 3), ("MARK", 4)]
 
@@ -160,7 +160,7 @@ KEY = bytes(range(16))
         (ValueError, lambda table: table.enter(Head(KEY, 0))),
         (ValueError, lambda table: table.enter(Head(KEY, 9))),
         (ValueError, lambda table: table.enter(Head(KEY, Kind.RECORD, chunks=1 << 32))),
-        (OverflowError, lambda table: table.enter(Head(KEY, Kind.RECORD, stamp=-1))),
+        (OverflowError, lambda table: table.enter(Head(KEY, Kind.RECORD, seqno=-1))),
         (AttributeError, lambda table: table.enter(None)),
         (TypeError, lambda table: table.get("text")),
         (TypeError, lambda table: 7 in table),
@@ -172,7 +172,7 @@ KEY = bytes(range(16))
         (ValueError, lambda table: table.marks(b"ab", b"odd")),
         (KeyError, lambda table: table[KEY]),
         (KeyError, lambda table: table.remove(KEY)),
-        (KeyError, lambda table: table.doom(KEY)),
+        (KeyError, lambda table: table.hide(KEY)),
     ],
 )
 def test_a_bad_call_raises_and_changes_nothing(error, call):

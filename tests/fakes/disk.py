@@ -101,7 +101,7 @@ class MemoryDisk:
     def size(self, path: str) -> int:
         return len(self._file(path).data)
 
-    def stamp(self, path: str) -> int:
+    def file_version(self, path: str) -> int:
         return crc32(self._file(path).data)
 
     def read(self, path: str, offset: int, length: int) -> bytes:

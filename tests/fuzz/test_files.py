@@ -18,7 +18,7 @@ from efface.base.errors import Unavailable
 from efface.bundle.stores.objects import ArchiveError
 from efface.client.access import find_nodes
 from efface.cluster.control import commands as c
-from efface.cluster.control.local_log import Archive
+from efface.cluster.control.local_log import LocalLog
 from efface.cluster.etcd import notes
 from efface.cluster.keys import keeper
 from efface.snapshots import seed
@@ -65,8 +65,8 @@ def test_a_clients_configuration(config, data):
 def notebook(config):
     async def write():
         notebook = notes.Notebook(config)
-        for stamp in (10, 20):
-            await notebook.save(stamp)
+        for seqno in (10, 20):
+            await notebook.save(seqno)
         return notebook
 
     with pytest.MonkeyPatch.context() as patch:
@@ -77,11 +77,11 @@ def notebook(config):
 
 @fuzz
 @given(st.data())
-def test_notes_and_stamps(config, notebook, data):
+def test_notes_and_seqnos(config, notebook, data):
     with damaging(notes.notes_path(config), data):
-        assert notes.read_notes(config).stamp in (0, 10, 20)
+        assert notes.read_notes(config).seqno in (0, 10, 20)
     with damaging(notes.memory_path(config.cluster_id, config.me.name), data):
-        assert isinstance(notebook.stamp_in_memory(), int | None)
+        assert isinstance(notebook.seqno_in_memory(), int | None)
 
 
 SHARE = keeper.Share(keeper.FORMAT, "n1", 0, 1, bytes(range(32)))
@@ -174,7 +174,7 @@ ENTRIES = [c.encode(c.Entry(c.FORMAT, n, b"", 0, 0, [c.Erase(b"t", b"t", bytes(1
 @fuzz
 @given(st.data())
 def test_the_log_that_a_restore_leaves(config, data):
-    whole, archive = io.BytesIO(), Archive(apsw.Connection(":memory:"))
+    whole, archive = io.BytesIO(), LocalLog(apsw.Connection(":memory:"))
     seed.begin_log(whole)
     for entry in ENTRIES:
         seed.write_page(whole, [entry])

@@ -9,12 +9,12 @@ from hypothesis import strategies as st
 
 from efface.base.errors import Refused, Unavailable
 from efface.base.net import wire
-from efface.base.net.connection import Link
+from efface.base.net.connection import Connection as PeerConnection
 from efface.base.net.listener import Listener
 from efface.base.net.rpc import Call
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
-from efface.server.http.exchange import Desk
+from efface.server.http.exchange import ServerState
 from efface.server.http.router import Router
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 from tests.http.wire import Recorder, erasure, request, search
@@ -91,7 +91,7 @@ async def call_out():
     async def dial(protocol):
         transports.append(Transport(protocol()))
 
-    transports, link = [], Link(NAME, SECRET, dial)
+    transports, link = [], PeerConnection(NAME, SECRET, dial)
     answer = link.call(Pair([1], "a"), 3600)
     await settle()
     return transports[0], answer, link
@@ -176,13 +176,13 @@ REQUESTS = [
 @given(damaged(*REQUESTS), cuts)
 def test_the_http_server_answers_or_refuses_and_gives_its_allowance_back(stream, cuts):
     async def scenario():
-        desk = Desk(Recorder(), ROUTER, Capacity())
+        desk = ServerState(Recorder(), ROUTER, Capacity())
         transport = Transport(Connection(desk, {}))
         transport.feed(stream, cuts)
         await settle()
         transport.close()
         await settle()
-        unused = Desk(Recorder(), ROUTER, Capacity())
+        unused = ServerState(Recorder(), ROUTER, Capacity())
         assert b"HTTP/1.1 5" not in transport.sent
         assert (desk.ordinary, desk.urgent, desk.backlog_bytes) == (unused.ordinary, unused.urgent, 0)
 

@@ -18,13 +18,13 @@ HEADS = st.builds(
     Head,
     key=KEYS,
     kind=st.sampled_from(Kind),
-    stamp=st.integers(0, 5),
+    seqno=st.integers(0, 5),
     version=st.integers(0, 5),
     number=NUMBERS,
     subjects=PACKED,
     chunks=st.integers(0, 5),
     job=st.sampled_from(["", "summary"]),
-    buried=st.booleans(),
+    purged=st.booleans(),
 )
 VALUES = (
     KEYS

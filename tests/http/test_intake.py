@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from efface.server.http.capacity import Capacity
-from efface.server.http.exchange import Desk
+from efface.server.http.exchange import ServerState
 from efface.server.http.intake import Intake
 from efface.server.http.router import Router
 from tests.http.wire import Recorder, erasure, request, search
@@ -48,7 +48,7 @@ def parse(desk, reads):
 @given(st.lists(st.sampled_from(PIECES) | st.binary(max_size=3), max_size=8), st.sets(st.integers(0, 800), max_size=4))
 def test_the_parser_alone_agrees(pieces, cuts):
     stream = b"".join(pieces)
-    plain, primed = Desk(Recorder(), ROUTER, Capacity()), Desk(Recorder(), ROUTER, Capacity())
+    plain, primed = ServerState(Recorder(), ROUTER, Capacity()), ServerState(Recorder(), ROUTER, Capacity())
     plain.known_heads = Forgetful()
     for piece in [*PIECES, stream]:
         parse(primed, [piece])

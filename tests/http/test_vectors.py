@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.server.vectors import unit, units
 from efface.base.errors import Refused
+from efface.server.vectors import unit, units
 
 pytestmark = pytest.mark.filterwarnings("error")
 

@@ -112,7 +112,7 @@ def test_the_last_item_of_a_key_wins(node):
     node.add([record("r1", ("old", None)), record("r2", ("old", None)), record("r1", ("new", None), ("new", None))])
     generations.append(node.reader.generation(0, TENANT))
     assert (node.ids(text="old"), node.ids(text="new")) == (["r2"], ["r1", "r1"])
-    node.add([record("r1"), Item(Head(digest("r2"), Kind.RECORD, buried=True), None)])
+    node.add([record("r1"), Item(Head(digest("r2"), Kind.RECORD, purged=True), None)])
     generations.append(node.reader.generation(0, TENANT))
     assert node.ids(text="old new") == []
     assert len({*generations, node.reader.generation(1, TENANT)}) == 4

@@ -14,10 +14,10 @@ import uvloop
 from efface.api import schemas as s
 from efface.base.config import files, pki
 from efface.base.config.layout import init_cluster
-from efface.cluster.control import local_log as archive
+from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.engine.index import arena
-from efface.erasure.ledger_store import Book
+from efface.erasure.ledger_store import LedgerStore
 from efface.node import logs
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
@@ -25,7 +25,10 @@ from tests.simulation.world import Shape
 
 @pytest.mark.parametrize(
     "checkpoint",
-    [lambda db: archive.Archive(db).checkpoint(ClusterState()), lambda db: Book(db, "c").checkpoint(b"", b"")],
+    [
+        lambda db: local_log.LocalLog(db).checkpoint(ClusterState()),
+        lambda db: LedgerStore(db, "c").checkpoint(b"", b""),
+    ],
     ids=["log", "ledger"],
 )
 def test_a_checkpoint_leaves_no_page_to_be_read_from_the_unchecked_write_ahead_log(tmp_path, checkpoint):
@@ -40,8 +43,8 @@ def test_with_one_etcd_member_an_acknowledged_tombstone_is_synced_by_the_node_it
         world = clients.world
         [erasure] = (await world.ask("erase", "t", s.Erase([s.Target(subject="u")]))).erasures
         synced = apsw.Connection(":memory:")
-        synced.deserialize("main", world.machines["n1"].databases.images()[archive.DATABASE][0])
-        assert archive.Tombstones(synced).among([bytes.fromhex(erasure.id)], 1 << 62)
+        synced.deserialize("main", world.machines["n1"].databases.images()[local_log.DATABASE][0])
+        assert local_log.Tombstones(synced).among([bytes.fromhex(erasure.id)], 1 << 62)
 
     assert simulate(1, script, Shape(nodes=1, shards=1)).failure is None
 

@@ -10,7 +10,7 @@ def key(number):
 
 def test_children_follow_parents_through_every_change():
     rng, catalog, parents = random.Random(0), Catalog(), {}
-    for stamp in range(2000):
+    for seqno in range(2000):
         child = key(rng.randrange(8))
         if child in parents and rng.random() < 0.4:
             catalog.remove(child)
@@ -18,7 +18,7 @@ def test_children_follow_parents_through_every_change():
         else:
             parents[child] = [key(at) for at in rng.choices(range(8), k=rng.randrange(4))]
             detail = encode_detail(ArtifactDetail("", None, [(parent, 1) for parent in parents[child]]))
-            catalog.enter(Item(Head(child, Kind.ARTIFACT, stamp), Body("", "", [], detail)))
+            catalog.enter(Item(Head(child, Kind.ARTIFACT, seqno), Body("", "", [], detail)))
         links = {(parent, one) for one, theirs in parents.items() for parent in theirs}
         assert {(parent, one) for parent, some in catalog.children.items() for one in some} == links
         assert catalog.parent_links == len(links) and all(catalog.children.values())
@@ -30,7 +30,7 @@ def test_records_are_listed_by_number_across_terms_whatever_order_they_came_in()
     catalog = Catalog()
     for number in random.Random(0).sample([*numbers, moved_here], len(numbers) + 1):
         catalog.enter(Item(Head(key(number), Kind.RECORD, number=number), None))
-    catalog.doom([key(numbers.pop(6000))])
+    catalog.hide([key(numbers.pop(6000))])
     for skipped in (0, 1, 4999, 5001, len(numbers)):
         after = numbers[skipped - 1] if skipped else 0
         assert list(catalog.numbered_after(after)) == list(map(key, numbers[skipped:]))
@@ -42,7 +42,7 @@ def test_a_number_is_dead_only_while_its_item_is():
     catalog, record = Catalog(), Item(Head(key(1), Kind.SOURCE, 1, number=7), None)
     catalog.enter(record)
     assert not catalog.dead_numbers and catalog.dead_numbers.isdisjoint([7, 8])
-    assert catalog.doom([key(1)]).tolist() == [7]
+    assert catalog.hide([key(1)]).tolist() == [7]
     assert catalog.dead_numbers.issuperset([7]) and not catalog.dead_numbers.issuperset([7, 8])
     catalog.enter(record)
-    assert not catalog.dead_numbers and catalog.keys_of([7, 8]) == [key(1)] and not catalog.doomed
+    assert not catalog.dead_numbers and catalog.keys_of([7, 8]) == [key(1)] and not catalog.hidden

@@ -26,10 +26,10 @@ async def compared(ours, theirs, items):
 async def test_every_difference_is_found_and_little_else_is_sent(items):
     rng = random.Random(items)
     heads = [Head(rng.randbytes(16), Kind.RECORD, n, 1, n) for n in range(1, items + 1)]
-    only_ours, only_theirs, newer, doomed, *same = heads
-    ours = holding([*same, only_ours, newer, doomed])
-    theirs = holding([*same, only_theirs, replace(newer, stamp=items + 1), doomed])
-    theirs.catalog.doom([doomed.key])
+    only_ours, only_theirs, newer, hidden, *same = heads
+    ours = holding([*same, only_ours, newer, hidden])
+    theirs = holding([*same, only_theirs, replace(newer, seqno=items + 1), hidden])
+    theirs.catalog.hide([hidden.key])
 
     our_marks, their_marks = await compared(ours, theirs, items)
     assert {key for key, _ in our_marks.items() ^ their_marks.items()} == {head.key for head in heads[:4]}
@@ -39,4 +39,4 @@ async def test_every_difference_is_found_and_little_else_is_sent(items):
 async def test_a_replica_with_no_slice_differs_in_every_key():
     heads = [Head(random.randbytes(16), Kind.RECORD, n, 1, n) for n in range(1, 20_001)]
     our_marks, their_marks = await compared(holding(heads), None, len(heads))
-    assert (our_marks, their_marks) == ({head.key: head.stamp << 2 for head in heads}, {})
+    assert (our_marks, their_marks) == ({head.key: head.seqno << 2 for head in heads}, {})

@@ -14,7 +14,7 @@ from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
 from efface.engine.lineage.encoding import encode, union
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.layout import SLOT_BYTES
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from tests.fakes.disk import MemoryDisk
 
 COUNT = 6000
@@ -76,11 +76,11 @@ def test_the_reference_workload_is_counted_whole_and_takes_under_twelve_bytes_a_
 
 def test_a_stand_in_counts_whole():
     catalog, size = allocated(items(Kind.SOURCE))
-    shelf = Shelf(MemoryDisk(1), "slice", Cipher(bytes(32)))
-    list(shelf.load())
-    shelf.put(list(items(Kind.SOURCE)))
+    segment_store = SegmentStore(MemoryDisk(1), "slice", Cipher(bytes(32)))
+    list(segment_store.load())
+    segment_store.put(list(items(Kind.SOURCE)))
     assert lineage_memory_bytes(catalog) == pytest.approx(size, rel=0.01)
-    written = sum(map(shelf.stored_bytes, catalog.heads)) + COUNT * SLOT_BYTES
+    written = sum(map(segment_store.stored_bytes, catalog.heads)) + COUNT * SLOT_BYTES
     assert lineage_disk_bytes(catalog) == pytest.approx(written, rel=0.05)
 
 

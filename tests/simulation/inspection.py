@@ -11,7 +11,7 @@ from efface.base.items import Item
 from efface.cluster.keys import data_key, keeper, vault
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from tests.simulation.loop import Violation
 from tests.simulation.machine import Machine
 from tests.simulation.storage import Drive
@@ -26,7 +26,8 @@ def items_on(machine: Machine, shard: int, tenant: bytes) -> dict[bytes, Item]:
         for key in reversed(machine.keys) if machine.disk.is_folder(folder) else ():
             try:
                 return {
-                    item.head.key: item for item, _ in Shelf(machine.disk.synced(folder), folder, Cipher(key)).load()
+                    item.head.key: item
+                    for item, _ in SegmentStore(machine.disk.synced(folder), folder, Cipher(key)).load()
                 }
             except Unreadable:
                 continue
@@ -41,7 +42,7 @@ def check_durable(world: World, tenant: str, record: str, version: int, disks: i
         if len(holding) >= disks:
             return
         found = (items_on(machine, shard, digest).get(key) for shard in (known.shard_of(key), *known.shards))
-        if any(item and (item.head.version >= version or item.head.buried) for item in found):
+        if any(item and (item.head.version >= version or item.head.purged) for item in found):
             holding.append(machine.name)
     if len(holding) < disks and not known.gone:
         raise Violation(f"durability: version {version} of {record} is acknowledged, and synced only on {holding}")

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING
 
 from efface.base.config.settings import NodeConfig
-from efface.base.counters import Board
+from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
 from efface.base.net.rpc import Address
 from efface.cluster.etcd.calls import DiskRecovered, SetControl
@@ -121,7 +121,7 @@ class Machine:
         return self.ends[address]
 
     def _spawn(self, address: Address) -> None:
-        end, board = self._endpoint(address), Board(self._board, self.config.settings.workers)
+        end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 

@@ -11,7 +11,7 @@ from efface.cluster.keys.keeper import Keeper
 from efface.engine.door import Door
 from efface.engine.storage.segment import Segment
 from efface.erasure import custody
-from efface.erasure.queries import Inquiries
+from efface.erasure.queries import StatusQueries
 from efface.gate.rounds import Rounds
 from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
@@ -70,13 +70,13 @@ def _acknowledgement_before_fsync() -> None:
 
 def _status_that_goes_back() -> None:
     """Each node answers from however much of the log it has."""
-    answer = Inquiries._answer
+    answer = StatusQueries._answer
 
-    def unannounced(self: Inquiries, kind: Any, read: Any) -> None:
+    def unannounced(self: StatusQueries, kind: Any, read: Any) -> None:
         answer(self, kind, read)
         self._env.net.handle(kind, read)
 
-    _replace(Inquiries, "_answer", unannounced)
+    _replace(StatusQueries, "_answer", unannounced)
     _replace(Erasing, "_asker", lambda self, grant, tenant=None: (0, None))
 
 

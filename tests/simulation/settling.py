@@ -84,10 +84,10 @@ async def _open_erasure(clients: Clients) -> str | None:
 
 
 def _disagreement(world: World) -> str | None:
-    """Replicas that bury an item at different times may note different causes, and nothing else may differ."""
+    """Replicas that purge an item at different times may note different causes, and nothing else may differ."""
 
     def essence(item: Item | None) -> object:
-        return (item.head.stamp, item.head.version, item.head.job, item.body) if item and item.head.buried else item
+        return (item.head.seqno, item.head.version, item.head.job, item.body) if item and item.head.purged else item
 
     state = world.etcd.state
     for digest, tenant in state.tenants.items():

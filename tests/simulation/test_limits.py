@@ -11,7 +11,7 @@ from efface.base.net import wire
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control.calls import Stats
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from efface.shard.jobs.leases import Jobs
 from efface.shard.replica import BATCH_BYTES
 from efface.shard.spread import describing
@@ -100,7 +100,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
     summary = s.Artifact("a", "summary", [s.Parent(record.id) for record in records], "other")
     await world.ask("write_artifacts", LARGE, s.WriteArtifacts([summary]))
 
-    read = Shelf.get_chunks
+    read = SegmentStore.get_chunks
     erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
     slices = []
     prepare = Jobs._plan
@@ -109,11 +109,14 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
         slices.append(held)
         return prepare(jobs, held, lease)
 
-    def read_then_erase(shelf, key):
+    def read_then_erase(segment_store, key):
         asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
-        return read(shelf, key)
+        return read(segment_store, key)
 
-    with patch.object(Jobs, "_plan", prepare_noting_the_slice), patch.object(Shelf, "get_chunks", read_then_erase):
+    with (
+        patch.object(Jobs, "_plan", prepare_noting_the_slice),
+        patch.object(SegmentStore, "get_chunks", read_then_erase),
+    ):
         [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs
     assert job.inputs == [s.JobInput("\n".join([word] * 2048), [0.5, 0.5]) for word in ("w1", "w2")]
     await erase_tenant(clients)
@@ -129,13 +132,13 @@ async def test_settling_after_a_failover_stores_large_records_again_a_batch_at_a
     more = s.WriteRecords([s.Record(f"r{n}", ["v"], chunks) for n in range(16)])
     await attempt(world.ask("write_records", LARGE, more))
     key = world.digests.tenant(LARGE)
-    pending, outstamp = len(world.etcd.state.links[key].pending), describing._outstamp
+    pending, overtake = len(world.etcd.state.links[key].pending), describing._overtake
 
     def watched(primary, held, keys):
         exported.append(len(keys))
-        outstamp(primary, held, keys)
+        overtake(primary, held, keys)
 
-    with patch.object(describing, "_outstamp", watched):
+    with patch.object(describing, "_overtake", watched):
         shard = world.etcd.state.shards[world.etcd.state.tenants[key].shards[1]]
         async with Faults(clients).down(world.machines[shard.primary]):
             world.wires.taps.clear()

@@ -28,10 +28,10 @@ async def test_a_shard_with_no_replica_up_holds_up_only_its_own_tenants(clients)
     shard = min(range(3), key=lambda number: len(set(state.shards[number].holders).intersection(state.control)))
     lost = set(state.shards[shard].holders)
     tenant, node = await tenant_apart_from(clients, lost), min(world.machines.keys() - lost)
-    doomed, kept = await write(clients, shard), await write(clients, shard)
+    hidden, kept = await write(clients, shard), await write(clients, shard)
     for name in lost:
         world.machines[name].freeze()
-    stuck = await insist(partial(clients.erase, doomed, node))
+    stuck = await insist(partial(clients.erase, hidden, node))
     await asyncio.sleep(30)
 
     record = clients.draft(clients.history.word("r", tenant), [clients.history.word("u", tenant)])

@@ -11,7 +11,7 @@ from efface.base.tasks import attempt, insist
 from efface.cluster.control.commands import ArchiveTrouble
 from efface.cluster.control.marks import Marks
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from efface.snapshots.worker import LOAD_S
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import (
@@ -275,9 +275,9 @@ async def test_a_summary_that_outlives_its_source_in_a_power_loss_is_not_served(
     summary = await summarise(clients, [record])
     tenant = world.digests.tenant(TENANT)
     async with Faults(clients).down(machine):  # leaves what a power cut may, had the two not been synced
-        shelf = Shelf(machine.disk, f"shards/1/0/{tenant.hex()}", Cipher(machine.keys[0]))
-        shelf.drop([item.head.key for item, _ in list(shelf.load()) if item.head.kind is Kind.SOURCE])
-        await shelf.shred()
+        segment_store = SegmentStore(machine.disk, f"shards/1/0/{tenant.hex()}", Cipher(machine.keys[0]))
+        segment_store.drop([item.head.key for item, _ in list(segment_store.load()) if item.head.kind is Kind.SOURCE])
+        await segment_store.shred()
     await world.until(lambda: unwhole(world), 30)
     await clients.erase(record)
     assert not await clients.get_artifact(summary)

@@ -10,8 +10,8 @@ from efface.engine import verify
 from efface.engine.index.writer import SliceIndex
 from efface.engine.phrases import Phrases
 from efface.engine.slice import Slice
-from efface.engine.storage.segment_store import Shelf
-from efface.erasure.custody import Custody
+from efface.engine.storage.segment_store import SegmentStore
+from efface.erasure.custody import ReplicaCustodian
 from efface.server.cache import ResultCache
 from efface.server.probe import Probe
 from tests.simulation import inspection
@@ -45,14 +45,14 @@ def sabotage(owner, method, broken):
     return lambda: setattr(owner, method, sound)
 
 
-async def shred_nothing(shelf):
-    await shelf.sync()
-    shelf.shredded = shelf._extent()
+async def shred_nothing(segment_store):
+    await segment_store.sync()
+    segment_store.shredded = segment_store._extent()
     return 0
 
 
 PLANTED = {
-    "row": (Shelf, "shred", shred_nothing),
+    "row": (SegmentStore, "shred", shred_nothing),
     "vector": (SliceIndex, "hide", lambda index, keys: None),
     "suggest": (Phrases, "remove", lambda phrases, key: None),
     "cache": (ResultCache, "drop", lambda cache, key: None),
@@ -95,8 +95,8 @@ def test_a_verification_that_breaks_off_before_the_index_keeps_no_notes():
     async def script(clients: Clients) -> None:
         world, kept_notes = clients.world, []
 
-        async def break_off(held, *_):
-            kept_notes.append(held.shelf.notes.known)
+        async def break_off(slice_, *_):
+            kept_notes.append(slice_.segment_store.notes.known)
             raise Unavailable("broken off")
 
         await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
@@ -110,13 +110,13 @@ def test_a_verification_that_breaks_off_before_the_index_keeps_no_notes():
 
 def test_a_tenant_erased_between_purge_and_verification_is_no_leftover():
     async def script(clients: Clients) -> None:
-        world, sound = clients.world, Custody._verify
+        world, sound = clients.world, ReplicaCustodian._verify
 
         async def late(custody, call):
             await asyncio.sleep(2)
             return await sound(custody, call)
 
-        Custody._verify = late
+        ReplicaCustodian._verify = late
         await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
         for target in s.Target(subject="person-gone"), s.Target(everything=True):
             await world.ask("erase", "t", s.Erase([target]))

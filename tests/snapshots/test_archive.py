@@ -47,7 +47,7 @@ async def test_an_old_copy_with_the_current_bundle_restores_everyone_but_the_era
     restored = await World(plain, old_copy, world.site.bundle.copy()).open(create=False)
     del expected["r0"], expected["r1"]
     assert await restored.texts(1) == expected | {"s-all": []}
-    assert sum(item.head.buried for item in await restored.items(1)) == 3
+    assert sum(item.head.purged for item in await restored.items(1)) == 3
     for text in ("text of r0.", "text of r1.", "summary of r0"):
         assert not world.site.content.holds(text)
 
@@ -58,7 +58,7 @@ async def test_an_erasure_reaches_old_versions_through_a_subject_added_later(pla
     world.record("r0", "u0", "late", text="second version")
     world.summary("s-all", "r2", "r4")
     await world.take(2)
-    world.bury("r0")
+    world.purge("r0")
     assert await world.leftovers("late") == 3
     assert await world.erase("late") == {subject("late"): 3}
     first, second = await world.texts(1), await world.texts(2)
@@ -72,7 +72,7 @@ async def test_the_id_of_an_artifact_goes_when_it_is_not_to_be_rebuilt(plain):
     world.summary("s-no-recipe", "r0", "r9", recipe="")
     world.summary("s-orphan", "r0")
     await world.take(2)
-    world.bury("r0", "r1", "s-orphan")
+    world.purge("r0", "r1", "s-orphan")
     await world.erase("u0")
     assert not {"s-no-recipe", "s-orphan"} & (await world.texts(2)).keys()
     assert not world.site.content.holds("s-orphan")
@@ -119,7 +119,7 @@ async def test_files_and_keys_stay_few_over_many_snapshots_and_erasures():
     world = await filled(records=600)
     for number in range(2, 80):
         world.record(f"day{number}", "someone")
-        world.bury(f"r{6 * number}", f"r{6 * number + 1}")
+        world.purge(f"r{6 * number}", f"r{6 * number + 1}")
         await world.erase(f"u{3 * number}")
         await world.take(number)
         await world.retain(number)

@@ -47,7 +47,7 @@ async def test_every_key_and_subject_is_found_in_files_of_any_age(world):
         await world.take(number)
     await world.retain(1, 2, 4)
     for n in range(0, 500, 7):
-        world.bury(f"r{n}")
+        world.purge(f"r{n}")
         await world.erase(f"late{n}" if n < 300 else f"u{n}")
     gone = {f"r{n}" for n in range(0, 500, 7)} | {f"r{n + 500}" for n in range(301, 500, 7)}
     for number in (1, 2, 4):

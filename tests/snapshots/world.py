@@ -75,14 +75,14 @@ class World:
         detail = msgspec.msgpack.encode(ArtifactDetail(recipe, None, []))
         self.live[name] = Item(head, Body(name, "summary", [Chunk(f"summary of {' '.join(parents)}.")], detail))
 
-    def bury(self, *names):
+    def purge(self, *names):
         for name in names:
-            self.live[name] = Item(replace(self.live[name].head, buried=True), None)
+            self.live[name] = Item(replace(self.live[name].head, purged=True), None)
 
     def erased(self, *subjects):
-        buried = [item.head for item in self.live.values() if item.head.buried]
-        gone = b"".join(head.key for head in buried if head.kind is Kind.ARTIFACT)
-        return purge.Erased(frozenset(map(subject, subjects)), [h for h in buried if h.kind is Kind.RECORD], gone)
+        purged = [item.head for item in self.live.values() if item.head.purged]
+        gone = b"".join(head.key for head in purged if head.kind is Kind.ARTIFACT)
+        return purge.Erased(frozenset(map(subject, subjects)), [h for h in purged if h.kind is Kind.RECORD], gone)
 
     async def take(self, number):
         by_key = {item.head.key: item for item in self.live.values()}
@@ -92,7 +92,7 @@ class World:
             yield [by_key[key] for key in keys]
 
         async with self.errand() as section:
-            await slices.save(section, number, TENANT, {key: item.head.stamp for key, item in by_key.items()}, fetch)
+            await slices.save(section, number, TENANT, {key: item.head.seqno for key, item in by_key.items()}, fetch)
 
     async def erase(self, *subjects) -> Counter[bytes]:
         async with self.errand() as section:

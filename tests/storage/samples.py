@@ -7,7 +7,7 @@ from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 
 FOLDER = "shards/0/tenant"
 KEY = bytes(range(32))
@@ -18,16 +18,16 @@ def digest(name: object) -> bytes:
     return hashlib.blake2b(str(name).encode(), digest_size=16).digest()
 
 
-def marker(number: int, stamp: int) -> bytes:
+def marker(number: int, seqno: int) -> bytes:
     """Bytes that are in every chunk of this version of a record, and nowhere else."""
-    return f"<{number}@{stamp}>".encode()
+    return f"<{number}@{seqno}>".encode()
 
 
-def record(number: int, stamp: int = 1, chunks: int = 2, dim: int = 8, subjects: int = 1) -> Item:
+def record(number: int, seqno: int = 1, chunks: int = 2, dim: int = 8, subjects: int = 1) -> Item:
     people = b"".join(digest(f"person {number} {index}") for index in range(subjects))
-    text = marker(number, stamp).decode()
+    text = marker(number, seqno).decode()
     content = [Chunk(f"{text} é {index}", (digest(text + str(index)) * dim)[: 4 * dim]) for index in range(chunks)]
-    head = Head(digest(number), Kind.RECORD, stamp, stamp, number, people, chunks=chunks)
+    head = Head(digest(number), Kind.RECORD, seqno, seqno, number, people, chunks=chunks)
     return Item(head, Body(f"record-{number}-", "chunk", content, text.encode()))
 
 
@@ -36,17 +36,17 @@ def summary(name: str, sources: list[int]) -> Item:
     return Item(head, Body(name, "summary", [Chunk(f"summary {name}")], b""))
 
 
-def buried(item: Item) -> Item:
+def purged(item: Item) -> Item:
     head = item.head
-    return Item(Head(head.key, head.kind, head.stamp + 1, head.version, head.number, buried=True), None)
+    return Item(Head(head.key, head.kind, head.seqno + 1, head.version, head.number, purged=True), None)
 
 
-def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[Shelf, dict[bytes, Item]]:
-    shelf = Shelf(disk, FOLDER, cipher)
-    loaded = [item for item, _ in shelf.load()]
+def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
+    segment_store = SegmentStore(disk, FOLDER, cipher)
+    loaded = [item for item, _ in segment_store.load()]
     items = {item.head.key: item for item in loaded}
     assert len(items) == len(loaded)
-    return shelf, items
+    return segment_store, items
 
 
 def by_key(items: list[Item]) -> dict[bytes, Item]:

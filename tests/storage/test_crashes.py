@@ -1,4 +1,4 @@
-"""A shelf against a dict, with the power cut or the process killed at any write."""
+"""A segment store against a dict, with the power cut or the process killed at any write."""
 
 import asyncio
 import random
@@ -24,11 +24,11 @@ batches = st.lists(shapes, min_size=1, max_size=5)
 cuts = st.none() | st.integers(0, 14)
 
 
-class ShelfAgainstDict(RuleBasedStateMachine):
+class SegmentStoreAgainstDict(RuleBasedStateMachine):
     @initialize(seed=st.integers(0, 1 << 30))
     def start(self, seed: int) -> None:
         self.disk, self.cipher = MemoryDisk(seed), Cipher(None, random.Random(seed).randbytes)
-        self.shelf, _ = reopen(self.disk, self.cipher)
+        self.segment_store, _ = reopen(self.disk, self.cipher)
         self.now: dict[int, Item] = {}
         self.allowed: dict[int, list[Item | None]] = {number: [None] for number in NUMBERS}  # after a power loss
         self.written: list[tuple[int, int]] = []
@@ -36,8 +36,8 @@ class ShelfAgainstDict(RuleBasedStateMachine):
     def make(self, batch: list[tuple[int, int, int, int]]) -> list[Item]:
         items = []
         for number, chunks, dim, subjects in batch:
-            self.written.append((number, stamp := len(self.written)))
-            items.append(record(number, stamp, chunks, dim, subjects))
+            self.written.append((number, seqno := len(self.written)))
+            items.append(record(number, seqno, chunks, dim, subjects))
             self.allowed[number].append(items[-1])
         return items
 
@@ -54,9 +54,9 @@ class ShelfAgainstDict(RuleBasedStateMachine):
         self.disk.cut_power_after = self.disk.capacity_bytes = None
         if not kill_only:
             self.disk.power_loss()
-        self.shelf, items = reopen(self.disk, self.cipher)
+        self.segment_store, items = reopen(self.disk, self.cipher)
         self.now = {item.head.number: item for item in items.values()}
-        assert not self.shelf.damaged
+        assert not self.segment_store.damaged
         for number in NUMBERS:
             assert self.now.get(number) in self.allowed[number]
             if not kill_only:
@@ -71,7 +71,7 @@ class ShelfAgainstDict(RuleBasedStateMachine):
             if free_bytes is not None:
                 self.disk.fill(free_bytes)
             with suppress(OSError):
-                self.shelf.put(items)
+                self.segment_store.put(items)
                 self.now |= {item.head.number: item for item in items}
             self.disk.capacity_bytes = None
 
@@ -79,14 +79,14 @@ class ShelfAgainstDict(RuleBasedStateMachine):
 
     @rule(number=numbers)
     def drop(self, number: int) -> None:
-        self.shelf.drop([digest(number)])
+        self.segment_store.drop([digest(number)])
         self.now.pop(number, None)
         self.allowed[number].append(None)
 
     @rule(cut=cuts, kill_only=st.booleans())
     def sync(self, cut: int | None, kill_only: bool) -> None:
         async def action() -> None:
-            await self.shelf.sync()
+            await self.segment_store.sync()
             self.allowed |= {number: [item] for number, item in self.now.items()}
 
         self.attempt(cut, kill_only, action)
@@ -95,37 +95,37 @@ class ShelfAgainstDict(RuleBasedStateMachine):
     def fail_a_sync(self) -> None:
         self.disk.failing_syncs = 1
         with suppress(OSError):
-            asyncio.run(self.shelf.sync())
+            asyncio.run(self.segment_store.sync())
         self.disk.failing_syncs = 0
-        if self.shelf.failed:
+        if self.segment_store.failed:
             self.restart(kill_only=True)
 
     @rule(cut=cuts, kill_only=st.booleans())
     def shred(self, cut: int | None, kill_only: bool) -> None:
         async def action() -> None:
-            await self.shelf.shred()
+            await self.segment_store.shred()
             self.allowed = {number: [self.now.get(number)] for number in NUMBERS}
             image = self.disk.copy()
             image.power_loss()
-            live = {(number, item.head.stamp) for number, item in self.now.items()}
+            live = {(number, item.head.seqno) for number, item in self.now.items()}
             assert {version for version in self.written if image.holds(marker(*version))} == live
-            for upto in (None, self.shelf.shredded):
+            for upto in (None, self.segment_store.shredded):
                 assert (await inspect(image, FOLDER, self.cipher, b"", deep=True, upto=upto)).clean
 
         self.attempt(cut, kill_only, action)
 
     @rule()
     def compact(self) -> None:
-        self.shelf.put(self.shelf.get_many(self.shelf.sparse_keys(3)))
+        self.segment_store.put(self.segment_store.get_many(self.segment_store.sparse_keys(3)))
 
     @invariant()
     def holds_what_the_dict_does(self) -> None:
-        assert len(self.shelf) == len(self.now)
-        assert self.shelf.get_many([digest(number) for number in self.now]) == list(self.now.values())
+        assert len(self.segment_store) == len(self.now)
+        assert self.segment_store.get_many([digest(number) for number in self.now]) == list(self.now.values())
 
 
-TestShelfAgainstDict = ShelfAgainstDict.TestCase
-TestShelfAgainstDict.settings = settings(max_examples=200, stateful_step_count=40, deadline=None)
+TestSegmentStoreAgainstDict = SegmentStoreAgainstDict.TestCase
+TestSegmentStoreAgainstDict.settings = settings(max_examples=200, stateful_step_count=40, deadline=None)
 
 
 @pytest.mark.parametrize("sector_bytes", [512, 7])
@@ -133,22 +133,22 @@ async def test_a_cut_at_each_write_of_a_shred_brings_back_nothing_older(sector_b
     """With sectors smaller than a slot, which no disk has, only the verdict on damage may be wrong."""
     finished = 0
     for seed in range(400):
-        shelf, _ = reopen(disk := MemoryDisk(seed, sector_bytes=sector_bytes))
-        shelf.put([record(1, subjects=20), record(2, subjects=20), record(3)])
-        shelf.put([record(1, stamp=2, subjects=20), record(2, stamp=2)])
-        await shelf.sync()
-        shelf.drop([digest(1)])
-        shelf.put([record(3, stamp=2)])
+        segment_store, _ = reopen(disk := MemoryDisk(seed, sector_bytes=sector_bytes))
+        segment_store.put([record(1, subjects=20), record(2, subjects=20), record(3)])
+        segment_store.put([record(1, seqno=2, subjects=20), record(2, seqno=2)])
+        await segment_store.sync()
+        segment_store.drop([digest(1)])
+        segment_store.put([record(3, seqno=2)])
         disk.cut_power_after = seed % 14
         with suppress(PowerCut):
-            finished += await shelf.shred() > 0
+            finished += await segment_store.shred() > 0
         disk.power_loss()
-        shelf, items = reopen(disk)
-        assert items.get(digest(1)) in (None, record(1, stamp=2, subjects=20))
-        assert items[digest(2)] == record(2, stamp=2)
-        assert items[digest(3)] in (record(3), record(3, stamp=2))
-        assert not shelf.damaged or sector_bytes < 512
-        await shelf.shred()
+        segment_store, items = reopen(disk)
+        assert items.get(digest(1)) in (None, record(1, seqno=2, subjects=20))
+        assert items[digest(2)] == record(2, seqno=2)
+        assert items[digest(3)] in (record(3), record(3, seqno=2))
+        assert not segment_store.damaged or sector_bytes < 512
+        await segment_store.shred()
         assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True)).clean
     assert 0 < finished < 400
 
@@ -156,57 +156,57 @@ async def test_a_cut_at_each_write_of_a_shred_brings_back_nothing_older(sector_b
 async def test_a_cut_at_each_write_of_a_destroy_leaves_all_or_nothing() -> None:
     outcomes = set()
     for seed in range(100):
-        shelf, _ = reopen(disk := MemoryDisk(seed))
-        items = [record(number % 70, stamp=number) for number in range(100)]
+        segment_store, _ = reopen(disk := MemoryDisk(seed))
+        items = [record(number % 70, seqno=number) for number in range(100)]
         for item in items:
-            shelf.put([item])
-        await shelf.sync()
+            segment_store.put([item])
+        await segment_store.sync()
         disk.cut_power_after = seed % 20
         with suppress(PowerCut):
-            await shelf.destroy()
+            await segment_store.destroy()
         disk.power_loss()
-        shelf, found = reopen(disk)
-        assert found in ({}, by_key(items)) and not shelf.damaged
+        segment_store, found = reopen(disk)
+        assert found in ({}, by_key(items)) and not segment_store.damaged
         outcomes.add(bool(found))
-        shelf.put([record(500)])
-        await shelf.shred()
+        segment_store.put([record(500)])
+        await segment_store.shred()
         assert reopen(disk)[1] == found | by_key([record(500)])
         assert disk.holds(b"record-1-") == bool(found)
     assert outcomes == {True, False}
 
 
 def test_part_of_a_header_left_by_a_full_disk_is_not_damage() -> None:
-    shelf, _ = reopen(disk := MemoryDisk())
+    segment_store, _ = reopen(disk := MemoryDisk())
     disk.fill(1)
     disk.cut_power_after = 2
     with pytest.raises(PowerCut):
-        shelf.put([record(1)])
-    shelf, items = reopen(disk)
-    assert (items, shelf.damaged, shelf.dirty) == ({}, False, True)
+        segment_store.put([record(1)])
+    segment_store, items = reopen(disk)
+    assert (items, segment_store.damaged, segment_store.dirty) == ({}, False, True)
 
 
 async def test_puts_and_drops_go_on_during_shredding_and_inspection() -> None:
     rng = random.Random(1)
-    shelf, _ = reopen(disk := MemoryDisk())
+    segment_store, _ = reopen(disk := MemoryDisk())
     now: dict[bytes, Item] = {}
 
     async def write() -> None:
-        for stamp in range(3000):
-            item = record(rng.randrange(8), stamp)
+        for seqno in range(3000):
+            item = record(rng.randrange(8), seqno)
             if rng.random() < 0.4:
-                shelf.drop([item.head.key])
+                segment_store.drop([item.head.key])
                 now.pop(item.head.key, None)
             else:
-                shelf.put([item])
+                segment_store.put([item])
                 now[item.head.key] = item
-            await (shelf.sync() if rng.random() < 0.1 else asyncio.sleep(0))
+            await (segment_store.sync() if rng.random() < 0.1 else asyncio.sleep(0))
 
     writer, passes = asyncio.create_task(write()), 0
     while not writer.done():
-        await shelf.shred()
-        assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=shelf.shredded)).clean
+        await segment_store.shred()
+        assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
         passes += 1
     await writer
-    await shelf.shred()
+    await segment_store.shred()
     disk.power_loss()
     assert passes > 20 and reopen(disk)[1] == now

@@ -14,15 +14,15 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.inspect import Findings, inspect
 from efface.engine.storage.reader import ChunkReader
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import (
     FOLDER,
     PLAIN,
-    buried,
     by_key,
     contents,
     digest,
+    purged,
     record,
     reopen,
     segment_paths,
@@ -32,14 +32,14 @@ from tests.storage.samples import (
 LIVE = [record(1), record(3, subjects=4), record(4, dim=200, chunks=3), summary("s", [1, 3])]
 
 
-async def stocked(disk: Disk, cipher: Cipher = PLAIN) -> tuple[Shelf, int]:
-    """A shelf that holds LIVE, and the offset of a shredded frame."""
-    shelf, _ = reopen(disk, cipher)
-    locators = shelf.put([LIVE[0], record(2), *LIVE[1:]])
-    shelf.drop([digest(2)])
-    await shelf.shred()
-    assert (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=shelf.shredded)).clean
-    return shelf, (locators[1][0] >> 4) % layout.MAX_FILE_BYTES
+async def stocked(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, int]:
+    """A segment store that holds LIVE, and the offset of a shredded frame."""
+    segment_store, _ = reopen(disk, cipher)
+    locators = segment_store.put([LIVE[0], record(2), *LIVE[1:]])
+    segment_store.drop([digest(2)])
+    await segment_store.shred()
+    assert (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=segment_store.shredded)).clean
+    return segment_store, (locators[1][0] >> 4) % layout.MAX_FILE_BYTES
 
 
 @pytest.mark.parametrize(
@@ -62,28 +62,32 @@ async def test_erased_items_and_what_was_made_from_them(
     assert findings.erased == list(map(digest, erased))
 
 
-async def test_artifacts_with_a_buried_unknown_or_unreadable_source() -> None:
-    shelf, _ = reopen(disk := MemoryDisk())
+async def test_artifacts_with_a_purged_unknown_or_unreadable_source() -> None:
+    segment_store, _ = reopen(disk := MemoryDisk())
     far = 7 << 32
     garbled = summary("garbled", [1])
-    shelf.put([record(1), buried(record(2)), record(3), Item(Head(digest("far"), Kind.SOURCE, number=far), None)])
-    shelf.put([summary("good", [1, 3, far]), summary("buried", [1, 2]), summary("unknown", [3, 4])])
-    shelf.put([Item(replace(garbled.head, sources=b"?"), garbled.body), Item(summary("emptied", [2]).head, None)])
+    segment_store.put(
+        [record(1), purged(record(2)), record(3), Item(Head(digest("far"), Kind.SOURCE, number=far), None)]
+    )
+    segment_store.put([summary("good", [1, 3, far]), summary("purged", [1, 2]), summary("unknown", [3, 4])])
+    segment_store.put(
+        [Item(replace(garbled.head, sources=b"?"), garbled.body), Item(summary("emptied", [2]).head, None)]
+    )
     findings = await inspect(disk, FOLDER, PLAIN, digest(2), deep=False)
-    assert findings.erased == [digest("buried"), digest("unknown"), digest("garbled")]
+    assert findings.erased == [digest("purged"), digest("unknown"), digest("garbled")]
 
 
 async def test_an_artifact_that_waits_for_its_rebuild_is_no_leftover() -> None:
-    shelf, _ = reopen(disk := MemoryDisk())
+    segment_store, _ = reopen(disk := MemoryDisk())
     built = summary("waiting", [1, 2])
-    waiting = Item(replace(built.head, job="summary", buried=True), replace(built.body, chunks=[]))
-    shelf.put([record(1), buried(record(2)), waiting])
+    waiting = Item(replace(built.head, job="summary", purged=True), replace(built.body, chunks=[]))
+    segment_store.put([record(1), purged(record(2)), waiting])
     assert (await inspect(disk, FOLDER, PLAIN, digest(2), deep=False)).clean
 
 
-async def test_a_buried_mark_does_not_excuse_content() -> None:
-    shelf, _ = reopen(disk := MemoryDisk())
-    shelf.put([Item(buried(record(1)).head, record(1).body)])
+async def test_a_purged_mark_does_not_excuse_content() -> None:
+    segment_store, _ = reopen(disk := MemoryDisk())
+    segment_store.put([Item(purged(record(1)).head, record(1).body)])
     assert (await inspect(disk, FOLDER, PLAIN, digest(1), deep=False)).erased == [digest(1)]
 
 
@@ -117,48 +121,48 @@ def plant_later_segment(disk: Disk, path: str, hole: int) -> None:
 
 @pytest.mark.parametrize("plant", [value for name, value in globals().items() if name.startswith("plant_")])
 async def test_planted_bytes(disk: Disk, plant: Callable[[Disk, str, int], None]) -> None:
-    shelf, hole = await stocked(disk)
+    segment_store, hole = await stocked(disk)
     plant(disk, segment_paths(disk)[0], hole)
-    for upto in (None, shelf.shredded):
+    for upto in (None, segment_store.shredded):
         assert not (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=upto)).clean
-    shelf, items = reopen(disk)
-    assert shelf.dirty and items == by_key(LIVE)
-    await shelf.shred()
+    segment_store, items = reopen(disk)
+    assert segment_store.dirty and items == by_key(LIVE)
+    await segment_store.shred()
     assert b"PLANTED" not in contents(disk)
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=shelf.shredded)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
 
 
 async def test_an_unshredded_version_counts_only_if_it_was_replaced_before_the_last_shred(disk: Disk) -> None:
-    shelf, _ = await stocked(disk)
-    shelf.put([record(1, stamp=2), *(record(number) for number in range(10, 300))])
-    assert (await inspect(disk, FOLDER, PLAIN, digest(10), deep=True, upto=shelf.shredded)).clean
+    segment_store, _ = await stocked(disk)
+    segment_store.put([record(1, seqno=2), *(record(number) for number in range(10, 300))])
+    assert (await inspect(disk, FOLDER, PLAIN, digest(10), deep=True, upto=segment_store.shredded)).clean
     assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False)).leftovers == 1
 
 
 async def test_a_file_swapped_for_its_old_copy(tmp_path: Path) -> None:
-    shelf, _ = await stocked(disk := RealDisk(tmp_path))
+    segment_store, _ = await stocked(disk := RealDisk(tmp_path))
     (tmp_path / "old").write_bytes(contents(disk))
-    shelf.drop([digest(4)])
-    await shelf.shred()
+    segment_store.drop([digest(4)])
+    await segment_store.shred()
     (tmp_path / "old").replace(tmp_path / segment_paths(disk)[0])
-    findings = await inspect(disk, FOLDER, PLAIN, digest(4), deep=False, upto=shelf.shredded)
+    findings = await inspect(disk, FOLDER, PLAIN, digest(4), deep=False, upto=segment_store.shredded)
     assert (findings.erased, findings.leftovers) == ([digest(4)], 1)
 
 
 async def test_a_missing_file(disk: Disk) -> None:
-    shelf, _ = await stocked(disk)
+    segment_store, _ = await stocked(disk)
     disk.remove(segment_paths(disk)[0])
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=shelf.shredded)).corrupt == len(LIVE)
+    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=segment_store.shredded)).corrupt == len(LIVE)
 
 
 async def test_a_flipped_bit_anywhere_is_found_and_costs_at_most_one_item(cipher: Cipher) -> None:
-    shelf, _ = await stocked(original := MemoryDisk(), cipher)
+    segment_store, _ = await stocked(original := MemoryDisk(), cipher)
     (path,) = original.paths()
     for offset in range(0, original.size(path), 7):
         disk = original.copy()
         disk.random.seed(offset)
         disk.flip_bit(path, offset)
-        assert not (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=shelf.shredded)).clean, offset
+        assert not (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=segment_store.shredded)).clean, offset
         repaired, items = reopen(disk, cipher)
         assert all(item in LIVE for item in items.values())
         assert len(items) == len(LIVE) or (len(items) == len(LIVE) - 1 and repaired.damaged), offset
@@ -177,9 +181,9 @@ async def test_mangled_files_never_crash_the_parsers_or_make_them_allocate_much(
             segment = int(path[-12:-4], 16)
             chunk = ChunkReader(disk, PLAIN).read(FOLDER, segment << 33 | rng.randrange(1 << 17))
             assert chunk is None or chunk.text.startswith(("<", "summary"))
-            shelf, items = reopen(disk)
+            segment_store, items = reopen(disk)
             assert all(item.body in [live.body for live in LIVE] for item in items.values())
-            await shelf.shred()
+            await segment_store.shred()
             findings = await inspect(disk, FOLDER, PLAIN, b"", deep=True)
             assert (findings.leftovers, findings.corrupt) == (0, 0), seed
             assert reopen(disk)[1] == items
@@ -206,18 +210,20 @@ def mangle(disk: MemoryDisk, path: str, rng: random.Random) -> None:
 
 
 async def test_a_blank_range_is_read_once_and_a_new_one_is_not_taken_on_trust() -> None:
-    shelf, _ = await stocked(disk := MemoryDisk())
+    segment_store, _ = await stocked(disk := MemoryDisk())
 
     async def look() -> Findings:
-        return await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=shelf.shredded, notes=shelf.notes)
+        return await inspect(
+            disk, FOLDER, PLAIN, b"", deep=False, upto=segment_store.shredded, notes=segment_store.notes
+        )
 
     first, second = await look(), await look()
     assert (first.clean, second.clean) == (True, True)
     assert second.bytes_read < first.bytes_read
     [(end, path)] = [
-        (int(s.gaps[0, 1]), f"{FOLDER}/{layout.segment_name(n)}") for n, s in shelf.notes.known.segments.items()
+        (int(s.gaps[0, 1]), f"{FOLDER}/{layout.segment_name(n)}") for n, s in segment_store.notes.known.segments.items()
     ]
-    shelf.put([record(3)])  # replaces the frame after that range
-    await shelf.shred()
+    segment_store.put([record(3)])  # replaces the frame after that range
+    await segment_store.shred()
     disk.write(path, end, b"left")
     assert [(await look()).leftovers for _ in range(2)] == [1, 1]

@@ -11,9 +11,9 @@ from efface.engine.lineage.encoding import decode
 from efface.engine.storage import segment_store as shelves
 from efface.engine.storage.inspect import Findings, inspect
 from efface.engine.storage.segment import Segment
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from tests.fakes.disk import MemoryDisk
-from tests.storage.samples import FOLDER, PLAIN, buried, digest, record, reopen, segment_paths, summary
+from tests.storage.samples import FOLDER, PLAIN, digest, purged, record, reopen, segment_paths, summary
 
 TERM = 3 << 32
 
@@ -27,38 +27,42 @@ class Tenant:
     """Records in two terms, each in about two summaries of ten."""
 
     def __init__(self, disk: Disk, records: int) -> None:
-        self.disk, self.shelf, self.rng = disk, reopen(disk)[0], random.Random(records)
+        self.disk, self.segment_store, self.rng = disk, reopen(disk)[0], random.Random(records)
         self.numbers = [*range(1, records // 2), *range(TERM, TERM + records // 2)]
         self.summaries: dict[str, Item] = {}
-        self.shelf.put([record(number) for number in self.numbers])
+        self.segment_store.put([record(number) for number in self.numbers])
         for at in range(records // 5):
             self.summarise(f"s{at}", self.rng.sample(self.numbers, 10))
 
     def summarise(self, name: str, numbers: list[int]) -> None:
         self.summaries[name] = summary(name, numbers)
-        self.shelf.put([self.summaries[name]])
+        self.segment_store.put([self.summaries[name]])
 
     def erase(self, number: int, *, spare: int = 0) -> bytes:
         """Buries a record and its summaries, but for `spare` of them. Returns its subject."""
         reached = [name for name, item in self.summaries.items() if number in decode(item.head.sources).tolist()]
         self.numbers.remove(number)
-        self.shelf.put([buried(record(number)), *(buried(self.summaries.pop(name)) for name in reached[spare:])])
+        self.segment_store.put(
+            [purged(record(number)), *(purged(self.summaries.pop(name)) for name in reached[spare:])]
+        )
         return digest(f"person {number} 0")
 
     async def look(self, tombstones: bytes = b"") -> Findings:
-        await self.shelf.shred()
-        return await self.inspect(tombstones, self.shelf)
+        await self.segment_store.shred()
+        return await self.inspect(tombstones, self.segment_store)
 
-    async def inspect(self, tombstones: bytes, noted: Shelf | None) -> Findings:
+    async def inspect(self, tombstones: bytes, noted: SegmentStore | None) -> Findings:
         notes = noted.notes if noted is not None else None
-        return await inspect(self.disk, FOLDER, PLAIN, tombstones, deep=False, upto=self.shelf.shredded, notes=notes)
+        return await inspect(
+            self.disk, FOLDER, PLAIN, tombstones, deep=False, upto=self.segment_store.shredded, notes=notes
+        )
 
 
 async def seen(disk: Disk, records: int = 400) -> Tenant:
     tenant = Tenant(disk, records)
     tenant.summarise("a", [5, 6, TERM + 1])
     tenant.summarise("b", [5, 7, TERM + 1])
-    tenant.shelf.put([record(number) for number in range(10_000, 10_070)])  # so that their segment is closed
+    tenant.segment_store.put([record(number) for number in range(10_000, 10_070)])  # so that their segment is closed
     found = await tenant.look()
     assert found.whole and found.clean
     return tenant
@@ -94,7 +98,7 @@ async def test_one_missed_among_more_summaries_than_are_counted() -> None:
     assert len((await tenant.look(tenant.erase(8, spare=1))).erased) == 1
 
 
-async def test_a_summary_that_the_shelf_said_it_would_shred_and_did_not(monkeypatch) -> None:
+async def test_a_summary_that_the_segment_store_said_it_would_shred_and_did_not(monkeypatch) -> None:
     tenant = await seen(MemoryDisk())
     tenant.summarise("a", [6])
     for name in ("shred_slots", "zero"):
@@ -104,10 +108,10 @@ async def test_a_summary_that_the_shelf_said_it_would_shred_and_did_not(monkeypa
 
 async def test_an_old_version_in_a_file_that_nothing_has_touched(monkeypatch) -> None:
     tenant = await seen(MemoryDisk())
-    tenant.shelf.put([record(9, stamp=2)])
-    extent = tenant.shelf._extent()
-    tenant.shelf.shredded = extent._replace(items=extent.items + 1)  # the shelf has lost track of it
-    assert (await tenant.inspect(b"", tenant.shelf)).leftovers == 1
+    tenant.segment_store.put([record(9, seqno=2)])
+    extent = tenant.segment_store._extent()
+    tenant.segment_store.shredded = extent._replace(items=extent.items + 1)  # the segment store has lost track of it
+    assert (await tenant.inspect(b"", tenant.segment_store)).leftovers == 1
 
 
 async def test_a_file_that_someone_else_has_written_to(disk: Disk) -> None:
@@ -123,9 +127,9 @@ async def test_a_file_that_has_vanished(disk: Disk) -> None:
     assert not (await tenant.look()).clean
 
 
-async def test_a_dropped_key_leaves_no_grave_so_the_look_is_whole() -> None:
+async def test_a_dropped_key_leaves_no_stub_so_the_look_is_whole() -> None:
     tenant = await seen(MemoryDisk())
-    tenant.shelf.drop([digest(10_001)])
+    tenant.segment_store.drop([digest(10_001)])
     assert (await tenant.look()).whole
 
 
@@ -141,11 +145,11 @@ async def test_it_agrees_with_a_whole_look_and_stays_near_while_all_is_well(seed
                 case 1:
                     tenant.summarise(f"s{rng.randrange(60)}", rng.sample(tenant.numbers, 10))
                 case 2:
-                    tenant.shelf.put([record(rng.choice(tenant.numbers), stamp=step + 2)])
+                    tenant.segment_store.put([record(rng.choice(tenant.numbers), seqno=step + 2)])
                 case 3:
-                    tenant.shelf.put(tenant.shelf.get_many(tenant.shelf.sparse_keys(100)))
+                    tenant.segment_store.put(tenant.segment_store.get_many(tenant.segment_store.sparse_keys(100)))
                 case _:
-                    await tenant.shelf.shred()
+                    await tenant.segment_store.shred()
         near, whole = await tenant.look(tombstones), await tenant.inspect(tombstones, None)
         assert near.erased == whole.erased
         assert near.clean == whole.clean != near.whole

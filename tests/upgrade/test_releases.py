@@ -8,7 +8,7 @@ import pytest
 from efface import Client
 from efface.base.errors import Refused
 from efface.cluster.control import commands as c
-from efface.cluster.control import local_log as archive
+from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.node.databases import Databases
 from tests.snapshots.living import checked, erase, until
@@ -43,7 +43,7 @@ def check_certificates(client, folder, certificates):
 
 
 def test_the_log_replays_to_its_checkpoint_and_on(tmp_path, answers):
-    stored = archive.Archive(Databases(tmp_path / "n1/data").open(archive.DATABASE))
+    stored = local_log.LocalLog(Databases(tmp_path / "n1/data").open(local_log.DATABASE))
     checkpoint, state = stored.last_checkpoint(), ClusterState()
     assert 0 < checkpoint.position < stored.tip().position
     while page := stored.read(state.position):

@@ -12,7 +12,7 @@ _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
 
 
-class Board:
+class SharedCounters:
     def __init__(self, memory: mmap | bytearray, workers: int) -> None:
         self._cells = memoryview(memory).cast("q")
         self._announced = self._cells[_ANNOUNCED : _ANNOUNCED + workers]

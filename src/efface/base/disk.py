@@ -38,7 +38,7 @@ class Disk(Protocol):
 
     def size(self, path: str) -> int: ...
 
-    def stamp(self, path: str) -> int:
+    def file_version(self, path: str) -> int:
         """Changes when anyone writes to the file or swaps it, unless within a clock tick of its last change."""
 
     def read(self, path: str, offset: int, length: int) -> bytes:
@@ -129,7 +129,7 @@ class RealDisk:
             self._close(path)
         return status.st_size
 
-    def stamp(self, path: str) -> int:
+    def file_version(self, path: str) -> int:
         status = os.lstat(f"{self.root}/{path}")
         return hash((status.st_ino, status.st_ctime_ns, status.st_size))
 

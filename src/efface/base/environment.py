@@ -8,7 +8,7 @@ from functools import cached_property
 import apsw
 
 from efface.base.config.settings import NodeConfig, Settings
-from efface.base.counters import Board
+from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
 from efface.base.disk import Disk
 from efface.base.net.rpc import Address, Network
@@ -24,7 +24,7 @@ class Environment:
     boot: int
     net: Network
     disk: Disk  # rooted at the node's data folder
-    board: Board
+    board: SharedCounters
     wall_ms: Callable[[], int]
     open_database: Callable[[str], apsw.Connection]
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts

@@ -21,14 +21,14 @@ class Kind(IntEnum):
 class Head(Struct, array_like=True, frozen=True, gc=False):
     key: bytes  # the digest of the id
     kind: Kind
-    stamp: int = 0  # rises with every change by a primary, and is never used again for this tenant and shard
+    seqno: int = 0  # rises with every change by a primary, and is never used again for this tenant and shard
     version: int = 0  # what clients see; 0 for an artifact that has never been built
     number: int = 0  # how lineage names a record or source; never used again for this tenant and shard
     subjects: bytes = b""  # concatenated digests
     sources: bytes = b""  # an artifact's flattened lineage: encoded numbers
-    chunks: int = 0  # how many the item has, or had when it was buried
+    chunks: int = 0  # how many the item has, or had when it was purged
     job: str = ""  # the recipe of the job that this item waits for
-    buried: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
+    purged: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
 
 
 class Chunk(Struct, array_like=True, frozen=True, gc=False):

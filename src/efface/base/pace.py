@@ -9,7 +9,7 @@ import types
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, TypeVar
 
-from efface.base.counters import Board
+from efface.base.counters import SharedCounters
 from efface.base.tasks import now_s
 
 T = TypeVar("T")
@@ -25,7 +25,7 @@ _ENDLESS_S = 1e9
 class Pace:
     """Shared by all the background work of one store process."""
 
-    def __init__(self, board: Board, slot: int, stores: int, cpu_s: Callable[[], float]) -> None:
+    def __init__(self, board: SharedCounters, slot: int, stores: int, cpu_s: Callable[[], float]) -> None:
         self._board, self._slot, self._stores, self._cpu_s = board, slot, stores, cpu_s
         self._spell_began_s = self._spell_began_cpu_s = 0.0
         self._purges = 0

@@ -9,11 +9,11 @@ import msgspec
 
 from efface.api.schemas import Reach, Target
 from efface.cli.exits import Exit, Stop
+from efface.cli.files import open_text
 from efface.cli.options import ID, confirm, encoding_option, json_option, tenant_argument, with_client, yes_option
 from efface.cli.output import counted, print_json, printable, progress_bar, remark, say, table
 from efface.client import Client, Erasing
 from efface.importing.erasure_list import Entry, read_list
-from efface.importing.sheet import open_text
 
 ROWS_SHOWN = 20
 

@@ -16,10 +16,11 @@ from efface.api import limits
 from efface.api.schemas import Record
 from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
+from efface.cli.files import open_text
 from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say
 from efface.client import Client
-from efface.importing.sheet import BadFile, open_text
+from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
 
 FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}

@@ -1,7 +1,7 @@
 """The heads of one slice, in memory: who is alive, what descends from what, and a fingerprint to compare replicas by.
 
-An item is *doomed* from the moment that a tombstone reaches it until it is buried on disk. Either way it is dead.
-Its *mark* is its stamp and whether it is dead: replicas that have the same mark for a key hold the same item.
+An item is *hidden* from the moment that a tombstone reaches it until it is purged on disk. Either way it is dead.
+Its *mark* is its seqno and whether it is dead: replicas that have the same mark for a key hold the same item.
 """
 
 import sys
@@ -29,7 +29,7 @@ def bucket_of(key: bytes) -> int:
     return key[2]  # the first two bytes choose the shard
 
 
-def stamp_in(mark: int) -> int:
+def seqno_in(mark: int) -> int:
     return mark >> 2
 
 
@@ -58,7 +58,7 @@ class DeadNumbers:
 class Catalog:
     def __init__(self) -> None:
         self.heads = Table()  # without `sources`, which `ancestry` holds more compactly
-        self.doomed: dict[bytes, None] = {}
+        self.hidden: dict[bytes, None] = {}
         self.dead_numbers = DeadNumbers(self.heads)
         self.ancestry = Ancestry()
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
@@ -84,11 +84,11 @@ class Catalog:
         return self.heads.artifacts
 
     @property
-    def last_stamp(self) -> int:
-        return self.heads.last_stamp
+    def last_seqno(self) -> int:
+        return self.heads.last_seqno
 
     def is_dead(self, head: Head) -> bool:
-        return head.buried or head.key in self.doomed
+        return head.purged or head.key in self.hidden
 
     def readable(self, key: bytes) -> Head | None:
         """The head, if the item has content that may be shown."""
@@ -169,8 +169,8 @@ class Catalog:
                 self.last_numbers[number >> TERM_SHIFT] = number
                 if self.last_number < number < SUMMARISED:
                     self.last_number = number
-        if self.doomed:
-            self.doomed.pop(key, None)
+        if self.hidden:
+            self.hidden.pop(key, None)
         if self.waiting:
             self.waiting.pop(key, None)
         if head.job:
@@ -181,7 +181,7 @@ class Catalog:
         key, same_lineage = self.artifact_keys.get(head.key, head.key), False
         if key in self.artifact_keys:
             old = self.heads[key]
-            same_lineage = old.stamp == head.stamp and old.number == size
+            same_lineage = old.seqno == head.seqno and old.number == size
             self._leave_artifact(key, keep_lineage=same_lineage)
         if size and not same_lineage:
             self.ancestry.set(key, head.sources)
@@ -225,16 +225,16 @@ class Catalog:
         if key in self.artifact_keys:
             self._leave_artifact(key)
         self.heads.remove(key)
-        self.doomed.pop(key, None)
+        self.hidden.pop(key, None)
         self.waiting.pop(key, None)
 
-    def doom(self, keys: list[bytes]) -> Numbers:
+    def hide(self, keys: list[bytes]) -> Numbers:
         """Returns the numbers of the records and sources among them.
 
-        A buried artifact that waits for a rebuild can be doomed again, since its last parent may have gone.
+        A purged artifact that waits for a rebuild can be hidden again, since its last parent may have gone.
         """
-        numbers = np.frombuffer(self.heads.doom(b"".join(keys)), np.uint64)
-        self.doomed |= dict.fromkeys(keys)
+        numbers = np.frombuffer(self.heads.hide(b"".join(keys)), np.uint64)
+        self.hidden |= dict.fromkeys(keys)
         for key in filter(self.waiting.__contains__, keys):
             if key not in self.artifact_keys:
                 del self.waiting[key]

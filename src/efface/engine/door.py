@@ -46,7 +46,7 @@ class Door:
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
     def screen(self, inside: Surroundings, items: Sequence[Item]) -> list[Item]:
-        """Each item as it may be kept: itself, or its buried form if an erasure covers it."""
+        """Each item as it may be kept: itself, or its purged form if an erasure covers it."""
         erased = self.tombstones(inside.tenant, [item.head for item in items])
         if not erased and not inside.dead_numbers:
             return list(items)
@@ -56,27 +56,27 @@ class Door:
         head = item.head
         if head.kind is Kind.ARTIFACT:
             tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
-            return bury_artifact(inside, item) if tainted else item
-        return bury_record(head, erased) if erased and not head.buried and covers(erased, head) else item
+            return artifact_stub(inside, item) if tainted else item
+        return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
 
 
 def covers(erased: set[bytes], head: Head) -> bool:
     return head.key in erased or head.subjects in erased or not erased.isdisjoint(unpack(head.subjects))
 
 
-def bury_record(head: Head, erased: set[bytes]) -> Item:
-    """A head with no body. It keeps its stamp, so replicas that bury at different times still agree."""
+def record_stub(head: Head, erased: set[bytes]) -> Item:
+    """A head with no body. It keeps its seqno, so replicas that purge at different times still agree."""
     causes = b"".join(subject for subject in unpack(head.subjects) if subject in erased)
-    return Item(replace(head, subjects=causes, job="", buried=True), None)
+    return Item(replace(head, subjects=causes, job="", purged=True), None)
 
 
-def bury_artifact(inside: Surroundings, item: Item) -> Item:
+def artifact_stub(inside: Surroundings, item: Item) -> Item:
     """A job that holds no content if there is anything to rebuild from, and else a head with no body."""
     head, body = item.head, item.body
     detail = artifact_detail(body.detail) if body else None
     if body and detail and detail.recipe:
         records = decode(head.sources if detail.records is None else detail.records)
         if not inside.dead_numbers.issuperset(records) or any(inside.has_future(key) for key, _ in detail.artifacts):
-            waiting = replace(head, job=detail.recipe, buried=True)
+            waiting = replace(head, job=detail.recipe, purged=True)
             return Item(waiting, Body(body.id, body.label, [], body.detail))
-    return Item(replace(head, sources=b"", job="", buried=True), None)
+    return Item(replace(head, sources=b"", job="", purged=True), None)

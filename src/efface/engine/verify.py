@@ -16,51 +16,55 @@ from efface.engine.storage.inspect import inspect
 Doubtful = Callable[[bytes], list[bytes]]  # picks from concatenated keys
 
 
-async def find_leftovers(held: Slice, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
+async def find_leftovers(slice_: Slice, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
     """Counts by kind what should not be there. With a pace, every stored byte is read.
 
     The caller holds the slice's upkeep lock, and has purged it under that lock.
     """
-    fittings, deep = held.fittings, bytes_per_s is not None
+    context, deep = slice_.context, bytes_per_s is not None
     files = await inspect(
-        fittings.env.disk,
-        held.folder,
-        fittings.cipher,
+        context.env.disk,
+        slice_.folder,
+        context.cipher,
         tombstones,
         deep=deep,
-        upto=held.shelf.shredded,
+        upto=slice_.segment_store.shredded,
         bytes_per_s=bytes_per_s,
-        notes=held.shelf.notes,
+        notes=slice_.segment_store.notes,
     )
-    known = held.shelf.notes.take()  # a later look would not name these dead again, so they count only at the end
-    fittings.env.metrics["efface_verified_bytes_total"] += files.bytes_read
-    doubtful = await fittings.env.disk.run(
+    known = (
+        slice_.segment_store.notes.take()
+    )  # a later look would not name these dead again, so they count only at the end
+    context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
+    doubtful = await context.env.disk.run(
         lambda: KeySet([] if deep else files.living).others if files.whole else KeySet(files.dead).members
     )
     found = {
         "row": len(files.erased) + files.leftovers,
         "corruption": files.corrupt,
-        "vector": await _index_orphans(held, doubtful, deep),
-        "suggest": await _stale_phrases(held, doubtful),
+        "vector": await _index_orphans(slice_, doubtful, deep),
+        "suggest": await _stale_phrases(slice_, doubtful),
     }
-    held.shelf.notes.known = known
-    return {} if held.closed else {kind: count for kind, count in found.items() if count}
+    slice_.segment_store.notes.known = known
+    return {} if slice_.closed else {kind: count for kind, count in found.items() if count}
 
 
-async def _index_orphans(held: Slice, doubtful: Doubtful, deep: bool) -> int:
-    if held.closed:
+async def _index_orphans(slice_: Slice, doubtful: Doubtful, deep: bool) -> int:
+    if slice_.closed:
         return 0
-    found = await held.index.inspect(lambda key: held.catalog.readable(key) is not None, doubtful, deep=deep)
+    found = await slice_.index.inspect(lambda key: slice_.catalog.readable(key) is not None, doubtful, deep=deep)
     return len(found.keys) + found.orphans
 
 
-async def _stale_phrases(held: Slice, doubtful: Doubtful) -> int:
-    phrases = held.phrases
+async def _stale_phrases(slice_: Slice, doubtful: Doubtful) -> int:
+    phrases = slice_.phrases
     by_record, counts, listed = phrases.by_record.copy(), phrases.counts.copy(), phrases.listed()
     supported: Counter[str] = Counter()
     stale = 0
     async for records in paced(by_record, 4096):
-        stale += sum(key in phrases.by_record and not held.catalog.readable(key) for key in doubtful(b"".join(records)))
+        stale += sum(
+            key in phrases.by_record and not slice_.catalog.readable(key) for key in doubtful(b"".join(records))
+        )
     async for lists in paced(by_record.values(), 4096):
         supported.update(chain.from_iterable(lists))
     async for counted in paced(counts.items(), 4096):

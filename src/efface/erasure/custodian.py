@@ -11,7 +11,7 @@ from efface.base.digests import unpack
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.erasure import calls
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Receipt, Signer
@@ -30,7 +30,7 @@ Shares = dict[int, list[bytes]]  # by the position of each receipt, in order: th
 
 
 class NodeCustodian:
-    def __init__(self, mirror: Mirror, ledger: Ledger, signer: Signer) -> None:
+    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer) -> None:
         self._mirror, self._env, self._state, self._ledger, self._signer = (
             mirror,
             mirror.env,

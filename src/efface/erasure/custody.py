@@ -24,7 +24,7 @@ AUDIT_BYTES_PER_S = 4 << 20
 AUDIT_SLICE_S = 60.0
 
 
-class Custody:
+class ReplicaCustodian:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
         self._uncounted: deque[tuple[Slice, bytes, int]] = deque()
@@ -43,8 +43,8 @@ class Custody:
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
             for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
-                if held := replica.slices.get(command.tenant) or replica.departed.get(command.tenant):
-                    self._uncounted += ((held, target, entry.position) for target in unpack(command.digests))
+                if slice_ := replica.slices.get(command.tenant) or replica.departed.get(command.tenant):
+                    self._uncounted += ((slice_, target, entry.position) for target in unpack(command.digests))
                     self._stirred.notify()
 
     async def _count(self) -> NoReturn:
@@ -56,8 +56,8 @@ class Custody:
 
     def _count_some(self) -> None:
         for _ in range(min(8, len(self._uncounted))):
-            held, target, position = self._uncounted.popleft()
-            self._counted[held.shard].setdefault(target, (position, _census(held, target)))
+            slice_, target, position = self._uncounted.popleft()
+            self._counted[slice_.shard].setdefault(target, (position, _census(slice_, target)))
 
     # Erasures
 
@@ -79,8 +79,8 @@ class Custody:
             await asyncio.sleep(0)
         for tenant in call.tenants:
             with replica.guard(tenant):
-                if held := replica.slices.get(tenant) or replica.departed.get(tenant):
-                    await (replica.destroy_departed(tenant) if held.closed else purge(held))
+                if slice_ := replica.slices.get(tenant) or replica.departed.get(tenant):
+                    await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
 
     async def _verify(self, call: calls.Verify) -> dict[bytes, list[int]]:
         replica = await self._replica(call)
@@ -89,14 +89,14 @@ class Custody:
         for tenant, targets in call.targets.items():
             with replica.guard(tenant):
                 await replica.destroy_departed(tenant)  # it may have been erased whole since the purge
-            held = replica.slices.get(tenant)
-            if held:
-                await self._examine(replica, held, self._state.with_struck(tenant, targets))
+            slice_ = replica.slices.get(tenant)
+            if slice_:
+                await self._examine(replica, slice_, self._state.with_struck(tenant, targets))
             elif self._env.disk.listdir(f"{replica.folder}/{tenant.hex()}"):
                 self._fail(replica, tenant, {"row": 1})
             async for some in paced(unpack(targets), 256):
                 for target in some:
-                    counts = counted[target][1] if target in counted else _census(held, target) if held else []
+                    counts = counted[target][1] if target in counted else _census(slice_, target) if slice_ else []
                     if any(counts):
                         removed[target] = counts
         await self._replica(call)
@@ -106,19 +106,21 @@ class Custody:
             del counted[target]
         return removed
 
-    async def _examine(self, replica: Replica, held: Slice, targets: bytes, bytes_per_s: float | None = None) -> None:
-        with replica.guard(held.tenant):
-            async with held.upkeep:
-                if held.shelf.shredded is None or bytes_per_s:
-                    await purge_locked(held)
-                found = await find_leftovers(held, targets, bytes_per_s)
-            if held.closed or held.shelf.failed:  # a failed sync leaves holes among writes that nobody was promised
+    async def _examine(self, replica: Replica, slice_: Slice, targets: bytes, bytes_per_s: float | None = None) -> None:
+        with replica.guard(slice_.tenant):
+            async with slice_.upkeep:
+                if slice_.segment_store.shredded is None or bytes_per_s:
+                    await purge_locked(slice_)
+                found = await find_leftovers(slice_, targets, bytes_per_s)
+            if (
+                slice_.closed or slice_.segment_store.failed
+            ):  # a failed sync leaves holes among writes that nobody was promised
                 raise Unavailable("the slice was closed while it was verified")
             if "row" in found:
-                await held.doom_orphans()
-                await purge(held)
+                await slice_.hide_orphans()
+                await purge(slice_)
         if found:
-            self._fail(replica, held.tenant, found)
+            self._fail(replica, slice_.tenant, found)
 
     def _fail(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> NoReturn:
         """Loading the slice afresh repairs it: all that it holds passes the door again, and its peers fill any gap."""
@@ -141,29 +143,29 @@ class Custody:
         """Rereads every byte of every replica in sync, slowly. A large slice goes faster: purges wait for it."""
         while True:
             await asyncio.sleep(self._env.settings.audit_pause_s)
-            for replica, held in self._store.slices():
+            for replica, slice_ in self._store.slices():
                 if (
                     replica.open
-                    and not held.closed
-                    and not held.catalog.doomed
+                    and not slice_.closed
+                    and not slice_.catalog.hidden
                     and self._env.node in replica.shard.trusted
                 ):
-                    pace = max(AUDIT_BYTES_PER_S, held.shelf.nbytes / AUDIT_SLICE_S)
-                    await attempt(self._env.pace.run(self._examine(replica, held, b"", pace)))
+                    pace = max(AUDIT_BYTES_PER_S, slice_.segment_store.nbytes / AUDIT_SLICE_S)
+                    await attempt(self._env.pace.run(self._examine(replica, slice_, b"", pace)))
                     self._env.metrics["efface_audited_slices_total"] += 1
             self._env.metrics["efface_audit_passes_total"] += 1
 
 
-def _census(held: Slice, target: bytes) -> list[int]:
+def _census(slice_: Slice, target: bytes) -> list[int]:
     """What an erasure reaches in a slice, in the order of REMOVED."""
-    catalog = held.catalog
-    if target == held.fittings.env.digests.of(held.tenant, "everything"):
-        phrases = sum(held.phrases.counts.values())
+    catalog = slice_.catalog
+    if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
+        phrases = sum(slice_.phrases.counts.values())
         return [catalog.records, catalog.chunks, phrases, len(catalog.waiting), catalog.artifacts, 0, 0]
-    taken = unpack(held.fittings.state.with_struck(held.tenant, target))
+    taken = unpack(slice_.context.state.with_struck(slice_.tenant, target))
     heads = list({head.key: head for digest in taken for head in catalog.covered_by(digest)}.values())
     records = [head for head in heads if head.kind is Kind.RECORD]
-    lost = [held.lost_with.get(head.key, (0, 0)) for head in records]
+    lost = [slice_.lost_with.get(head.key, (0, 0)) for head in records]
     reached = catalog.ancestry.reached([head.number for head in heads]) if heads else ()
     built = [key for key in reached if catalog.heads[key].version]
     return [

@@ -17,7 +17,7 @@ from msgspec import Struct
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
-from efface.erasure.ledger_store import STATES, Batch, Book
+from efface.erasure.ledger_store import STATES, Batch, LedgerStore
 from efface.proof.completion import Custodian
 from efface.proof.receipt import Receipt
 
@@ -61,7 +61,7 @@ class Tally(Struct):
 
 
 class Ledger:
-    def __init__(self, state: ClusterState, tally: Tally, book: Book) -> None:
+    def __init__(self, state: ClusterState, tally: Tally, book: LedgerStore) -> None:
         self.state, self.tally, self.book = state, tally, book
 
     def signed_through(self, custodian: str, shard: int) -> int:

@@ -60,7 +60,7 @@ def counts_by_kind(removed: Sequence[int]) -> dict[str, int]:
     return dict(zip(REMOVED, removed or [0] * len(REMOVED), strict=True))
 
 
-class Book:
+class LedgerStore:
     def __init__(self, db: apsw.Connection, cluster_id: str) -> None:
         self.db, self.cluster_id = db, cluster_id
         db.execute(_SCHEMA)

@@ -8,7 +8,7 @@ import msgspec
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.erasure import calls
 from efface.erasure.ledger import Ledger
@@ -48,8 +48,8 @@ class Row(NamedTuple):
 _COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
 
 
-class Inquiries:
-    def __init__(self, mirror: Mirror, ledger: Ledger, signer: Signer, is_away: Callable[[str], bool]) -> None:
+class StatusQueries:
+    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, is_away: Callable[[str], bool]) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._announcer = Announcer(mirror.env, mirror.state)

@@ -8,7 +8,7 @@ the position of another process's round.
 from collections.abc import Sequence
 from enum import Enum
 
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 
 
@@ -22,7 +22,7 @@ _OPEN = Verdict.OPEN  # looking a member up costs as much as the rest of a check
 
 
 class Gate:
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         env = mirror.env
         self._state, self._board, self._node, self._stores = mirror.state, env.board, env.node, env.settings.stores
 

@@ -13,8 +13,8 @@ from functools import partial
 
 from efface.base.errors import Overloaded
 from efface.base.net.rpc import ANY, Address
-from efface.cluster.control import local_log as archive
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control import local_log
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
 from efface.gate.witness import Witness
@@ -50,10 +50,10 @@ class _Round:
 
 
 class Rounds:
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._loop = asyncio.get_running_loop()
-        self._marks = Marks(self._env.open_database(archive.DATABASE))
+        self._marks = Marks(self._env.open_database(local_log.DATABASE))
         self._urgent: list[Callback] = []
         self._waiting: list[Callback] = []
         self._busy = False

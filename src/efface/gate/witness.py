@@ -10,7 +10,7 @@ from functools import partial
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import ANY, Address, Call
-from efface.cluster.control import local_log as archive
+from efface.cluster.control import local_log
 from efface.cluster.control.marks import Marks
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
@@ -38,7 +38,7 @@ def serve_witness(env: Environment) -> None:
 class Announcer:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state = env, state
-        self._marks = Marks(env.open_database(archive.DATABASE))
+        self._marks = Marks(env.open_database(local_log.DATABASE))
         self.announced = 0
 
     async def announce(self, position: int) -> None:

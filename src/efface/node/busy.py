@@ -5,13 +5,13 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
-from efface.base.counters import Board
+from efface.base.counters import SharedCounters
 
 EVERY_S = 0.2
 _SCHEDULER = Path("/proc/self/schedstat")
 
 
-async def publish_busy_share(board: Board, worker: int) -> NoReturn:
+async def publish_busy_share(board: SharedCounters, worker: int) -> NoReturn:
     at_s, busy_s = time.monotonic(), _busy_s()
     while True:
         await asyncio.sleep(EVERY_S)

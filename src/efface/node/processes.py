@@ -12,11 +12,11 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from efface.base.config.pki import expiry, public_context
-from efface.base.counters import Board
+from efface.base.counters import SharedCounters
 from efface.base.disk import RealDisk
 from efface.base.environment import Environment, Reboot
 from efface.base.net.tcp import open_network
-from efface.cluster.control import local_log as archive
+from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.cluster.etcd.client import EtcdStore
 from efface.engine.index.reader import IndexReader
@@ -47,7 +47,7 @@ async def run(context: Context) -> None:
         context.boot,
         network,
         RealDisk(config.data),
-        Board(mmap.mmap(context.board_fd, BOARD_BYTES), config.settings.workers),
+        SharedCounters(mmap.mmap(context.board_fd, BOARD_BYTES), config.settings.workers),
         lambda: time.time_ns() // 1_000_000,
         databases.open,
         time.process_time,
@@ -67,7 +67,7 @@ async def _run_role(context: Context, env: Environment, rest: Rest) -> None:
     slot = context.me.slot
     match context.me.role:
         case "log":
-            seed.plant_log(context.config.folder, archive.Archive(env.open_database(archive.DATABASE)))
+            seed.plant_log(context.config.folder, local_log.LocalLog(env.open_database(local_log.DATABASE)))
             store = EtcdStore(context.config)
 
             def follow_control(state: ClusterState) -> None:

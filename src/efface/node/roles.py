@@ -12,7 +12,7 @@ from efface.base.tasks import attempt, every, insist, together
 from efface.bundle.stores import places
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.control.calls import Stats
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log import Log
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
@@ -26,9 +26,9 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.reader import ChunkReader, StoredChunk
 from efface.erasure import ledger_store as book
 from efface.erasure.custodian import NodeCustodian
-from efface.erasure.custody import Custody
+from efface.erasure.custody import ReplicaCustodian
 from efface.erasure.ledger import Ledger, Tally
-from efface.erasure.queries import Inquiries
+from efface.erasure.queries import StatusQueries
 from efface.gate.witness import serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
@@ -37,11 +37,11 @@ from efface.proof.receipt import Signer
 from efface.server.probe import Probe
 from efface.server.service import NodeService
 from efface.shard import upkeep
-from efface.shard.jobs.service import JobDesk
+from efface.shard.jobs.service import JobService
 from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
-from efface.snapshots.leader import Archivist
-from efface.snapshots.replicas import SnapshotDesk
+from efface.snapshots.leader import SnapshotLeader
+from efface.snapshots.replicas import SnapshotService
 
 CHECKPOINT_S = 10.0
 
@@ -68,16 +68,16 @@ async def run_steward(
     on_removed: Callable[[], None] = lambda: None,
 ) -> None:
     config = env.config
-    await Mirror.open(env)  # the log process deals with a corrupt database before any other opens one
-    erasures = book.Book(env.open_database(book.DATABASE), config.cluster_id)
+    await StateFollower.open(env)  # the log process deals with a corrupt database before any other opens one
+    erasures = book.LedgerStore(env.open_database(book.DATABASE), config.cluster_id)
     saved = erasures.last_checkpoint()
-    mirror = Mirror(env, ClusterState.decode(saved[0]) if saved else ClusterState())
+    mirror = StateFollower(env, ClusterState.decode(saved[0]) if saved else ClusterState())
     ledger = Ledger(mirror.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
     mirror.on_command.append(ledger.apply)
     signer = Signer(config.cluster_id, config.cluster_signing_key, config.node_signing_key)
     health, keeper = Health(mirror), Keeper(mirror)
     vault = Vault(mirror, health.is_lost)
-    overseer, inquiries = Overseer(mirror, health, ledger, vault), Inquiries(mirror, ledger, signer, health.is_away)
+    overseer, inquiries = Overseer(mirror, health, ledger, vault), StatusQueries(mirror, ledger, signer, health.is_away)
     supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
 
     async def stats(_: Stats) -> dict[str, float]:
@@ -105,7 +105,7 @@ async def run_steward(
             keeper.run(),
             hold_key_until_removed(),
             NodeCustodian(mirror, ledger, signer).run(),
-            Archivist(mirror, ledger, vault, signer, open_store).run(),
+            SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
         )
 
     env.net.handle(Stats, stats)
@@ -118,11 +118,11 @@ async def _data_key(env: Environment) -> DataKey:
 
 async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[bytes | None], Cipher] = Cipher) -> None:
     key = await _data_key(env)
-    mirror = await Mirror.open(env)
+    mirror = await StateFollower.open(env)
     store = Store(mirror, heap, make_cipher(key.key), key.folder)
-    custody = Custody(store)
-    jobs = JobDesk(store, env.pace.would_slow_a_purge)
-    SnapshotDesk(store)
+    custody = ReplicaCustodian(store)
+    jobs = JobService(store, env.pace.would_slow_a_purge)
+    SnapshotService(store)
     Mover(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     await together(mirror.run(), store.run(), custody.run(), upkeep.build_indexes(store), upkeep.sweep(store))
@@ -144,7 +144,7 @@ async def run_serve(
 ) -> None:
     """`listen` offers the service to clients while it is entered, and gives its own metrics."""
     serve_witness(env)
-    mirror, chunks = await Mirror.open(env), _ChunksOnceKeyed()
+    mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed()
     service = NodeService(mirror, open_index(chunks))
 
     async def fetch_key() -> None:

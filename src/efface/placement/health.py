@@ -5,7 +5,7 @@ from msgspec import Struct
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 
@@ -32,7 +32,7 @@ class Heartbeat(Call[View]):
 class Health:
     """Absence is counted in this process's own beats, so that its pause or its clock blames nobody."""
 
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         self._env, self._state = mirror.env, mirror.state
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt_all, every, now_s
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.placement.health import Health, slowdown
 from efface.shard.calls import Weigh
 
@@ -51,7 +51,7 @@ class Survey:
 
 
 class Meter:
-    def __init__(self, mirror: Mirror, health: Health) -> None:
+    def __init__(self, mirror: StateFollower, health: Health) -> None:
         self._env, self._state, self._health = mirror.env, mirror.state, health
         self._shard_rates: dict[int, float] = {}
         self._slice_rates: dict[SliceId, float] = {}

@@ -9,7 +9,7 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import SetControl
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
@@ -34,7 +34,7 @@ class GetCluster(Call[s.Cluster]):
 
 
 class Overseer:
-    def __init__(self, mirror: Mirror, health: Health, ledger: Ledger, vault: Vault) -> None:
+    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)

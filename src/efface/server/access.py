@@ -7,13 +7,13 @@ from typing import cast
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Token
 from efface.server.front import Front, not_found
 
 
 class Access(Front):
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
         mirror.on_command.append(self._forget_grants)

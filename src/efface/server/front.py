@@ -6,8 +6,8 @@ from typing import Any, TypeVar
 from efface.base.errors import Refused
 from efface.base.net.rpc import Address, Call
 from efface.cluster.control import commands as c
-from efface.cluster.control import local_log as archive
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control import local_log
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 from efface.gate.witness import Announcer
 from efface.shard.routing import Readers
@@ -18,11 +18,11 @@ STEWARD_S = 10.0
 
 
 class Front:
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         self.digests, self.sealer = self.env.digests, self.env.sealer
         self.readers = Readers(mirror)
-        self.tombstones = archive.Tombstones(self.env.open_database(archive.DATABASE))
+        self.tombstones = local_log.Tombstones(self.env.open_database(local_log.DATABASE))
         self.tenant_key = lru_cache(65536)(self.digests.tenant)
         self._announcer = Announcer(self.env, self.state)
 

@@ -13,7 +13,6 @@ from typing import Any
 import msgspec
 
 from efface.api import schemas as s
-from efface.server.vectors import unit
 from efface.base.errors import Overloaded, Unavailable
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
@@ -25,6 +24,7 @@ from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import Entry, ResultCache
 from efface.server.front import Front
 from efface.server.scatter import Gather, Holding, Scatter, Share
+from efface.server.vectors import unit
 
 LAG_POLL_S = 0.001
 LAG_POLLS = 25  # then another replica is asked

@@ -5,7 +5,7 @@ import contextlib
 
 from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.engine.index.reader import IndexReader
 from efface.gate.rounds import Rounds
 from efface.server import metrics
@@ -23,7 +23,7 @@ HAND_OVER_S = 2.0
 
 
 class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Snapshotting):
-    def __init__(self, mirror: Mirror, index: IndexReader) -> None:
+    def __init__(self, mirror: StateFollower, index: IndexReader) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search

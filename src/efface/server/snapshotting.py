@@ -1,4 +1,4 @@
-"""Snapshots and rebuilds. A call only puts its wish in the log; the archivist does the work."""
+"""Snapshots and rebuilds. A call only puts its wish in the log; the snapshot leader does the work."""
 
 import secrets
 from typing import TypeVar

@@ -1,13 +1,13 @@
 """The lease API of outside workers."""
 
 from efface.api import schemas as s
-from efface.server.vectors import dimensions, unit
 from efface.base.errors import Refused
 from efface.base.items import Chunk
 from efface.base.tasks import attempt, attempt_all, now_s
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
 from efface.server.reading import numbers
+from efface.server.vectors import dimensions, unit
 from efface.shard.jobs import calls
 from efface.shard.routing import ask_primary
 
@@ -16,7 +16,7 @@ SLOW_S = 0.1
 
 
 class Working(Front):
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._lease_turn = 0
 

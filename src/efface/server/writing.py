@@ -6,12 +6,12 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
-from efface.server.vectors import units
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.tasks import attempt, attempt_all, now_s, paced
 from efface.cluster.control import commands as c
 from efface.server.front import Front, group, not_found
+from efface.server.vectors import units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
 from efface.shard.routing import MOVED_S, ask_primary

@@ -14,13 +14,13 @@ from efface.base.errors import Unavailable
 from efface.base.items import Item
 from efface.base.tasks import Signal, insist
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
 from efface.engine.catalog import BUCKETS
 from efface.engine.purge import purge
-from efface.engine.slice import STEP_ITEMS, Fittings, Slice, steps
+from efface.engine.slice import STEP_ITEMS, EngineContext, Slice, steps
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.segment_store import Shelf
+from efface.engine.storage.segment_store import SegmentStore
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
 from efface.shard.replication.comparison import differing_cells, marks_in
@@ -31,28 +31,28 @@ BATCH_BYTES = 1 << 20
 FAILED_DISK_PAUSE_S = 2.0
 
 
-def export_batch(held: Slice, keys: list[bytes]) -> tuple[list[Item], int]:
+def export_batch(slice_: Slice, keys: list[bytes]) -> tuple[list[Item], int]:
     """The items of as many of the first keys as make a batch, and how many keys that used."""
-    used = batch_length(held, keys)
-    return held.export(list(filter(held.catalog.heads.__contains__, keys[:used]))), used
+    used = batch_length(slice_, keys)
+    return slice_.export(list(filter(slice_.catalog.heads.__contains__, keys[:used]))), used
 
 
-def batch_length(held: Slice, keys: list[bytes]) -> int:
+def batch_length(slice_: Slice, keys: list[bytes]) -> int:
     size = used = 0
     for key in keys[: 8 * STEP_ITEMS]:
         if size >= BATCH_BYTES:  # looked at for each key, since one record may fill half a frame
             break
         used += 1
-        if head := held.catalog.heads.get(key):
-            size += held.shelf.stored_bytes(key) + len(head.subjects)
+        if head := slice_.catalog.heads.get(key):
+            size += slice_.segment_store.stored_bytes(key) + len(head.subjects)
     return used
 
 
 class Replica:
-    def __init__(self, mirror: Mirror, fittings: Fittings, number: int) -> None:
-        self.mirror, self.fittings, self.number = mirror, fittings, number
+    def __init__(self, mirror: StateFollower, context: EngineContext, number: int) -> None:
+        self.mirror, self.context, self.number = mirror, context, number
         self.env, self.state = mirror.env, mirror.state
-        self.folder = f"{fittings.folder}/{number}"
+        self.folder = f"{context.folder}/{number}"
         self.slices: dict[bytes, Slice] = {}
         self.departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
@@ -90,16 +90,16 @@ class Replica:
         if tenant not in self.slices:
             if self.state.tenants[tenant].gone:
                 raise Unavailable("the tenant has just been erased")
-            self.slices[tenant] = fresh = Slice(self.fittings, self.number, tenant)
-            if list(fresh.shelf.load()):
+            self.slices[tenant] = fresh = Slice(self.context, self.number, tenant)
+            if list(fresh.segment_store.load()):
                 self.condemn(tenant)
                 self.require_open()
         return self.slices[tenant]
 
     def depart(self, tenant: bytes) -> None:
-        if held := self.slices.pop(tenant, None):
-            held.close()
-            self.departed[tenant] = held
+        if slice_ := self.slices.pop(tenant, None):
+            slice_.close()
+            self.departed[tenant] = slice_
 
     # Loading, and loading again after damage
 
@@ -122,17 +122,17 @@ class Replica:
                     old.close()
                     await old.index.wait_closed()
             if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-                await Shelf(self.env.disk, f"{self.folder}/{tenant.hex()}", self.fittings.cipher).destroy()
+                await SegmentStore(self.env.disk, f"{self.folder}/{tenant.hex()}", self.context.cipher).destroy()
                 continue
-            self.slices[tenant] = held = Slice(self.fittings, self.number, tenant)
-            async with held.upkeep:
-                await held.load()
+            self.slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
+            async with slice_.upkeep:
+                await slice_.load()
                 # A power cut may keep an unsynced artifact and lose its unsynced source. A replica that is not whole
                 # may yet be given the source, and may hold the artifact's last copy.
-                if not held.shelf.damaged and self.env.node in self.shard.trusted:
-                    await held.doom_orphans()
-                await held.shelf.sync()  # what a killed process left in the page cache now counts as held
-            damaged |= held.shelf.damaged
+                if not slice_.segment_store.damaged and self.env.node in self.shard.trusted:
+                    await slice_.hide_orphans()
+                await slice_.segment_store.sync()  # what a killed process left in the page cache now counts as held
+            damaged |= slice_.segment_store.damaged
         if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
             await self._declare_suspect(synced=True)
@@ -178,12 +178,12 @@ class Replica:
             self.publish()
 
     async def destroy_departed(self, tenant: bytes) -> None:
-        if held := self.departed.get(tenant):
-            async with held.upkeep:
-                if self.departed.get(tenant) is not held:  # another caller came first, and the folder may be in use
+        if slice_ := self.departed.get(tenant):
+            async with slice_.upkeep:
+                if self.departed.get(tenant) is not slice_:  # another caller came first, and the folder may be in use
                     return
-                await held.shelf.destroy()
-                await held.index.wait_closed()
+                await slice_.segment_store.destroy()
+                await slice_.index.wait_closed()
                 del self.departed[tenant]
 
     # As a backup
@@ -214,27 +214,27 @@ class Replica:
                 if order < self._seen:
                     raise Unavailable("a later batch has come")
                 if not self.state.tenants[change.tenant].gone:
-                    held = self.slice(change.tenant)
-                    self._overwrite(held, change.items[step], [] if step.start else change.drops)
-                    touched[held] = touched.get(held, False) or bool(change.drops)
+                    slice_ = self.slice(change.tenant)
+                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops)
+                    touched[slice_] = touched.get(slice_, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 
-    def _overwrite(self, held: Slice, items: list[Item], drops: list[bytes]) -> None:
+    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes]) -> None:
         latest = {item.head.key: item for item in items}
-        fresh = [item for item in latest.values() if not held.catalog.heads.holds(item.head)]
-        with self.guard(held.tenant):
+        fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
+        with self.guard(slice_.tenant):
             if drops:
-                held.drop(drops)
-            held.admit(fresh)
+                slice_.drop(drops)
+            slice_.admit(fresh)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""
 
-        async def sync_one(held: Slice, purging: bool) -> None:
-            with self.guard(held.tenant):
-                if not held.closed:
-                    await (purge(held) if purging else held.shelf.sync())
+        async def sync_one(slice_: Slice, purging: bool) -> None:
+            with self.guard(slice_.tenant):
+                if not slice_.closed:
+                    await (purge(slice_) if purging else slice_.segment_store.sync())
 
         if len(touched) == 1:
             await sync_one(*next(iter(touched.items())))
@@ -245,12 +245,12 @@ class Replica:
         await self.follow(call)
         await self.sync(dict.fromkeys(self.slices.values(), False))  # what the primary finds here, it counts as held
         self._check_link(call)
-        return {tenant: held.catalog.fingerprint() for tenant, held in self.slices.items()}
+        return {tenant: slice_.catalog.fingerprint() for tenant, slice_ in self.slices.items()}
 
     async def buckets(self, call: calls.Buckets) -> tuple[list[int], int]:
         await self.follow(call)
-        held = self.slices.get(call.tenant)
-        return (held.catalog.fingerprints, len(held.catalog.heads)) if held else ([0] * BUCKETS, 0)
+        slice_ = self.slices.get(call.tenant)
+        return (slice_.catalog.fingerprints, len(slice_.catalog.heads)) if slice_ else ([0] * BUCKETS, 0)
 
     async def marks(self, call: calls.Marks) -> tuple[bytes, dict[bytes, int]]:
         await self.follow(call)

@@ -11,7 +11,7 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.tasks import now_s
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 from efface.gate.witness import Witness
 from efface.shard.calls import Flush, SettleLinks
@@ -40,7 +40,11 @@ def by_shard(tenant: Tenant, keys: list[bytes]) -> dict[int, list[bytes]]:
 
 
 async def ask_primary(
-    mirror: Mirror, shard: int, kind: Callable[..., Call[T]], *fields: Any, on_retry: Callable[[], None] | None = None
+    mirror: StateFollower,
+    shard: int,
+    kind: Callable[..., Call[T]],
+    *fields: Any,
+    on_retry: Callable[[], None] | None = None,
 ) -> T:
     """Asks the shard's primary, and its successor if the term ends first.
 
@@ -74,7 +78,7 @@ async def ask_primary(
             on_retry()
 
 
-async def flush(mirror: Mirror, shard: int) -> None:
+async def flush(mirror: StateFollower, shard: int) -> None:
     """Afterwards a replica in sync knows all that the erasures so far reach.
 
     A write that the primary admitted just before a tombstone may give an old record the erased subject.
@@ -82,7 +86,7 @@ async def flush(mirror: Mirror, shard: int) -> None:
     await mirror.reach(await ask_primary(mirror, shard, Flush, b""))
 
 
-async def settle_links(mirror: Mirror, tenant: bytes, records: Iterable[bytes] | None = None) -> None:
+async def settle_links(mirror: StateFollower, tenant: bytes, records: Iterable[bytes] | None = None) -> None:
     """Afterwards the tenant's first shard knows every subject of these records, or of all."""
     state = mirror.state
     pending = state.links[tenant].pending if tenant in state.links else {}
@@ -95,7 +99,7 @@ def moved() -> Refused:
     return Refused(503, MOVED, "some of the tenant's records have just moved to another shard")
 
 
-async def across_moves(mirror: Mirror, tenant: Tenant, read: Callable[[], Awaitable[T]]) -> T:
+async def across_moves(mirror: StateFollower, tenant: Tenant, read: Callable[[], Awaitable[T]]) -> T:
     """Repeats a read of a tenant's shards until no range has changed its owner meanwhile."""
     deadline_s = now_s() + MOVED_S
     while now_s() < deadline_s:
@@ -111,7 +115,7 @@ async def across_moves(mirror: Mirror, tenant: Tenant, read: Callable[[], Awaita
     raise Unavailable("the tenant's records are being moved between its shards")
 
 
-async def learn_of_move(mirror: Mirror, tenant: Tenant, flipped_at: int) -> None:
+async def learn_of_move(mirror: StateFollower, tenant: Tenant, flipped_at: int) -> None:
     """Waits for a change of owner that another process has seen."""
     if tenant.flipped_at == flipped_at:
         mirror.chase(mirror.state.position + 1)
@@ -121,7 +125,7 @@ async def learn_of_move(mirror: Mirror, tenant: Tenant, flipped_at: int) -> None
 class Readers:
     """Asks any replica that may answer: this node's own first, and another when one fails or is slow."""
 
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         self._env, self._state = mirror.env, mirror.state
         self._shunned: dict[str, float] = {}
         self._turn = mirror.env.me.slot

@@ -9,12 +9,12 @@ from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, attempt, together
 from efface.cluster.control import commands as c
-from efface.cluster.control import local_log as archive
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control import local_log
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
 from efface.engine.door import Door
 from efface.engine.index.writer import IndexHeap
-from efface.engine.slice import Fittings, Slice
+from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
 from efface.gate.witness import Announcer
 from efface.shard import calls, reads
@@ -34,13 +34,13 @@ HEIR_DELAY_S = 0.75
 
 
 class Store:
-    def __init__(self, mirror: Mirror, heap: IndexHeap, cipher: Cipher, folder: str) -> None:
+    def __init__(self, mirror: StateFollower, heap: IndexHeap, cipher: Cipher, folder: str) -> None:
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
-        door = Door(self.state, archive.Tombstones(env.open_database(archive.DATABASE)))
-        self.fittings = Fittings(env, self.state, door, cipher, heap, folder, self._slice_changed)
+        door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
+        self.context = EngineContext(env, self.state, door, cipher, heap, folder, self._slice_changed)
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
-        self.replicas = {number: Replica(mirror, self.fittings, number) for number in numbers}
+        self.replicas = {number: Replica(mirror, self.context, number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
         self.duties.append(linking.settle_leftovers)
@@ -80,7 +80,10 @@ class Store:
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [
-            (replica, held) for replica in self.replicas.values() if replica.open for held in replica.slices.values()
+            (replica, slice_)
+            for replica in self.replicas.values()
+            if replica.open
+            for slice_ in replica.slices.values()
         ]
 
     # The log
@@ -91,8 +94,8 @@ class Store:
             for replica in filter(None, map(self.replicas.get, tenant.shards)):
                 if tenant.gone:
                     replica.depart(command.tenant)
-                elif held := replica.slices.get(command.tenant):
-                    held.erase(unpack(self.state.with_struck(command.tenant, command.digests)))
+                elif slice_ := replica.slices.get(command.tenant):
+                    slice_.erase(unpack(self.state.with_struck(command.tenant, command.digests)))
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
             self.env.board.set_flipped(command.move.source, self.state.position)
 
@@ -103,9 +106,9 @@ class Store:
                 replica.publish()
         self.env.board.set_applied(self.env.me.slot, self.state.position)
 
-    def _slice_changed(self, held: Slice) -> None:
-        if held not in self.index_due and held.index.due:
-            self.index_due[held] = None
+    def _slice_changed(self, slice_: Slice) -> None:
+        if slice_ not in self.index_due and slice_.index.due:
+            self.index_due[slice_] = None
             self.index_stirred.notify()
 
     # Roles
@@ -164,7 +167,7 @@ class Store:
         weights = calls.Weights({}, [])
         for number, replica in self.replicas.items():
             if replica.open and self.env.node in replica.shard.trusted:
-                sizes = [(number, tenant, held.catalog.chunks) for tenant, held in replica.slices.items()]
+                sizes = [(number, tenant, slice_.catalog.chunks) for tenant, slice_ in replica.slices.items()]
                 weights.shards[number] = sum(chunks for _, _, chunks in sizes)
                 weights.large += [size for size in sizes if size[2] >= call.large_chunks]
         return weights
@@ -194,7 +197,7 @@ class Store:
             replica = self.replicas[call.shard]
             replica.pass_gate(call.tenant)
             with replica.guard(call.tenant):
-                return read(held, call) if (held := replica.slices.get(call.tenant)) else empty(call)
+                return read(slice_, call) if (slice_ := replica.slices.get(call.tenant)) else empty(call)
 
         def finish(call: Read, answer: Any) -> Any:
             if isinstance(call, calls.ReadRanges) and self.state.tenants[call.tenant].flipped_at > call.position:

@@ -16,46 +16,48 @@ LONG_STEP_S = 1.0
 async def build_indexes(store: Store) -> NoReturn:
     """One step for each slice in turn. Training a very large one takes a minute, so one long step may go on aside."""
 
-    async def step(held: Slice) -> None:
-        async with held.upkeep:
-            await held.index.maintain()
+    async def step(slice_: Slice) -> None:
+        async with slice_.upkeep:
+            await slice_.index.maintain()
 
     async with asyncio.TaskGroup() as steps:
         aside: asyncio.Task[None] | None = None
         while True:
             if not store.index_due:
                 await store.index_stirred.wait(60)
-            for held in list(store.index_due):
-                if not held.closed and not held.upkeep.locked():
+            for slice_ in list(store.index_due):
+                if not slice_.closed and not slice_.upkeep.locked():
                     if aside and not aside.done():
-                        await step(held)
+                        await step(slice_)
                     else:
-                        await asyncio.wait([aside := steps.create_task(step(held))], timeout=LONG_STEP_S)
-                if held.closed or not (held.upkeep.locked() or held.index.due):
-                    del store.index_due[held]
-            await asyncio.sleep(0.01 if all(held.upkeep.locked() for held in store.index_due) else 0)
+                        await asyncio.wait([aside := steps.create_task(step(slice_))], timeout=LONG_STEP_S)
+                if slice_.closed or not (slice_.upkeep.locked() or slice_.index.due):
+                    del store.index_due[slice_]
+            await asyncio.sleep(0.01 if all(slice_.upkeep.locked() for slice_ in store.index_due) else 0)
 
 
 async def sweep(store: Store) -> NoReturn:
     """Erasures ask for their own purge. This one takes old versions, and whatever an old disk has brought back."""
 
-    async def sweep_slice(held: Slice) -> None:
-        with store.replicas[held.shard].guard(held.tenant):
-            while not held.closed and (keys := held.shelf.sparse_keys(8 * STEP_ITEMS)):
+    async def sweep_slice(slice_: Slice) -> None:
+        with store.replicas[slice_.shard].guard(slice_.tenant):
+            while not slice_.closed and (keys := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
                 for at in range(0, len(keys), STEP_ITEMS):
-                    held.admit(held.export([key for key in keys[at : at + STEP_ITEMS] if key in held.catalog.heads]))
+                    slice_.admit(
+                        slice_.export([key for key in keys[at : at + STEP_ITEMS] if key in slice_.catalog.heads])
+                    )
                     await asyncio.sleep(0)
-            await purge(held)
+            await purge(slice_)
 
     async def step() -> None:
-        for replica, held in store.slices():
-            erased_since = store.state.tenants[held.tenant].erased_at > positions[0]  # then its erasure will ask
+        for replica, slice_ in store.slices():
+            erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will ask
             if (
                 replica.open
                 and not erased_since
-                and (held.catalog.doomed or held.shelf.dirty or held.shelf.sparse_keys(1))
+                and (slice_.catalog.hidden or slice_.segment_store.dirty or slice_.segment_store.sparse_keys(1))
             ):
-                await attempt(store.env.pace.run(sweep_slice(held)))
+                await attempt(store.env.pace.run(sweep_slice(slice_)))
         for replica in store.replicas.values():
             for tenant in list(replica.departed):
                 if store.state.tenants[tenant].erased_at <= positions[0]:
@@ -68,8 +70,8 @@ async def sweep(store: Store) -> NoReturn:
 
 
 def gauges(store: Store) -> dict[str, float]:
-    catalogs = [held.catalog for _, held in store.slices()]
-    led = [held.catalog for replica, held in store.slices() if replica.number in store.primaries]
+    catalogs = [slice_.catalog for _, slice_ in store.slices()]
+    led = [slice_.catalog for replica, slice_ in store.slices() if replica.number in store.primaries]
     return {
         "efface_records": sum(catalog.records for catalog in catalogs),
         "efface_chunks": sum(catalog.chunks for catalog in catalogs),

@@ -69,7 +69,7 @@ class Site:
 
 
 class Change(Struct, array_like=True):
-    """What a clerk has made of one shard's part of the archive."""
+    """What a worker has made of one shard's part of the archive."""
 
     manifest: ManifestRef | None
     dropped_keys: list[str]
@@ -80,7 +80,7 @@ class Archive:
     def __init__(self, site: Site, secret: bytes, catalog: Catalog, tag: str | None) -> None:
         self.site, self.secret, self.catalog, self._tag = site, secret, catalog, tag
         self.turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # held to change a shard's part
-        self._errands = count(1)
+        self._dispatcher = count(1)
         self._committing = asyncio.Lock()
         self._asked = self._committed = 0
         self._broken = False
@@ -134,7 +134,7 @@ class Archive:
             raise TakenOver(self.site.bundle.place)
 
     def next_turn(self) -> Turn:
-        return Turn(self.catalog.turn, next(self._errands))
+        return Turn(self.catalog.turn, next(self._dispatcher))
 
     async def commit(self) -> None:
         """Callers that come during one write of the head share the next."""

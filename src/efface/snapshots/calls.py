@@ -1,4 +1,4 @@
-"""Calls about snapshots: from the archivist to the clerks in the stewards, and from those to store processes."""
+"""Calls about snapshots: from the snapshot leader to the clerks in the stewards, and from those to store processes."""
 
 from typing import Generic
 
@@ -18,16 +18,16 @@ class SeesArchive(Call[bool]):
     marker: str
 
 
-# To a clerk
+# To a worker
 
 
 class Brief(Struct, array_like=True, frozen=True):
     ticket: Ticket
-    position: int  # the clerk first applies the log this far
+    position: int  # the worker first applies the log this far
     replica: str  # the node whose replica it deals with: as a rule, its own
 
 
-class Errand(Call[Reply], Generic[Reply]):
+class SnapshotTask(Call[Reply], Generic[Reply]):
     brief: Brief
 
 
@@ -37,7 +37,7 @@ class Saved(Struct, array_like=True):
     obstacle: str  # why some tenant could not be saved
 
 
-class SaveSlices(Errand[Saved]):
+class SaveSlices(SnapshotTask[Saved]):
     """As many of these tenants as make a step."""
 
     snapshot: str
@@ -52,18 +52,18 @@ class Purged(Struct, array_like=True):
     turn: Turn
 
 
-class PurgeSlices(Errand[Purged]):
+class PurgeSlices(SnapshotTask[Purged]):
     tombstones: dict[bytes, bytes]  # by tenant
     elsewhere: dict[bytes, list[Head]]  # by tenant: erased records that may have been on this shard
 
 
-class VerifySlices(Errand[int]):
+class VerifySlices(SnapshotTask[int]):
     """Counts what is left of all that this clerk purged in that turn."""
 
     purged: Turn
 
 
-class ThinSlices(Errand[Change]):
+class ThinSlices(SnapshotTask[Change]):
     snapshots: list[int]  # that are kept
 
 
@@ -77,7 +77,7 @@ class Loaded(Struct, array_like=True):
     damage: str
 
 
-class LoadSlices(Errand[Loaded]):
+class LoadSlices(SnapshotTask[Loaded]):
     """Gives the replica one step of a snapshot."""
 
     number: int
@@ -88,15 +88,15 @@ class IsRunning(Call[bool]):
     turn: Turn
 
 
-class AwaitErrands(ToShard[None]):
-    """The reply says that no errand for the shard is running which began before the clerk had reached the position."""
+class AwaitTasks(ToShard[None]):
+    """The reply says that no errand for the shard is running which began before the worker had reached the position."""
 
 
 # To a store
 
 
 class Stamps(Struct, array_like=True):
-    stamps: dict[bytes, int]
+    seqnos: dict[bytes, int]
     next_bucket: int  # 0 after the last page
 
 
@@ -105,7 +105,7 @@ class ListStamps(Read[Stamps]):
 
 
 class Export(Read[tuple[list[Item], int]]):
-    """The items of the first of these keys, the dead in their buried form, and how many keys that used."""
+    """The items of the first of these keys, the dead in their purged form, and how many keys that used."""
 
     keys: list[bytes]
 

@@ -16,16 +16,16 @@ from efface.base.tasks import attempt_all, now_s
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.erasure.custodian import ERASURES_A_RECEIPT
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Receipt, Signer
 from efface.shard.calls import REMOVED
 from efface.snapshots import calls, logcopy, verify
-from efface.snapshots.dispatch import Errands
+from efface.snapshots.dispatch import Dispatcher
 
-BURIED_S = 20.0
+PURGED_S = 20.0
 COPY_LOG_S = 1.0
 RECKON_S = 0.1  # at least, between two looks through all open erasures
 
@@ -41,9 +41,9 @@ class Debt:
 
 
 class ArchiveCustodian:
-    def __init__(self, mirror: Mirror, ledger: Ledger, signer: Signer, errands: Errands) -> None:
+    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, errands: Dispatcher) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._ledger, self._signer, self._errands, self._archive = ledger, signer, errands, errands.archive
+        self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, errands, errands.archive
         self._copied_s = self._reckoned_s = float("-inf")
 
     def debts(self, shards: Iterable[int]) -> dict[int, Debt]:
@@ -78,7 +78,7 @@ class ArchiveCustodian:
         await self._mirror.propose(c.Receipted(self._receipt(debt.position, [debt.shard]), self._env.boot, counts))
 
     async def _purge(self, debt: Debt) -> dict[bytes, int]:
-        errands, archive, shard = self._errands, self._archive, debt.shard
+        errands, archive, shard = self._dispatcher, self._archive, debt.shard
         tombstones = {t: self._state.with_struck(t, b"".join(parts)) for t, parts in debt.tombstones.items()}
         elsewhere = {
             tenant: await self._erased_elsewhere(debt, tenant, tombstones[tenant])
@@ -142,7 +142,7 @@ class ArchiveCustodian:
 
         async def ask(shard: int) -> list[Head]:
             call = calls.ListErased(shard, self._state.position, tenant, tombstones)
-            return await self._env.net.call(self._env.store_of(self._witness(shard, through), shard), call, BURIED_S)
+            return await self._env.net.call(self._env.store_of(self._witness(shard, through), shard), call, PURGED_S)
 
         answers = await attempt_all(map(ask, known.shards))
         await self._mirror.propose()  # to learn of any move that came between the answers

@@ -1,6 +1,6 @@
-"""The archivist's side of an errand: which clerk runs it, and when it is given up.
+"""The snapshot leader's side of an errand: which clerk runs it, and when it is given up.
 
-The node that holds the replica runs it. If that node cannot use the stores, the archivist's own clerk does, and calls
+The node that holds the replica runs it. If that node cannot use the stores, the leader's own worker does, and calls
 the replica from afar.
 """
 
@@ -12,7 +12,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, together
 from efface.bundle.stores.objects import ArchiveError
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import ManifestRef
@@ -20,17 +20,17 @@ from efface.snapshots.section import Ticket
 
 T = TypeVar("T")
 
-ERRAND_S = 3600.0  # one large slice is one step
+TASK_S = 3600.0  # one large slice is one step
 ASK_S = 2.0
 UNANSWERED_MAX = 3
 AWAIT_S = 10.0
 
 
-class Errands:
-    def __init__(self, mirror: Mirror, archive: Archive) -> None:
+class Dispatcher:
+    def __init__(self, mirror: StateFollower, archive: Archive) -> None:
         self.archive, self._env, self._state = archive, mirror.env, mirror.state
 
-    async def send(self, shard: int, replica: str, kind: Callable[..., calls.Errand[T]], *fields: Any) -> T:
+    async def send(self, shard: int, replica: str, kind: Callable[..., calls.SnapshotTask[T]], *fields: Any) -> T:
         me, manifests = self._env.node, self.archive.catalog.manifests
         sight = calls.SeesArchive(self._state.snapshots.marker)
         if replica != me and await self._env.net.call(Address(replica, "steward"), sight, ASK_S):
@@ -46,14 +46,14 @@ class Errands:
         shard: int,
         replica: str,
         manifest: ManifestRef | None,
-        kind: Callable[..., calls.Errand[T]],
+        kind: Callable[..., calls.SnapshotTask[T]],
         *fields: Any,
     ) -> T:
-        self.archive.require_sound()  # or the manifest may not be committed, and a clerk drops what it does not list
+        self.archive.require_sound()  # or the manifest may not be committed, and a worker drops what it does not list
         ticket = Ticket(self.archive.catalog.archive, shard, manifest, self.archive.next_turn())
         net, address = self._env.net, Address(clerk, "steward")
         call = kind(calls.Brief(ticket, self._state.position, replica), *fields)
-        answer, unanswered = asyncio.ensure_future(net.call(address, call, ERRAND_S)), 0
+        answer, unanswered = asyncio.ensure_future(net.call(address, call, TASK_S)), 0
         try:
             while not answer.done():
                 if unanswered == UNANSWERED_MAX:
@@ -74,7 +74,7 @@ class Errands:
         Without encryption no node is ever revoked, so erasures wait for each of these nodes anyway.
         """
         if self.archive.site.plain:
-            call, holders = calls.AwaitErrands(shard, self._state.position), self._state.shards[shard].holders
+            call, holders = calls.AwaitTasks(shard, self._state.position), self._state.shards[shard].holders
 
             async def ask(node: str) -> None:
                 await self._env.net.call(Address(node, "steward"), call, AWAIT_S)

@@ -10,7 +10,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, attempt_all, now_s
 from efface.bundle.stores.objects import ArchiveError
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.snapshots import calls
 from efface.snapshots.archive import Site
@@ -30,7 +30,7 @@ async def leave_marker(site: Site) -> str:
 
 
 class Election:
-    def __init__(self, mirror: Mirror, site: Callable[[], Site]) -> None:
+    def __init__(self, mirror: StateFollower, site: Callable[[], Site]) -> None:
         self._env, self._state, self._site = mirror.env, mirror.state, site
         self._seen, self._seen_s = "", 0.0
         self.leads = False

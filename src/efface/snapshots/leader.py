@@ -18,16 +18,16 @@ from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
 from efface.snapshots import schedule, seed
 from efface.snapshots.archive import Archive, Site
 from efface.snapshots.election import Election
-from efface.snapshots.leadership import Keeping
+from efface.snapshots.leadership import Leadership
 from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
-from efface.snapshots.worker import Clerk
+from efface.snapshots.worker import SnapshotWorker
 
 log = logging.getLogger(__name__)
 
@@ -36,15 +36,20 @@ RETRY_S = 1.0
 REPORT_S = 30.0
 
 
-class Archivist:
+class SnapshotLeader:
     def __init__(
-        self, mirror: Mirror, ledger: Ledger, vault: Vault, signer: Signer, open_store: Callable[[str], ObjectStore]
+        self,
+        mirror: StateFollower,
+        ledger: Ledger,
+        vault: Vault,
+        signer: Signer,
+        open_store: Callable[[str], ObjectStore],
     ) -> None:
         self._mirror, self._env, self._state, self._vault = mirror, mirror.env, mirror.state, vault
         self._snapshots, self._open_store = mirror.state.snapshots, open_store
         self._site = cache(self._make_site)
         self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._site)
-        Clerk(mirror, self._site)
+        SnapshotWorker(mirror, self._site)
         self._founded_ms = 0
         self._troubled_s: float | None = None
         self._reported_s = -REPORT_S
@@ -104,7 +109,7 @@ class Archivist:
         else:
             self._require_found()
             marker, archive = snapshots.marker, await self._open(create=not snapshots.kept)
-            keeping = Keeping(self._mirror, self._ledger, self._signer, archive)
+            keeping = Leadership(self._mirror, self._ledger, self._signer, archive)
             try:
                 await together(keeping.run(), self._watch(archive, keeping, marker))
             except ArchiveError:
@@ -118,7 +123,7 @@ class Archivist:
                 " destroyed, delete every snapshot"
             )
 
-    async def _watch(self, archive: Archive, keeping: Keeping, marker: str) -> NoReturn:
+    async def _watch(self, archive: Archive, keeping: Leadership, marker: str) -> NoReturn:
         while self._election.leads and self._snapshots.marker == marker:
             self._require_found()
             if trouble := keeping.trouble:

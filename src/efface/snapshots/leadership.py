@@ -1,6 +1,6 @@
 """Keeps an open archive in step with the control log, until it fails or is closed.
 
-Each shard has one errand that changes it at a time, so a purge never meets a half-written snapshot. Shards do not wait
+Each shard has one task that changes it at a time, so a purge never meets a half-written snapshot. Shards do not wait
 for each other: one that is slow, stuck or damaged holds up only its own tenants.
 """
 
@@ -12,13 +12,13 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive, Change
 from efface.snapshots.custody import ArchiveCustodian, Debt
-from efface.snapshots.dispatch import Errands
+from efface.snapshots.dispatch import Dispatcher
 from efface.snapshots.loading import Loader
 from efface.snapshots.taking import Taking, fail_snapshot
 
@@ -28,11 +28,11 @@ RETRY_S = 1.0
 SWEEP_S = 30.0  # at least, from one sweep to the next
 
 
-class Keeping:
-    def __init__(self, mirror: Mirror, ledger: Ledger, signer: Signer, archive: Archive) -> None:
+class Leadership:
+    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, archive: Archive) -> None:
         self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
-        self._archive, self._errands = archive, Errands(mirror, archive)
-        self._custodian = ArchiveCustodian(mirror, ledger, signer, self._errands)
+        self._archive, self._dispatcher = archive, Dispatcher(mirror, archive)
+        self._custodian = ArchiveCustodian(mirror, ledger, signer, self._dispatcher)
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._thinned: dict[int, tuple[list[int], str | None]] = {}  # what each shard was last thinned for
         self._taking: Taking | None = None
@@ -71,7 +71,7 @@ class Keeping:
     def _follow_taking(self) -> Taking | None:
         snapshot = None if self._snapshots.restoring else self._snapshots.taking
         if snapshot != (self._taking and self._taking.snapshot):
-            self._taking = Taking(self._mirror, self._errands, snapshot) if snapshot else None
+            self._taking = Taking(self._mirror, self._dispatcher, snapshot) if snapshot else None
             self._troubles = {where: trouble for where, trouble in self._troubles.items() if where[1] != "save"}
         return self._taking
 
@@ -106,8 +106,8 @@ class Keeping:
             catalog.ready = [number for number in catalog.ready if number in kept]
             if kept:
                 nodes = self._state.shards[shard].trusted or (self._env.node,)
-                change = await attempt(self._errands.send(shard, nodes[shard % len(nodes)], calls.ThinSlices, kept))
-                change = change or await self._errands.send(shard, self._env.node, calls.ThinSlices, kept)
+                change = await attempt(self._dispatcher.send(shard, nodes[shard % len(nodes)], calls.ThinSlices, kept))
+                change = change or await self._dispatcher.send(shard, self._env.node, calls.ThinSlices, kept)
                 await self._archive.apply(shard, change)
             else:  # reads nothing, so that deleting every snapshot gets past any damage
                 await self._archive.apply(shard, Change(None, [], []))
@@ -155,7 +155,7 @@ class Keeping:
 
     async def _close(self, position: int, taken: int) -> None:
         shards = range(len(self._state.shards))
-        await together(*map(self._errands.await_writers, shards))
+        await together(*map(self._dispatcher.await_writers, shards))
         await self._archive.sweep(shards)
         if taken == self._snapshots.taken and not self._archive.catalog.manifests:
             await self._custodian.close(position, taken)
@@ -168,7 +168,7 @@ class Keeping:
             await self._mirror.wait_until(lambda: snapshots.restoring or snapshots.rebuilding)
             operation, restoring = snapshots.rebuilding, snapshots.restoring
             number = snapshots.by_id[snapshots.rebuilds[operation].snapshot if operation else restoring].number
-            loader = Loader(self._mirror, self._errands, number)
+            loader = Loader(self._mirror, self._dispatcher, number)
             async with asyncio.TaskGroup() as group:
                 loading = group.create_task(self._load_to_the_end(loader, operation))
                 while (snapshots.rebuilding, snapshots.restoring) == (operation, restoring):

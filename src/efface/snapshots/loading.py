@@ -9,9 +9,9 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
-from efface.snapshots.dispatch import Errands
+from efface.snapshots.dispatch import Dispatcher
 
 GIVE_UP_S = 10.0  # of errors from the stores
 STUCK_S = 600.0
@@ -19,9 +19,9 @@ PAUSE_S = 0.2
 
 
 class Loader:
-    def __init__(self, mirror: Mirror, errands: Errands, number: int) -> None:
+    def __init__(self, mirror: StateFollower, errands: Dispatcher, number: int) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._errands, self._number = errands, number
+        self._dispatcher, self._number = errands, number
         self._cursors: dict[tuple[int, str], calls.Cursor | None] = {}  # by shard and node; None once it is filled
         self._troubled_s: dict[tuple[int, str], float] = {}
         self._busy: set[str] = set()
@@ -89,10 +89,10 @@ class Loader:
 
     async def _step(self, shard: int, node: str) -> bool:
         """Returns whether it went without a hitch. Raises ArchiveError once the same place has long been unreadable."""
-        manifests, replica = self._errands.archive.catalog.manifests, (shard, node)
+        manifests, replica = self._dispatcher.archive.catalog.manifests, (shard, node)
         start, manifest = self._cursors.get(replica) or calls.Cursor(), manifests.get(shard)
         try:
-            loaded = await self._errands.send(shard, node, calls.LoadSlices, self._number, start)
+            loaded = await self._dispatcher.send(shard, node, calls.LoadSlices, self._number, start)
         except Unavailable:
             await asyncio.sleep(PAUSE_S)
             return False

@@ -1,6 +1,6 @@
 """Takes the keys of erased items out of every snapshot of a slice. Content is rewritten only when it is plain.
 
-A row goes when a tombstone names its key or one of its subjects; when the live replicas have buried its key, which
+A row goes when a tombstone names its key or one of its subjects; when the live replicas have purged its key, which
 covers a subject added after the snapshot; or when it is a version of an artifact with an erased source.
 """
 
@@ -26,13 +26,13 @@ from efface.snapshots.section import Section
 @dataclass(frozen=True)
 class Erased:
     tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
-    buried: Sequence[Head]  # the records and sources that they reached in the live slice
+    purged: Sequence[Head]  # the records and sources that they reached in the live slice
     gone_artifacts: bytes  # the keys of its dead artifacts that will not be rebuilt
 
     @property
     def of_records(self) -> frozenset[bytes]:
         """Every digest by which a record or source goes."""
-        return self.tombstones.union(head.key for head in self.buried)
+        return self.tombstones.union(head.key for head in self.purged)
 
 
 async def purge(section: Section, tenant: bytes, erased: Erased) -> Counter[bytes]:
@@ -73,7 +73,7 @@ class _Search:
         self._by_key = {digest: frozenset([digest]) for digest in erased.tombstones}
         self._by_number: dict[int, frozenset[bytes]] = {}
         self._by_key |= dict.fromkeys(content.digests(erased.gone_artifacts), frozenset[bytes]())
-        for head in erased.buried:
+        for head in erased.purged:
             causes = erased.tombstones.intersection([head.key, *unpack(head.subjects)])
             self._by_key[head.key] = self._by_number[head.number] = causes
         self._keys = _Sieve(content.prefixes(b"".join(self._by_key)))

@@ -3,7 +3,7 @@
 from efface.base.digests import unpack
 from efface.base.items import Head, Item
 from efface.base.tasks import paced
-from efface.engine.catalog import BUCKETS, bucket_of, stamp_in
+from efface.engine.catalog import BUCKETS, bucket_of, seqno_in
 from efface.engine.slice import Slice, steps
 from efface.shard.replica import export_batch
 from efface.shard.store import Store
@@ -13,17 +13,17 @@ STAMPS_A_PAGE = 200_000
 SCAN_HEADS = 4096
 
 
-class SnapshotDesk:
+class SnapshotService:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
-        store.as_reader(calls.ListStamps, _list_stamps, lambda _: calls.Stamps({}, 0))
+        store.as_reader(calls.ListStamps, _list_seqnos, lambda _: calls.Stamps({}, 0))
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
         store.as_reader(calls.ListErased, _list_erased, lambda _: [])
         store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
         self._env.net.handle(calls.Load, self._load)
 
-    async def _export(self, held: Slice, call: calls.Export) -> tuple[list[Item], int]:
-        batch = export_batch(held, call.keys)
+    async def _export(self, slice_: Slice, call: calls.Export) -> tuple[list[Item], int]:
+        batch = export_batch(slice_, call.keys)
         await self._env.pace.rest()
         return batch
 
@@ -34,49 +34,49 @@ class SnapshotDesk:
             replica.require_open()
             restoring = self._state.snapshots.restoring
             if not self._state.tenants[call.tenant].gone and (restoring or call.tenant in replica.slices):
-                held = replica.slice(call.tenant)
-                touched[held] = False
-                items = [item for item in call.items[step] if (_is_lacking if restoring else _is_current)(held, item)]
+                slice_ = replica.slice(call.tenant)
+                touched[slice_] = False
+                items = [item for item in call.items[step] if (_is_lacking if restoring else _is_current)(slice_, item)]
                 with replica.guard(call.tenant):
-                    held.admit(items)
+                    slice_.admit(items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
             await self._env.pace.rest()
         await replica.sync(touched)
 
 
-def _is_lacking(held: Slice, item: Item) -> bool:
-    return item.head.key not in held.catalog.heads
+def _is_lacking(slice_: Slice, item: Item) -> bool:
+    return item.head.key not in slice_.catalog.heads
 
 
-def _is_current(held: Slice, item: Item) -> bool:
+def _is_current(slice_: Slice, item: Item) -> bool:
     """A rebuild stores only what the replica holds alive in this very version, so it can neither lose nor revive."""
-    head = held.catalog.heads.get(item.head.key)
-    return head is not None and head.stamp == item.head.stamp and not (item.head.buried or held.catalog.is_dead(head))
+    head = slice_.catalog.heads.get(item.head.key)
+    return head is not None and head.seqno == item.head.seqno and not (item.head.purged or slice_.catalog.is_dead(head))
 
 
 def _page_end(first_bucket: int, items: int) -> int:
     return min(BUCKETS, first_bucket + max(1, STAMPS_A_PAGE * BUCKETS // max(items, 1)))
 
 
-async def _list_stamps(held: Slice, call: calls.ListStamps) -> calls.Stamps:
-    size = max(len(held.catalog.heads), 1)
-    end, stamps = _page_end(call.first_bucket, size), dict[bytes, int]()
+async def _list_seqnos(slice_: Slice, call: calls.ListStamps) -> calls.Stamps:
+    size = max(len(slice_.catalog.heads), 1)
+    end, seqnos = _page_end(call.first_bucket, size), dict[bytes, int]()
     async for buckets in paced(range(call.first_bucket, end), max(1, SCAN_HEADS * BUCKETS // size)):
-        stamps |= {key: stamp_in(mark) for key, mark in held.catalog.marks(buckets).items()}
-    return calls.Stamps(stamps, end % BUCKETS)
+        seqnos |= {key: seqno_in(mark) for key, mark in slice_.catalog.marks(buckets).items()}
+    return calls.Stamps(seqnos, end % BUCKETS)
 
 
-async def _list_erased(held: Slice, call: calls.ListErased) -> list[Head]:
+async def _list_erased(slice_: Slice, call: calls.ListErased) -> list[Head]:
     found: dict[bytes, Head] = {}
     async for targets in paced(unpack(call.tombstones), 64):
-        found |= {head.key: head for target in targets for head in held.catalog.covered_by(target)}
+        found |= {head.key: head for target in targets for head in slice_.catalog.covered_by(target)}
     return list(found.values())
 
 
-async def _list_gone_artifacts(held: Slice, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
-    catalog, gone = held.catalog, list[bytes]()
+async def _list_gone_artifacts(slice_: Slice, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
+    catalog, gone = slice_.catalog, list[bytes]()
     end = _page_end(call.first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         heads = (catalog.heads.get(key) for key in keys if call.first_bucket <= bucket_of(key) < end)
-        gone += [head.key for head in heads if head and head.buried and not catalog.has_future(head.key)]
+        gone += [head.key for head in heads if head and head.purged and not catalog.has_future(head.key)]
     return calls.GoneArtifacts(b"".join(gone), end % BUCKETS)

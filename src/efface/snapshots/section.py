@@ -1,6 +1,6 @@
-"""One shard's part of the archive, as one errand reads or changes it.
+"""One shard's part of the archive, as one task reads or changes it.
 
-It only adds objects. What it makes useless is named in its `Change`, and deleted once the archivist has committed that.
+It only adds objects. What it makes useless is named in its `Change`, and deleted once the leader has committed that.
 """
 
 from collections.abc import Iterable

@@ -13,7 +13,7 @@ from typing import BinaryIO
 import msgspec
 
 from efface.cluster.control import commands as c
-from efface.cluster.control.local_log import Archive
+from efface.cluster.control.local_log import LocalLog
 
 LOG_FILE = "restore.log"
 SECRET_FILE = "restore.key"
@@ -31,7 +31,7 @@ def write_page(file: BinaryIO, entries: list[bytes]) -> None:
     file.write(_PAGE_HEAD.pack(len(page), zlib.crc32(page)) + page)
 
 
-def plant_log(folder: Path, archive: Archive) -> None:
+def plant_log(folder: Path, archive: LocalLog) -> None:
     """Gives a node's own copy of the log whatever it lacks of the seed, before anything reads it."""
     for page in _read_log(folder):
         held = archive.tip().position

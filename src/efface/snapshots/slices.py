@@ -27,10 +27,10 @@ READ_BATCH = 512
 Fetch = Callable[[list[bytes]], AsyncIterator[list[Item]]]
 
 
-async def save(section: Section, number: int, tenant: bytes, stamps: dict[bytes, int], fetch_items: Fetch) -> None:
-    """Stages the slice, whose items have these stamps, as part of snapshot `number`."""
+async def save(section: Section, number: int, tenant: bytes, seqnos: dict[bytes, int], fetch_items: Fetch) -> None:
+    """Stages the slice, whose items have these seqnos, as part of snapshot `number`."""
     before = await section.key_file(tenant)
-    files, missing = list(before.files), dict(stamps)
+    files, missing = list(before.files), dict(seqnos)
     earlier = before.rows_in(number)
     rows = await _reuse(section.site, [file for file in files if file.name in earlier], missing)
 
@@ -115,8 +115,8 @@ async def _reuse(site: Site, files: list[ContentFile], missing: dict[bytes, int]
 
 def _claim_current(index: Index, missing: dict[bytes, int]) -> bytes | None:
     keys = content.digests(index.keys)
-    stamps = content.column(index.stamps).tolist()
-    current = np.array([missing.get(key) == stamp for key, stamp in zip(keys, stamps, strict=True)], np.bool_)
+    seqnos = content.column(index.seqnos).tolist()
+    current = np.array([missing.get(key) == seqno for key, seqno in zip(keys, seqnos, strict=True)], np.bool_)
     if 2 * current.sum() < len(current):
         return None
     for row in np.flatnonzero(current).tolist():
@@ -124,10 +124,10 @@ def _claim_current(index: Index, missing: dict[bytes, int]) -> bytes | None:
     return _pack_rows(current)
 
 
-def _as_written(stamps: dict[bytes, int]) -> list[bytes]:
+def _as_written(seqnos: dict[bytes, int]) -> list[bytes]:
     """The order in which they lie on the replica's disk. Sorting in numpy lets the event loop go on."""
-    keys = list(stamps)
-    return [keys[at] for at in np.fromiter(stamps.values(), np.uint64, len(keys)).argsort().tolist()]
+    keys = list(seqnos)
+    return [keys[at] for at in np.fromiter(seqnos.values(), np.uint64, len(keys)).argsort().tolist()]
 
 
 def _pack_rows(rows: NDArray[np.bool_]) -> bytes:

@@ -12,9 +12,9 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import now_s
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
-from efface.snapshots.dispatch import Errands
+from efface.snapshots.dispatch import Dispatcher
 
 log = logging.getLogger(__name__)
 
@@ -23,15 +23,15 @@ GIVE_UP_S = 10.0  # of errors from the stores
 STUCK_S = 600.0
 
 
-async def fail_snapshot(mirror: Mirror, snapshot: str, reason: str) -> None:
+async def fail_snapshot(mirror: StateFollower, snapshot: str, reason: str) -> None:
     log.error("a snapshot failed: %s", reason)
     mirror.env.metrics["efface_snapshots_failed_total"] += 1
     await mirror.propose(c.EndSnapshot(snapshot, reason))
 
 
 class Taking:
-    def __init__(self, mirror: Mirror, errands: Errands, snapshot: str) -> None:
-        self._state, self._errands = mirror.state, errands
+    def __init__(self, mirror: StateFollower, errands: Dispatcher, snapshot: str) -> None:
+        self._state, self._dispatcher = mirror.state, errands
         self.snapshot, self.number = snapshot, self._state.snapshots.by_id[snapshot].number
         self._due: dict[int, dict[bytes, None]] = {}  # by shard
         # Last the tenant's first shard: its stand-ins for other shards' records then have all their subjects.
@@ -81,8 +81,8 @@ class Taking:
         tenants = list(islice((tenant for tenant in due if not known[tenant].move), TENANTS_A_STEP))
         if not tenants:
             raise Unavailable("some records are being moved between shards")
-        saved = await self._errands.send(shard, node, calls.SaveSlices, self.snapshot, tenants)
-        await self._errands.archive.apply(shard, saved.change)
+        saved = await self._dispatcher.send(shard, node, calls.SaveSlices, self.snapshot, tenants)
+        await self._dispatcher.archive.apply(shard, saved.change)
         for tenant in saved.tenants:
             self._progress_s, first = now_s(), known[tenant].shards[0]
             del due[tenant]

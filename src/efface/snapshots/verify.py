@@ -52,7 +52,7 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
     if erased is None:
         return found + len(keys.files)
     banned = erased.of_records | set(content.digests(erased.gone_artifacts))
-    numbers = {head.number for head in erased.buried}
+    numbers = {head.number for head in erased.purged}
     for file in await directory.files_to_open(site, keys, erased.of_records):
         found += await _in_file(site, file, banned, numbers)
     return found

@@ -1,6 +1,6 @@
-"""Runs the archivist's errands on each node, so that content goes straight between a replica and the stores.
+"""Runs the snapshot leader's errands on each node, so that content goes straight between a replica and the stores.
 
-An errand is one step for one shard. It commits nothing: its objects count only if the archivist takes its answer, so
+A task is one step for one shard. It commits nothing: its objects count only if the leader takes its answer, so
 one that is late, repeated or given up does no harm.
 """
 
@@ -15,7 +15,7 @@ from efface.base.items import Item
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
 from efface.bundle.stores.objects import ArchiveError, TakenOver
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.shard.routing import settle_links
 from efface.snapshots import calls, slices, verify
 from efface.snapshots.archive import Change, Site, for_each
@@ -24,7 +24,7 @@ from efface.snapshots.purge import Erased, purge
 from efface.snapshots.section import Section
 
 T = TypeVar("T")
-E = TypeVar("E", bound=calls.Errand[Any])
+E = TypeVar("E", bound=calls.SnapshotTask[Any])
 
 STEP_S = 2.0
 READ_S = 20.0
@@ -33,8 +33,8 @@ AWAIT_S = 5.0
 EXPORT_KEYS = 512
 
 
-class Clerk:
-    def __init__(self, mirror: Mirror, site: Callable[[], Site]) -> None:
+class SnapshotWorker:
+    def __init__(self, mirror: StateFollower, site: Callable[[], Site]) -> None:
         self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, site
         self._running: dict[Turn, int] = {}  # with the shard
         self._ended = Signal()
@@ -45,7 +45,7 @@ class Clerk:
         self._take(calls.ThinSlices, self._thin)
         self._take(calls.LoadSlices, self._load)
         self._env.net.handle(calls.IsRunning, lambda call: call.turn in self._running)
-        self._env.net.handle(calls.AwaitErrands, self._await_errands)
+        self._env.net.handle(calls.AwaitTasks, self._await_tasks)
 
     def _take(self, kind: type[E], run: Callable[[E], Awaitable[object]]) -> None:
         async def handle(call: E) -> object:
@@ -64,7 +64,7 @@ class Clerk:
 
         self._env.net.handle(kind, handle)
 
-    async def _await_errands(self, call: calls.AwaitErrands) -> None:
+    async def _await_tasks(self, call: calls.AwaitTasks) -> None:
         await self._mirror.reach(call.position)
         earlier = {turn for turn, shard in self._running.items() if shard == call.shard}
         problem = f"{self._env.node} is still writing to the snapshots"
@@ -94,8 +94,8 @@ class Clerk:
             try:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
-                    stamps = await self._stamps(brief, tenant)
-                    await slices.save(section, number, tenant, stamps, lambda keys: self._items(brief, tenant, keys))
+                    seqnos = await self._seqnos(brief, tenant)
+                    await slices.save(section, number, tenant, seqnos, lambda keys: self._items(brief, tenant, keys))
                 saved.append(tenant)
             except ArchiveError:
                 raise
@@ -112,13 +112,13 @@ class Clerk:
             await self._mirror.propose()  # to know of every link so far
             await settle_links(self._mirror, tenant)
 
-    async def _stamps(self, brief: calls.Brief, tenant: bytes) -> dict[bytes, int]:
+    async def _seqnos(self, brief: calls.Brief, tenant: bytes) -> dict[bytes, int]:
         page = await self._ask(brief, calls.ListStamps, tenant, 0)
-        stamps = page.stamps
+        seqnos = page.seqnos
         while page.next_bucket:
             page = await self._ask(brief, calls.ListStamps, tenant, page.next_bucket)
-            stamps |= page.stamps
-        return stamps
+            seqnos |= page.seqnos
+        return seqnos
 
     async def _items(self, brief: calls.Brief, tenant: bytes, keys: list[bytes]) -> AsyncIterator[list[Item]]:
         at = 0

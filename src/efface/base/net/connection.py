@@ -27,13 +27,13 @@ Dial = Callable[[Callable[[], asyncio.Protocol]], Awaitable[object]]
 logger = logging.getLogger(__name__)
 
 
-class Link:
+class Connection:
     def __init__(self, peer: str, secret: bytes, dial: Dial) -> None:
         self._peer, self._secret, self._dial = peer, secret, dial
         self._loop = asyncio.get_running_loop()
         self._open: dict[int, tuple[asyncio.Future[Any], msgspec.msgpack.Decoder[Any], float]] = {}
         self._number = 0
-        self._connection: _Connection | None = None
+        self._connection: _Stream | None = None
         self._keeper: asyncio.Task[None] | None = None
         self._unsent: dict[int, bytes] = {}
         self._unsent_bytes = 0
@@ -85,7 +85,7 @@ class Link:
             self._keeper = self._loop.create_task(self._keep_connection())
 
     async def _keep_connection(self) -> None:
-        connection = _Connection(self._peer, self._secret, self._answer)
+        connection = _Stream(self._peer, self._secret, self._answer)
         try:
             try:
                 async with asyncio.timeout(wire.HANDSHAKE_S):
@@ -148,7 +148,7 @@ class Link:
             self._sweep_later(max(now + SWEEP_GRAIN_S, min(deadline for _, _, deadline in self._open.values())))
 
 
-class _Connection(wire.Framed):
+class _Stream(wire.Framed):
     def __init__(self, peer: str, secret: bytes, answer: Callable[[int, int, bytes], None]) -> None:
         super().__init__()
         self._peer, self._secret, self._answer = peer, secret, answer

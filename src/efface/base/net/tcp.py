@@ -11,7 +11,7 @@ from efface.base.config import pki
 from efface.base.config.settings import ROLE_PORTS, NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net import wire
-from efface.base.net.connection import Link
+from efface.base.net.connection import Connection
 from efface.base.net.listener import Listener
 from efface.base.net.rpc import ANY, Address, C, Call, Reply
 
@@ -37,7 +37,7 @@ class TcpNetwork:
         self._caller_tls = pki.peer_context(config.folder, server=False) if config.settings.tls else None
         self._listener = Listener(_name(me), config.cluster_secret)
         self._servers: list[asyncio.Server] = []
-        self._links: dict[Address, Link] = {}
+        self._links: dict[Address, Connection] = {}
         self._sockets = select.epoll()  # one that is closed leaves it by itself
         self._is_closed = False
 
@@ -63,7 +63,9 @@ class TcpNetwork:
                 future = self._loop.create_future()
                 future.set_exception(Unavailable(f"there is no way to {to.node} from here"))
                 return future
-            link = self._links[to] = Link(_name(to), self._config.cluster_secret, functools.partial(self._dial, to))
+            link = self._links[to] = Connection(
+                _name(to), self._config.cluster_secret, functools.partial(self._dial, to)
+            )
         return link.call(request, timeout_s)
 
     def handle(self, kind: type[C], handler: Callable[[C], Any]) -> None:

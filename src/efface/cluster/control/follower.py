@@ -21,7 +21,7 @@ def learn_members(env: Environment, state: ClusterState) -> None:
         env.net.learn(name, node.member.host, node.member.port)
 
 
-class Mirror:
+class StateFollower:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self.env, self.state = env, state
         self.changed = Signal()
@@ -33,7 +33,7 @@ class Mirror:
         learn_members(env, state)
 
     @classmethod
-    async def open(cls, env: Environment) -> "Mirror":
+    async def open(cls, env: Environment) -> "StateFollower":
         raw = await insist(lambda: env.net.call(Address(env.node, "log"), calls.GetState(), 30), 0.02)
         return cls(env, ClusterState.decode(raw))
 

@@ -16,7 +16,7 @@ from efface.cluster.control import commands as c
 NO_SHARD, ANY_POSITION = -1, 1 << 62
 
 
-class Link(Struct, array_like=True, frozen=True):
+class PendingSubject(Struct, array_like=True, frozen=True):
     at: int  # the position at which it last grew
     subjects: bytes
     watched: bytes = b""  # none of them has been erased after `at`
@@ -25,7 +25,7 @@ class Link(Struct, array_like=True, frozen=True):
 class Links(Struct):
     """Those of one tenant."""
 
-    pending: dict[bytes, Link] = {}  # by record
+    pending: dict[bytes, PendingSubject] = {}  # by record
     linked_at: dict[int, int] = {}  # by shard: the position of its latest link
     struck: dict[bytes, None] = {}  # records, for ever
     struck_by: dict[bytes, bytes] = {}  # the same, by the subject whose erasure did it
@@ -34,14 +34,14 @@ class Links(Struct):
         if self.linked_at.get(command.shard, 0) <= command.seen:
             self.linked_at[command.shard] = position
             for record, subjects in command.links.items():
-                old = self.pending.get(record, Link(0, b""))
+                old = self.pending.get(record, PendingSubject(0, b""))
                 known = old.subjects + old.watched
                 if erased_at <= command.seen or (
                     old.at <= command.seen and set(unpack(subjects)) <= set(unpack(known))
                 ):
-                    self.pending[record] = Link(position, united(old.subjects, subjects))
+                    self.pending[record] = PendingSubject(position, united(old.subjects, subjects))
                 else:
-                    self.pending[record] = Link(position, old.subjects, subjects)
+                    self.pending[record] = PendingSubject(position, old.subjects, subjects)
 
     def unlink(self, command: c.UnlinkSubjects) -> None:
         for record in command.records:
@@ -57,7 +57,7 @@ class Links(Struct):
                 for subject in causes:
                     self.struck_by[subject] = united(self.struck_by.get(subject, b""), record)
             elif not erased.isdisjoint(unpack(link.watched)):
-                self.pending[record] = Link(link.at, link.subjects)
+                self.pending[record] = PendingSubject(link.at, link.subjects)
 
     def causes(self, record: bytes, subjects: bytes) -> list[bytes]:
         """Those of the subjects whose erasure struck the record."""

@@ -23,7 +23,7 @@ CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT 
 """
 
 
-class Archive:
+class LocalLog:
     def __init__(self, db: apsw.Connection) -> None:
         self._db = db
         db.execute(_SCHEMA)

@@ -15,9 +15,8 @@ from efface.base.environment import Environment, Reboot
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
-from efface.cluster.control import calls
+from efface.cluster.control import calls, local_log
 from efface.cluster.control import commands as c
-from efface.cluster.control import local_log as archive
 from efface.cluster.control.follower import learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.marks import Marks, position_of
@@ -41,8 +40,8 @@ RESCUED = "control/rescued"  # erasures that a forked control store has lost
 class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
-        db = env.open_database(archive.DATABASE)
-        self._archive, self._marks = archive.Archive(db), Marks(db)
+        db = env.open_database(local_log.DATABASE)
+        self._archive, self._marks = local_log.LocalLog(db), Marks(db)
         self.state = self._archive.last_checkpoint()
         self._durable = self.state.position
         self._may_have_forked = False

@@ -14,7 +14,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys import keeper
 from efface.cluster.keys.vault import Vault
 
@@ -33,7 +33,7 @@ class GetDataKey(Call[DataKey]):
 
 
 class DataKeyHolder:
-    def __init__(self, mirror: Mirror, vault: Vault) -> None:
+    def __init__(self, mirror: StateFollower, vault: Vault) -> None:
         self._mirror, self._env, self._vault = mirror, mirror.env, vault
         self._node = mirror.state.nodes[self._env.node]
 

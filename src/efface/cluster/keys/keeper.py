@@ -9,7 +9,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import every
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 
 FORMAT = 1
 FOLDER = "keys"
@@ -41,7 +41,7 @@ class MissingShares(Call[list[bytes]]):
 
 
 class Keeper:
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._shares: dict[bytes, Share] = {}  # less their values, which are read from the disk each time
         net = self._env.net

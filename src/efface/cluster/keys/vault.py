@@ -14,7 +14,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, attempt_all
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import Mirror
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Dealing, majority
 from efface.cluster.keys.keeper import FORMAT, GetShare, KeepShare, MissingShares, Share
 
@@ -37,7 +37,7 @@ def combine(shares: Sequence[Share]) -> bytes:
 
 
 class Vault:
-    def __init__(self, mirror: Mirror, is_lost: Callable[[str], bool]) -> None:
+    def __init__(self, mirror: StateFollower, is_lost: Callable[[str], bool]) -> None:
         self._is_lost = is_lost
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost

@@ -237,15 +237,15 @@ class SliceIndex:
             return
         swept = []
         for part in list(self._parts):
-            if doomed := len(part.hidden):
+            if hidden := len(part.hidden):
                 for _ in part.sweep_lists():
                     await self._pause()
                 await part.sweep_runs(self._run_holding_blocks, self._pause)
-                swept.append((part, doomed))
+                swept.append((part, hidden))
         await self._reclaim_all()
-        for part, doomed in swept:
-            firsts = part.hidden[:doomed]
-            del part.hidden[:doomed]
+        for part, hidden in swept:
+            firsts = part.hidden[:hidden]
+            del part.hidden[:hidden]
             for _ in part.release(firsts):
                 await asyncio.sleep(0)
         # A row table that grew meanwhile has left a copy behind.

@@ -15,7 +15,7 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.layout import BURIED, MORE_SUBJECTS, OFFSET_BITS, SLOT, SLOT_BYTES, is_sound, slots_needed
+from efface.engine.storage.layout import MORE_SUBJECTS, OFFSET_BITS, PURGED, SLOT, SLOT_BYTES, is_sound, slots_needed
 
 Locators = Sequence[int]
 """For each chunk of an item: segment, offset of the block, and place in the block, in 63 bits."""
@@ -41,8 +41,8 @@ class Block(Struct, array_like=True, gc=False):
 
 class _FirstBlock(Block, array_like=True, gc=False):
     detail: bytes
-    key: bytes  # with the stamp, ties the frame to its slot
-    stamp: int
+    key: bytes  # with the seqno, ties the frame to its slot
+    seqno: int
     chunk_count: int
     job: str
     sources: bytes
@@ -59,7 +59,7 @@ def pack_frame(
     head, body = item.head, item.body
     name, label, chunks, detail = (body.id, body.label, body.chunks, body.detail) if body else (None, "", [], b"")
     block = _FirstBlock(
-        name, label, head.version, 0, chunks, detail, head.key, head.stamp, head.chunks, head.job, head.sources
+        name, label, head.version, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
     )
     locator = segment << SEGMENT_SHIFT | offset << PLACE_BITS
     if len(chunks) <= _BLOCK_CHUNKS and len(plain := _encode(block)) <= BLOCK_BYTES:
@@ -98,15 +98,15 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     """The item that these slots and this frame hold. Every byte of both is checked; raises Corrupt."""
     if not slots or not is_sound(slots):
         raise Corrupt("a slot fails its checksum")
-    key, subjects, number, stamp, offset, length, count, kind, flags = SLOT.unpack_from(slots)
+    key, subjects, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
     if count != 1 or len(slots) != SLOT_BYTES:
         subjects = _all_subjects(slots, subjects, count) if count else b""
     block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
-    if length != len(frame) or block.stamp != stamp or kind not in _KINDS:
+    if length != len(frame) or block.seqno != seqno or kind not in _KINDS:
         raise Corrupt("a slot does not match its frame")
-    buried = flags & BURIED != 0
+    purged = flags & PURGED != 0
     head = Head(
-        key, _KINDS[kind], stamp, block.version, number, subjects, block.sources, block.chunk_count, block.job, buried
+        key, _KINDS[kind], seqno, block.version, number, subjects, block.sources, block.chunk_count, block.job, purged
     )
     return Item(head, None if block.id is None else Body(block.id, block.label, block.chunks, block.detail)), locators
 

@@ -1,4 +1,4 @@
-"""Verification: judges a slice by its files alone, with no help from the shelf's memory or its loading code.
+"""Verification: judges a slice by its files alone, with no help from the segment store's memory or its loading code.
 
 A whole look checks every slot, the bytes that should be zero, and every artifact's lineage; a deep one also opens every
 frame. A near look goes on from the notes of the last clean one, and can only say "clean": on any doubt a whole look
@@ -43,7 +43,7 @@ class Findings(Struct):
     corrupt: int = 0
     bytes_read: int = 0
     whole: bool = True  # otherwise `living` and `dead` are of the files that have changed since the last clean look
-    living: list[bytes] = []  # for each file, the concatenated keys of its unburied records and artifacts with a body
+    living: list[bytes] = []  # for each file, the concatenated keys of its unpurged records and artifacts with a body
     dead: list[bytes] = []  # and those of its other items
 
     @property
@@ -62,10 +62,10 @@ async def inspect(
     bytes_per_s: float | None = None,
     notes: Notes | None = None,
 ) -> Findings:
-    """Looks for all that should not be in a slice's folder. To repair it, load a new Shelf and shred.
+    """Looks for all that should not be in a slice's folder. To repair it, load a new SegmentStore and shred.
 
-    The shelf must not be shredded or destroyed meanwhile. It may be put to, if `upto` is its `shredded`: then only what
-    lay there at that moment is judged. `bytes_per_s` paces the reading. With the shelf's `notes`, a look that is not
+    The store must not be shredded or destroyed meanwhile. It may be put to, if `upto` is its `shredded`: then only what
+    lay there at that moment is judged. `bytes_per_s` paces the reading. With the store's `notes`, a look that is not
     deep reads only the files that have changed or may name a tombstone, and only the new frames and gaps in those.
     """
 
@@ -113,7 +113,7 @@ class _Look:
             first_later = upto.serial + (upto.slots > 0)
             later = [serial for serial in map(layout.serial_of, self._segments) if serial >= first_later]
             del self._segments[len(self._segments) - len(later) :]
-            # A shelf numbers its files without gaps, so any other later file is not its own.
+            # A segment store numbers its files without gaps, so any other later file is not its own.
             self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, first_later))
 
     async def run(self, deep: bool, bytes_per_s: float | None) -> None:
@@ -143,8 +143,8 @@ class _Look:
     def _changed(self) -> list[int]:
         """The segments that are new or were expected to change. Any other change is a doubt."""
         for segment in self._segments:
-            if (noted := self._before.get(segment)) and noted.stamp is not None:
-                self.findings.leftovers += noted.stamp != self._disk.stamp(self._path(segment))
+            if (noted := self._before.get(segment)) and noted.file_version is not None:
+                self.findings.leftovers += noted.file_version != self._disk.file_version(self._path(segment))
                 self.known.segments[segment] = noted
         return [segment for segment in self._segments if segment not in self.known.segments]
 
@@ -161,7 +161,7 @@ class _Look:
         found, path = self.findings, self._path(segment)
         start = slot_offset(layout.capacity_of(segment))
         upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
-        stamp = None if upto else self._disk.stamp(path)
+        file_version = None if upto else self._disk.file_version(path)
         size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
         front = self._disk.read(path, 0, start).ljust(start, b"\0")
         found.bytes_read += start
@@ -198,7 +198,7 @@ class _Look:
 
         usable = sieves.runs_of(self._check_heads(slots, words, rows, more))
         marks = sieves.marks_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
-        self.known.segments[segment] = Noted(stamp, marks, len(rows), usable, gaps, artifacts)
+        self.known.segments[segment] = Noted(file_version, marks, len(rows), usable, gaps, artifacts)
         before = self._before.get(segment)
         if not found.whole:
             keys = sieves.marks_of(self._keys[-1])
@@ -227,9 +227,9 @@ class _Look:
         flags, keys = slots["flags"], words[:, :2]
         exposed = np.zeros(len(slots), bool)
         exposed[rows] = True
-        exposed &= (flags & layout.BURIED == 0) | (flags & layout.HAS_BODY != 0)
+        exposed &= (flags & layout.PURGED == 0) | (flags & layout.HAS_BODY != 0)
         usable = (
-            exposed & (flags & layout.BURIED == 0) & (slots["kind"] <= Kind.SOURCE) & (slots["kind"] != Kind.ARTIFACT)
+            exposed & (flags & layout.PURGED == 0) & (slots["kind"] <= Kind.SOURCE) & (slots["kind"] != Kind.ARTIFACT)
         )
         # A slot of further subjects has one where a head has its key, so the two are searched alike.
         named = exposed | more

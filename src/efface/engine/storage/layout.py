@@ -33,14 +33,14 @@ _NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
 # Besides the item kinds, a slot's kind can be one of these.
 MORE_SUBJECTS = 0xFE
 SHREDDED = 0xFF
-BURIED, HAS_BODY = 1, 2
+PURGED, HAS_BODY = 1, 2
 
 _MAGIC = b"effaceSG"
 _HEADER = Struct("<8sII8s36x")  # magic, format version, synced slots, key fingerprint
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
 SLOT_FIELDS = np.dtype(
     [
-        *[("key", "<u8", 2), ("subject", "<u8", 2), ("number", "<u8"), ("stamp", "<u8"), ("offset", "<u4")],
+        *[("key", "<u8", 2), ("subject", "<u8", 2), ("number", "<u8"), ("seqno", "<u8"), ("offset", "<u4")],
         *[("length", "<u4"), ("subjects", "<u2"), ("kind", "u1"), ("flags", "u1"), ("checksum", "<u4")],
     ]
 )
@@ -51,7 +51,7 @@ _RESIDUE = 0x2144DF1C
 
 
 class Extent(NamedTuple):
-    """How much of a shelf had been written at some moment: all before this segment, and this much of it."""
+    """How much of a segment store had been written at some moment: all before this segment, and this much of it."""
 
     serial: int
     slots: int
@@ -86,9 +86,9 @@ def slots_needed(subjects: int) -> int:
 def pack_slots(head: Head, has_body: bool, offset: int, length: int) -> bytes:
     """An item's slot, which holds its first subject, and one more slot for each further two."""
     subjects = head.subjects
-    count, flags = len(subjects) // DIGEST_BYTES, head.buried | has_body << 1
+    count, flags = len(subjects) // DIGEST_BYTES, head.purged | has_body << 1
     slots = with_checksum(
-        SLOT.pack(head.key, subjects, head.number, head.stamp, offset, length, count, head.kind, flags)
+        SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
     )
     if count < 2:
         return slots
@@ -118,7 +118,7 @@ def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
 
 def segment_id(serial: int, slots: int) -> int:
     if serial >> SERIAL_BITS:
-        raise OSError(errno.EOVERFLOW, "this shelf has used up its file names")
+        raise OSError(errno.EOVERFLOW, "this segment_store has used up its file names")
     return serial << _CAPACITY_BITS | (slots - 1).bit_length()
 
 

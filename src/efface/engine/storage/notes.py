@@ -1,6 +1,6 @@
 """What verification remembers of a slice's files from its last clean look, so that the next reads only what is near.
 
-All of it was read from the files by verification itself. The shelf can only say that frames are about to be shredded,
+All of it was read from the files by verification itself. The store can only say that frames are about to be shredded,
 and a lie or a silence about that costs a whole look, never a wrong verdict.
 """
 
@@ -78,7 +78,7 @@ def _tally(lineages: list[Numbers]) -> Iterator[tuple[int, NDArray[np.int64], ND
 class Noted:
     """One segment."""
 
-    stamp: int | None  # the file's, or None if it is expected to change
+    file_version: int | None  # the file's, or None if it is expected to change
     marks: Marks  # of its keys and subjects
     items: int
     usable: Runs  # the numbers of its records and sources that are alive
@@ -119,7 +119,7 @@ class Notes:
             for segment in sorted(offsets.keys() & known.segments.keys()):
                 noted = known.segments[segment]
                 going = np.isin(noted.artifacts[:, 2], offsets[segment])
-                frames, noted.artifacts, noted.stamp = noted.artifacts[going], noted.artifacts[~going], None
+                frames, noted.artifacts, noted.file_version = noted.artifacts[going], noted.artifacts[~going], None
                 for at in range(0, len(frames), FRAMES_A_STEP):
                     await disk.run(partial(discount, segment, frames[at : at + FRAMES_A_STEP]))
             self.known = known

@@ -1,7 +1,7 @@
 """Reads one chunk by its locator, from a process that does not own the files.
 
 It keeps no content, so a chunk that has been overwritten cannot be returned. The owner empties a file before deleting
-it, and a shelf that is made again names its files from a new random start, so an old locator finds nothing.
+it, and a segment store that is made again names its files from a new random start, so an old locator finds nothing.
 """
 
 import struct

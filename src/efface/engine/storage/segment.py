@@ -74,7 +74,7 @@ class Recovery:
         header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
         synced = layout.unpack_header(header, cipher, segment.path)
         self._size = disk.size(segment.path)
-        if self._size >= layout.MAX_FILE_BYTES:  # no shelf wrote that far
+        if self._size >= layout.MAX_FILE_BYTES:  # no segment_store wrote that far
             self._size = layout.MAX_FILE_BYTES - 1
             disk.truncate(segment.path, self._size)
         self._synced = min(synced or 0, segment.capacity)

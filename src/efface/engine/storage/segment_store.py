@@ -45,7 +45,7 @@ async def _by_segment(places: Iterable[Place]) -> dict[int, list[Place]]:
     return grouped
 
 
-class Shelf:
+class SegmentStore:
     """Used from one event loop. `load` comes first, and may run inside `disk.run`."""
 
     def __init__(self, disk: Disk, folder: str, cipher: Cipher, table: Table | None = None) -> None:
@@ -57,14 +57,16 @@ class Shelf:
         self._serial = self._first_serial()  # of the newest segment
         self._replaced: list[Place] = []
         self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
-        self._strays: list[str] = []  # names that are not this shelf's segments
+        self._strays: list[str] = []  # names that are not this segment_store's segments
         self._emptied: list[str] = []  # paths of segments that hold only zeros
         self._unsynced: dict[int, Segment] = {}
         self._changes = self._synced_changes = 0
         self._names_changed_at = 0  # `_changes` when a file was last made or removed
         self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
         self.damaged = False  # load met synced bytes that were bad, so items may be missing
-        self.failed = False  # a sync failed: nothing more is written, and only a new Shelf can tell what is stored
+        self.failed = (
+            False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
+        )
         self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
         self.loaded_share = 1.0  # about how far `load` has come
         self.notes = Notes()  # verification's
@@ -221,7 +223,7 @@ class Shelf:
             self.shredded, self.notes = None, Notes()
 
     def _first_serial(self) -> int:
-        """Random, so that the names of a destroyed shelf, and with them its locators, do not come back."""
+        """Random, so that the names of a destroyed segment_store, and with them its locators, do not come back."""
         return 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
 
     def _extent(self) -> Extent:
@@ -244,7 +246,7 @@ class Shelf:
 
     def _refuse_if_failed(self) -> None:
         if self.failed:
-            raise OSError(errno.EIO, "an earlier write to this shelf could not be made durable", self._folder)
+            raise OSError(errno.EIO, "an earlier write to this segment_store could not be made durable", self._folder)
 
     def _lay_out(self, items: Sequence[Item]) -> tuple[list[_Append], list[Place], list[Locators]]:
         cipher, nonces, serial = self._cipher, self._cipher.nonces(), self._serial
@@ -343,7 +345,7 @@ class Shelf:
     async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
         older, newest = await _by_segment(replaced), await _by_segment(dropped)
         frames = {segment: older.get(segment, []) + newest.get(segment, []) for segment in older | newest}
-        if newest:  # a key that goes with no grave is beyond a near look
+        if newest:  # a key that goes with no stub is beyond a near look
             self.notes.take()
         offsets = {segment: [place[3] for place in places] for segment, places in frames.items()}
         await self.notes.before_shredding(self._disk, self._cipher, self._folder, offsets)

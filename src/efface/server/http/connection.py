@@ -9,7 +9,7 @@ from collections import deque
 from contextlib import suppress
 from typing import cast
 
-from efface.server.http.exchange import OVERLOADED, Desk, Exchange
+from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.intake import Intake
 from efface.server.http.responses import failure
 from efface.server.http.router import Match
@@ -23,7 +23,7 @@ _PIECE_BYTES = 256 << 10  # a transport copies all that it is given, and under T
 class Connection(asyncio.Protocol):
     _transport: asyncio.Transport
 
-    def __init__(self, desk: Desk, peers: dict["Connection", None]) -> None:
+    def __init__(self, desk: ServerState, peers: dict["Connection", None]) -> None:
         """`peers` are the open connections of this process, oldest first."""
         self._desk, self._peers = desk, peers
         self._held: deque[Exchange] = deque()

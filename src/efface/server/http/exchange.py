@@ -39,7 +39,7 @@ OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again
 _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
 
 
-class Desk:
+class ServerState:
     """What all connections and exchanges of a process share."""
 
     def __init__(self, service: Service, router: Router, capacity: Capacity, pacer: Pacer | None = None) -> None:
@@ -62,7 +62,7 @@ class Desk:
 
 
 class Exchange(msgspec.Struct, eq=False):
-    desk: Desk
+    desk: ServerState
     match: Match | Response
     token: bytes
     done: Callable[[], None]

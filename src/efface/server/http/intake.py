@@ -10,7 +10,7 @@ from typing import cast
 import httptools
 
 from efface.api import limits
-from efface.server.http.exchange import OVERLOADED, Desk, Exchange
+from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.responses import Response, failure
 from efface.server.http.router import Match
 
@@ -26,7 +26,7 @@ class _NoMoreRequests(Exception):
 
 
 class Intake:
-    def __init__(self, desk: Desk, arrived: deque[Exchange], done: Callable[[], None]) -> None:
+    def __init__(self, desk: ServerState, arrived: deque[Exchange], done: Callable[[], None]) -> None:
         self._desk, self._arrived, self._done = desk, arrived, done
         self.began_s: float | None = None  # None between requests
         self.body = bytearray()

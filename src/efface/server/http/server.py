@@ -12,7 +12,7 @@ from efface.api.service import Service
 from efface.server.http import openapi
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
-from efface.server.http.exchange import Desk
+from efface.server.http.exchange import ServerState
 from efface.server.http.pacing import Pacer, Rest
 from efface.server.http.responses import Response, head
 from efface.server.http.router import Router
@@ -22,7 +22,7 @@ _DRAIN_POLL_S = 0.02
 
 
 class Server:
-    def __init__(self, listener: asyncio.Server, desk: Desk, connections: dict[Connection, None]) -> None:
+    def __init__(self, listener: asyncio.Server, desk: ServerState, connections: dict[Connection, None]) -> None:
         self._listener, self._desk, self._connections = listener, desk, connections
         self._watcher = asyncio.create_task(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
@@ -72,7 +72,7 @@ async def serve(
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
     router = Router({"/openapi.json": description, **(pages or {})})
     connections: dict[Connection, None] = {}
-    desk = Desk(service, router, capacity, Pacer(capacity.beat_s, rest, connections))
+    desk = ServerState(service, router, capacity, Pacer(capacity.beat_s, rest, connections))
     listener = await asyncio.get_running_loop().create_server(
         lambda: Connection(desk, connections),
         host,

@@ -15,7 +15,7 @@ from efface.shard.jobs.calls import Form, Input
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread.describing import differences
-from efface.shard.spread.remote_parents import Abroad
+from efface.shard.spread.remote_parents import RemoteParents
 
 STEP_CHUNKS = 1024
 STEP_BYTES = 1 << 20
@@ -27,7 +27,7 @@ class Inputs:
 
     def __init__(self, primary: Primary, tenant: bytes) -> None:
         self._primary, self._tenant = primary, tenant
-        self.abroad = Abroad(primary, tenant)
+        self.abroad = RemoteParents(primary, tenant)
         self.found: dict[bytes, Input | None] = {}
         self.unembedded: set[bytes] = set()
         self.truncated = False
@@ -101,14 +101,14 @@ async def _read_stored(
     read_bytes = 0
     while len(inputs) < len(keys) and read_bytes < REPLY_BYTES:
         await asyncio.sleep(0)
-        held = primary.slice(tenant)
+        slice_ = primary.slice(tenant)
         primary.replica.pass_gate(tenant)
         some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
-        versions, pending = held.catalog.living(some)[0].tolist(), held.catalog.waiting
+        versions, pending = slice_.catalog.living(some)[0].tolist(), slice_.catalog.waiting
         if (
             of_records and (known := primary.state.tenants[tenant]).flipped_at
         ):  # what has moved may have left a stand-in
-            ours = set(by_shard(known, some).get(held.shard, ()))
+            ours = set(by_shard(known, some).get(slice_.shard, ()))
             versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
         items: list[list[Chunk]] = []
         chunks = size = 0
@@ -116,9 +116,9 @@ async def _read_stored(
             for key, version in zip(some, versions, strict=True):
                 if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
                     break
-                items.append(held.shelf.get_chunks(key) if version and key not in pending else [])
+                items.append(slice_.segment_store.get_chunks(key) if version and key not in pending else [])
                 chunks += len(items[-1])
-                size += held.shelf.stored_bytes(key) if version else 0
+                size += slice_.segment_store.stored_bytes(key) if version else 0
         made = recipes.as_inputs(items, versions, form, of_records)
         inputs += [one if one.version and key not in pending else None for key, one in zip(some, made, strict=False)]
         waiting += filter(pending.__contains__, some[: len(items)]) if of_records else ()

@@ -23,9 +23,9 @@ async def condense(primary: Primary, tenant: bytes) -> int:
     await primary.writable()
     if tenant not in primary.replica.slices:
         return 0
-    held, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
-    catalog = held.catalog
-    async with held.condensing:
+    slice_, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
+    catalog = slice_.catalog
+    async with slice_.condensing:
         mark = catalog.heads.get(MARK_KEY)
         heads = (catalog.readable(key) for key in catalog.numbered_after(mark.version if mark else 0))
         records = (head for head in heads if head and head.kind is Kind.RECORD)
@@ -42,7 +42,9 @@ async def condense(primary: Primary, tenant: bytes) -> int:
                     break
                 if status != "erased" or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
-            primary.put(held, [Item(Head(MARK_KEY, Kind.MARK, primary.last_stamp(held) + 1, group[-1].number), None)])
+            primary.put(
+                slice_, [Item(Head(MARK_KEY, Kind.MARK, primary.last_seqno(slice_) + 1, group[-1].number), None)]
+            )
         await primary.committed()
     return queued
 

@@ -22,7 +22,7 @@ BUILTIN_WORKERS = 4  # for each shard, so that waiting for other shards' records
 IDLE_S = 0.1
 
 
-class JobDesk:
+class JobService:
     def __init__(self, store: Store, purging: Callable[[], bool]) -> None:
         self._store, self._env, self._purging = store, store.env, purging
         self._jobs: dict[Primary, Jobs] = {}

@@ -21,28 +21,28 @@ def cells_a_bucket(items: int) -> int:
     return min(_MOST_CELLS, 1 << (items // BUCKETS // (2 * KEYS_A_CELL)).bit_length())
 
 
-async def cell_prints(held: Slice | None, buckets: list[int], cells: int) -> bytes:
+async def cell_prints(slice_: Slice | None, buckets: list[int], cells: int) -> bytes:
     """A fingerprint for each cell of each bucket."""
-    return b"".join([heads.cell_prints(some, cells) async for heads, some in _in_steps(held, buckets)])
+    return b"".join([heads.cell_prints(some, cells) async for heads, some in _in_steps(slice_, buckets)])
 
 
-async def differing_cells(held: Slice | None, buckets: list[int], their_prints: bytes) -> bytes:
+async def differing_cells(slice_: Slice | None, buckets: list[int], their_prints: bytes) -> bytes:
     """A byte for each cell, which is 1 where the fingerprints differ."""
     theirs = np.frombuffer(their_prints, np.uint64)
-    ours = np.frombuffer(await cell_prints(held, buckets, len(theirs) // len(buckets)), np.uint64)
+    ours = np.frombuffer(await cell_prints(slice_, buckets, len(theirs) // len(buckets)), np.uint64)
     return bytes(ours != theirs)
 
 
-async def marks_in(held: Slice | None, buckets: list[int], wanted_cells: bytes) -> dict[bytes, int]:
+async def marks_in(slice_: Slice | None, buckets: list[int], wanted_cells: bytes) -> dict[bytes, int]:
     found: dict[bytes, int] = {}
     cells, end = len(wanted_cells) // len(buckets), 0
-    async for heads, some in _in_steps(held, buckets):
+    async for heads, some in _in_steps(slice_, buckets):
         start, end = end, end + cells * len(some)
         found |= heads.marks(some, wanted_cells[start:end])
     return found
 
 
-async def _in_steps(held: Slice | None, buckets: list[int]) -> AsyncIterator[tuple[Table, bytes]]:
-    heads = held.catalog.heads if held else Table()
+async def _in_steps(slice_: Slice | None, buckets: list[int]) -> AsyncIterator[tuple[Table, bytes]]:
+    heads = slice_.catalog.heads if slice_ else Table()
     async for some in paced(buckets, max(1, ROWS_A_STEP * BUCKETS // max(len(heads), 1))):
         yield heads, bytes(some)

@@ -1,6 +1,6 @@
 """The primary's connection to one other member: an ordered stream of changes, and the comparison that levels it.
 
-Levelling is the only way in which replicas are ever reconciled: after a failover, a restart, or an old or damaged
+Reconciliation is the only way in which replicas are ever reconciled: after a failover, a restart, or an old or damaged
 disk, and for a new replica. It compares what is stored, so there is no second log of content to purge. It shares
 the stream with new writes and reads each item as it queues it, so a later change always arrives later.
 """
@@ -14,7 +14,7 @@ from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
-from efface.engine.catalog import BUCKETS, stamp_in
+from efface.engine.catalog import BUCKETS, seqno_in
 from efface.engine.slice import size_of
 from efface.shard import calls
 from efface.shard.replica import BATCH_BYTES, Replica, export_batch
@@ -32,7 +32,7 @@ RECOUNT_S = 1.0
 MARKS_A_CALL = 100_000
 
 
-class Link:
+class Follower:
     def __init__(self, replica: Replica, term: int, number: int, node: str, on_synced: Callable[[], None]) -> None:
         self._replica, self._term, self._number, self.node = replica, term, number, node
         self._address = replica.env.store_of(node, replica.number)
@@ -100,14 +100,14 @@ class Link:
         replica = self._replica
         theirs = await self._call(calls.Fingerprints)
         for tenant in sorted({*theirs, *replica.slices}):
-            held = replica.slices.get(tenant)
-            if (held.catalog.fingerprint() if held else 0) == theirs.get(tenant, 0):
+            slice_ = replica.slices.get(tenant)
+            if (slice_.catalog.fingerprint() if slice_ else 0) == theirs.get(tenant, 0):
                 continue
             their_buckets, their_count = await self._call(calls.Buckets, tenant)
-            held = replica.slices.get(tenant)
-            our_buckets = held.catalog.fingerprints if held else [0] * BUCKETS
+            slice_ = replica.slices.get(tenant)
+            our_buckets = slice_.catalog.fingerprints if slice_ else [0] * BUCKETS
             differing = [bucket for bucket in range(BUCKETS) if our_buckets[bucket] != their_buckets[bucket]]
-            items = max(their_count, len(held.catalog.heads) if held else 0, 1)
+            items = max(their_count, len(slice_.catalog.heads) if slice_ else 0, 1)
             step = max(1, MARKS_A_CALL * BUCKETS // items)
             for at in range(0, len(differing), step):
                 buckets = differing[at : at + step]
@@ -116,10 +116,10 @@ class Link:
                 yield tenant, await marks_in(replica.slices.get(tenant), buckets, cells), their_marks
 
     async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
-        """Takes every item of which the member has a later stamp. Any of them may have been acknowledged."""
+        """Takes every item of which the member has a later seqno. Any of them may have been acknowledged."""
         async for tenant, ours, theirs in self._differences():
             newer = sorted(
-                (key for key, mark in theirs.items() if stamp_in(mark) > stamp_in(ours.get(key, 0))),
+                (key for key, mark in theirs.items() if seqno_in(mark) > seqno_in(ours.get(key, 0))),
                 key=theirs.__getitem__,
             )
             while newer and not self._replica.state.tenants[tenant].gone:

@@ -18,7 +18,7 @@ from efface.engine.slice import Slice, size_of, steps
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replica import Replica
-from efface.shard.replication.follower import Link
+from efface.shard.replication.follower import Follower
 from efface.shard.replication.steering import merged_from, steer
 from efface.shard.replication.turns import Turns
 
@@ -39,7 +39,7 @@ class Primary:
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
         self._announcer = announcer
-        self._links: dict[str, tuple[Link, asyncio.Task[None]]] = {}
+        self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._link_count = 0
         self._epoch, self._configured_at = -1, 0
         self._whole = False  # it has every write that was ever acknowledged
@@ -83,7 +83,7 @@ class Primary:
         for node in shard.members:
             if node != self.env.node and node not in self._links:
                 self._link_count += 1
-                link = Link(self.replica, self.term, self._link_count, node, self._advance)
+                link = Follower(self.replica, self.term, self._link_count, node, self._advance)
                 link.synced = self._committed
                 for waiting in self._uncommitted:
                     link.push(*waiting)
@@ -95,9 +95,9 @@ class Primary:
         if not self.replica.shard.trusted:
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
-            for held in list(self.replica.slices.values()):
-                with self.replica.guard(held.tenant):
-                    await held.doom_orphans()
+            for slice_ in list(self.replica.slices.values()):
+                with self.replica.guard(slice_.tenant):
+                    await slice_.hide_orphans()
             while self._synced < self._ticket:
                 await self._progress.wait(1.0)
         self._whole = True
@@ -109,7 +109,7 @@ class Primary:
     def _others(self, nodes: Sequence[str]) -> list[str]:
         return [node for node in nodes if node != self.env.node]
 
-    async def _level(self, link: Link) -> NoReturn:
+    async def _level(self, link: Follower) -> NoReturn:
         if link.node in self._to_merge():
             await insist(lambda: link.merge(self._adopt))
             self._progress.notify()
@@ -122,15 +122,15 @@ class Primary:
 
     def _adopt(self, tenant: bytes, items: list[Item]) -> None:
         self.check()
-        held = self.slice(tenant)
-        heads = held.catalog.heads
-        newer = [i for i in items if i.head.key not in heads or heads[i.head.key].stamp < i.head.stamp]
+        slice_ = self.slice(tenant)
+        heads = slice_.catalog.heads
+        newer = [i for i in items if i.head.key not in heads or heads[i.head.key].seqno < i.head.seqno]
         if self._whole:
-            self.put(held, newer)
+            self.put(slice_, newer)
         else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
             with self.replica.guard(tenant):
-                held.admit(newer)
-            self._send(held, calls.Change(tenant, [], []), 0)
+                slice_.admit(newer)
+            self._send(slice_, calls.Change(tenant, [], []), 0)
 
     async def _steer(self) -> NoReturn:
         async def step() -> None:
@@ -195,33 +195,33 @@ class Primary:
 
     def slice(self, tenant: bytes) -> Slice:
         self.check()
-        held = self.replica.slice(tenant)
-        held.on_job = self.on_job
-        return held
+        slice_ = self.replica.slice(tenant)
+        slice_.on_job = self.on_job
+        return slice_
 
     def next_version(self, tenant: bytes, version: int) -> int:
         """Each term has its own range, so a version that an earlier primary gave out and lost is never given again."""
         return max(version, max(self.term, self.state.tenants[tenant].least_term) * VERSIONS_A_TERM) + 1
 
-    def last_stamp(self, held: Slice) -> int:
-        return max(held.catalog.last_stamp, self.term << TERM_SHIFT)
+    def last_seqno(self, slice_: Slice) -> int:
+        return max(slice_.catalog.last_seqno, self.term << TERM_SHIFT)
 
-    def last_number(self, held: Slice) -> int:
-        return max(held.catalog.last_number, self.term << TERM_SHIFT)
+    def last_number(self, slice_: Slice) -> int:
+        return max(slice_.catalog.last_number, self.term << TERM_SHIFT)
 
-    def put(self, held: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
+    def put(self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
         """Stores stamped items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
-        with self.replica.guard(held.tenant):
-            sent = [*again, *(held.admit(items) if items else ())]
+        with self.replica.guard(slice_.tenant):
+            sent = [*again, *(slice_.admit(items) if items else ())]
         for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
-            self._send(held, calls.Change(held.tenant, sent[step], []), sum(map(size_of, sent[step])))
+            self._send(slice_, calls.Change(slice_.tenant, sent[step], []), sum(map(size_of, sent[step])))
 
-    def _send(self, held: Slice, change: calls.Change, size: int) -> None:
+    def _send(self, slice_: Slice, change: calls.Change, size: int) -> None:
         self._ticket += 1
         self._uncommitted.append((change, size, self._ticket))
         self._uncommitted_bytes += size
-        self._unsynced[held] = self._unsynced.get(held, False) or bool(change.drops)
+        self._unsynced[slice_] = self._unsynced.get(slice_, False) or bool(change.drops)
         self._written.notify()
         for link, _ in self._links.values():
             link.push(change, size, self._ticket)

@@ -16,9 +16,9 @@ from efface.shard.routing import by_shard, moved
 SOURCE_BYTES = 512  # what reading one id counts as
 
 
-def as_source(held: Slice, record: Head) -> Item:
+def as_source(slice_: Slice, record: Head) -> Item:
     """What the shard with a tenant's artifacts keeps of another shard's living record: its id and its subjects."""
-    body = Body(held.shelf.get_id(record.key), "", [], b"")
+    body = Body(slice_.segment_store.get_id(record.key), "", [], b"")
     return Item(Head(record.key, Kind.SOURCE, 0, record.version, 0, record.subjects), body)
 
 
@@ -29,7 +29,7 @@ async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
         async with primary.slice(call.tenant).writing:  # a linked write has changed its record by now, or never will
             count = batch_length(primary.slice(call.tenant), call.keys)  # each may have to be stored again
             described = differences(primary, call.tenant, call.keys[:count], [0] * count)
-            _outstamp(primary, primary.slice(call.tenant), [source.head.key for source in described.changed])
+            _overtake(primary, primary.slice(call.tenant), [source.head.key for source in described.changed])
     else:
         described = differences(primary, call.tenant, call.keys, call.versions)
     await primary.committed()
@@ -38,11 +38,11 @@ async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
 
 def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: list[int]) -> calls.Described:
     """Only the records that differ are read. The caller commits before it answers."""
-    held, known = primary.slice(tenant), primary.state.tenants[tenant]
-    if known.flipped_at and by_shard(known, keys).keys() != {held.shard}:
+    slice_, known = primary.slice(tenant), primary.state.tenants[tenant]
+    if known.flipped_at and by_shard(known, keys).keys() != {slice_.shard}:
         raise moved()
     primary.replica.pass_gate(tenant)
-    ours, numbers = held.catalog.living(keys)
+    ours, numbers = slice_.catalog.living(keys)
     places = np.flatnonzero((ours != np.array(versions, np.uint64)) | (numbers == 0)).tolist()
     described, size = calls.Described(len(keys), [], [], []), 0
     with primary.replica.guard(tenant):
@@ -50,19 +50,19 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
             if size >= STEP_BYTES:  # a record may have most of a megabyte of subjects
                 described.used = at
                 break
-            if (head := held.catalog.heads.get(keys[at])) is None:
+            if (head := slice_.catalog.heads.get(keys[at])) is None:
                 described.unknown.append(keys[at])
-            elif held.catalog.is_dead(head):
+            elif slice_.catalog.is_dead(head):
                 described.erased.append(head.key)
             else:
-                described.changed.append(as_source(held, head))
+                described.changed.append(as_source(slice_, head))
                 size += SOURCE_BYTES + len(head.subjects)
     return described
 
 
-def _outstamp(primary: Primary, held: Slice, keys: list[bytes]) -> None:
+def _overtake(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
     """A write of an earlier term that lies on one former member must never be merged in, once its link has gone."""
-    with primary.replica.guard(held.tenant):
-        old = held.export([key for key in keys if held.catalog.heads[key].stamp >> TERM_SHIFT < primary.term])
-    stamped = enumerate(old, primary.last_stamp(held) + 1)
-    primary.put(held, [Item(replace(item.head, stamp=stamp), item.body) for stamp, item in stamped])
+    with primary.replica.guard(slice_.tenant):
+        old = slice_.export([key for key in keys if slice_.catalog.heads[key].seqno >> TERM_SHIFT < primary.term])
+    stamped = enumerate(old, primary.last_seqno(slice_) + 1)
+    primary.put(slice_, [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in stamped])

@@ -1,4 +1,4 @@
-"""Settles links (cluster/control/links.py) at the tenant's first shard: it learns the records' subjects, and tells the log.
+"""Settles links at the tenant's first shard: it learns the records' subjects, and tells the log.
 
     LinkSubjects -> the record changes, or does not -> its SOURCE item follows it -> UnlinkSubjects
 
@@ -10,7 +10,7 @@ from efface.base.tasks import attempt_all, every
 from efface.cluster.control import commands as c
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
-from efface.shard.spread.remote_parents import Abroad
+from efface.shard.spread.remote_parents import RemoteParents
 
 LEFT_S = 1.0
 
@@ -23,7 +23,7 @@ async def settle_links(primary: Primary, call: calls.SettleLinks) -> int:
 async def _settle(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
     await primary.writable()
     seen = primary.state.position
-    abroad = await Abroad(primary, tenant).describe(records, settling=True)
+    abroad = await RemoteParents(primary, tenant).describe(records, settling=True)
     await primary.committed()
     if settled := [record for record in records if abroad.absent.get(record) != "unavailable"]:
         await primary.mirror.propose(c.UnlinkSubjects(tenant, seen, settled))

@@ -4,7 +4,7 @@
 
 The range takes no write from the first step to the last, so both shards hold the same subjects for as long as both
 hold content, and an erasure finds both copies. Every step may be repeated, and a new primary goes on from the log.
-A stand-in has a later stamp than the record that it replaces, so no comparison of replicas can bring the record back.
+A stand-in has a later seqno than the record that it replaces, so no comparison of replicas can bring the record back.
 """
 
 import asyncio
@@ -67,92 +67,92 @@ class Mover:
     async def _move(self, primary: Primary, key: bytes, move: Move) -> bool:
         tenant, shaped_at = self._state.tenants[key], self._state.tenants[key].shaped_at
         await primary.writable()
-        held = primary.slice(key)
-        async with held.condensing:  # the nightly mark must stand still while it is compared with numbers
+        slice_ = primary.slice(key)
+        async with slice_.condensing:  # the nightly mark must stand still while it is compared with numbers
             if tenant.move is None:
                 await ask_primary(self._mirror, move.target, calls.Flush, key)  # or the range would freeze for long
-                move = _narrowed(move, tenant, held)
+                move = _narrowed(move, tenant, slice_)
                 await self._mirror.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
                 return False
             flipped_at = tenant.flipped_at
             if not tenant.has_flipped:
-                await _copy(primary, held, move)
+                await _copy(primary, slice_, move)
                 await self._mirror.propose(c.FlipMove(key, move, flipped_at))
             if tenant.move != move or not tenant.has_flipped:
                 return False
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
-            await _leave_stand_ins(primary, held, move)
+            await _leave_stand_ins(primary, slice_, move)
             await self._mirror.propose(c.EndMove(key, flipped_at))
         return True
 
 
-def _narrowed(move: Move, tenant: Tenant, held: Slice) -> Move:
+def _narrowed(move: Move, tenant: Tenant, slice_: Slice) -> Move:
     """Keys are digests, so each slot holds about the same."""
-    size = max(held.catalog.chunks, held.catalog.records, 1)
+    size = max(slice_.catalog.chunks, slice_.catalog.records, 1)
     slots = math.ceil(RANGE_CHUNKS * ranges.slots_owned(tenant)[move.source] / size)
     return replace(move, first=max(move.first, move.end - slots))
 
 
-async def _copy(primary: Primary, held: Slice, move: Move) -> None:
+async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
     await primary.committed()  # a write from before the freeze may yet be lost, and must then not have been copied
-    keys, mark = held.catalog.records_in(move), held.catalog.heads.get(MARK_KEY)
+    keys, mark = slice_.catalog.records_in(move), slice_.catalog.heads.get(MARK_KEY)
     summarised_through, at = mark.version if mark else 0, 0
     while at < len(keys):
         primary.check()
-        with primary.replica.guard(held.tenant):
-            items, used = export_batch(primary.slice(held.tenant), keys[at : at + BATCH_KEYS])
+        with primary.replica.guard(slice_.tenant):
+            items, used = export_batch(primary.slice(slice_.tenant), keys[at : at + BATCH_KEYS])
         summarised = [not summarised_through < item.head.number < SUMMARISED for item in items]
-        await ask_primary(primary.mirror, move.target, calls.TakeRecords, held.tenant, move, items, summarised)
+        await ask_primary(primary.mirror, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
         at += used
 
 
 async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
-    """At the target. A record keeps its version, and gets this shard's stamp and number."""
+    """At the target. A record keeps its version, and gets this shard's seqno and number."""
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
     for step in steps(call.items):
         if tenant.move != call.move or tenant.has_flipped:
             raise Unavailable("this range is no longer being copied")
-        held = primary.slice(call.tenant)
+        slice_ = primary.slice(call.tenant)
         fresh, repeated = [], []
-        stamp, numbers = (
-            primary.last_stamp(held),
-            [primary.last_number(held), held.catalog.last_summarised(primary.term)],
+        seqno, numbers = (
+            primary.last_seqno(slice_),
+            [primary.last_number(slice_), slice_.catalog.last_summarised(primary.term)],
         )
         for item, summarised in zip(call.items[step], call.summarised[step], strict=True):
-            known = held.catalog.heads.get(item.head.key)
+            known = slice_.catalog.heads.get(item.head.key)
             if known and known.kind is Kind.RECORD and known.version >= item.head.version:
                 repeated.append(known.key)
             else:
-                stamp += 1
+                seqno += 1
                 numbers[summarised] += 1
-                fresh.append(Item(replace(item.head, stamp=stamp, number=numbers[summarised]), item.body))
+                fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
         with primary.replica.guard(call.tenant):
-            primary.put(held, fresh, held.export(repeated))
+            primary.put(slice_, fresh, slice_.export(repeated))
         await asyncio.sleep(0)
     await primary.committed()
 
 
-async def _leave_stand_ins(primary: Primary, held: Slice, move: Move) -> None:
+async def _leave_stand_ins(primary: Primary, slice_: Slice, move: Move) -> None:
     """On the first shard a stand-in keeps the record's number and subjects, which its artifacts' lineage needs."""
-    with_lineage = primary.state.tenants[held.tenant].shards[0] == move.source
-    async for keys in paced(held.catalog.records_in(move), STEP_ITEMS):
+    with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
+    async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
         await primary.writable()
-        with primary.replica.guard(held.tenant):
+        with primary.replica.guard(slice_.tenant):
             if with_lineage:
-                stand_ins = [_stand_in(primary.slice(held.tenant), key) for key in keys]
+                stand_ins = [_stand_in(primary.slice(slice_.tenant), key) for key in keys]
             else:
                 stand_ins = [(Item(Head(key, Kind.SOURCE), None), 0) for key in keys]
-        stamped = enumerate(stand_ins, primary.last_stamp(held) + 1)
-        primary.put(held, [Item(replace(i.head, stamp=s, number=n), i.body) for s, (i, n) in stamped])
+        stamped = enumerate(stand_ins, primary.last_seqno(slice_) + 1)
+        primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in stamped])
         primary.env.metrics["efface_records_moved_total"] += len(keys)
     await primary.committed()
 
 
-def _stand_in(held: Slice, key: bytes) -> tuple[Item, int]:
-    head = held.catalog.heads[key]
-    if held.catalog.is_dead(head):
-        return Item(replace(held.export([key])[0].head, kind=Kind.SOURCE, chunks=0), None), head.number
-    return as_source(held, head), head.number
+def _stand_in(slice_: Slice, key: bytes) -> tuple[Item, int]:
+    head = slice_.catalog.heads[key]
+    if slice_.catalog.is_dead(head):
+        return Item(replace(slice_.export([key])[0].head, kind=Kind.SOURCE, chunks=0), None), head.number
+    return as_source(slice_, head), head.number

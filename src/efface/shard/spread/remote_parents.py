@@ -23,7 +23,7 @@ DESCRIBE_KEYS = 1024
 Describer = Callable[[int, list[bytes], list[int]], Awaitable[calls.Described]]  # of a shard, keys and known versions
 
 
-class Abroad:
+class RemoteParents:
     """One inquiry of a tenant's other shards. Each record that is alive there gets a current SOURCE item here."""
 
     def __init__(self, primary: Primary, tenant: bytes) -> None:
@@ -31,7 +31,7 @@ class Abroad:
         self.absent: dict[bytes, WriteStatus] = {}  # why a record that was asked for cannot be a parent
         self.unreachable = False
 
-    async def describe(self, keys: Iterable[bytes], settling: bool = False) -> "Abroad":
+    async def describe(self, keys: Iterable[bytes], settling: bool = False) -> "RemoteParents":
         def describer(shard: int, some: list[bytes], versions: list[int]) -> Awaitable[calls.Described]:
             return ask_primary(self._primary.mirror, shard, calls.Describe, self._tenant, some, versions, settling)
 
@@ -69,7 +69,7 @@ class Abroad:
         primary, catalog = self._primary, self._primary.slice(self._tenant).catalog
         versions, numbers = catalog.living(keys)
         heads = [catalog.heads.get(keys[at]) for at in np.flatnonzero(numbers == 0).tolist()]
-        dead = {head.key: head.stamp for head in heads if head}
+        dead = {head.key: head.seqno for head in heads if head}
         answer = await describer(shard, keys, versions.tolist())
         self.absent |= dict.fromkeys(answer.unknown, "unknown_parent")
         self.absent |= dict.fromkeys(answer.erased, "erased")
@@ -77,9 +77,9 @@ class Abroad:
             _merge_sources(primary, primary.slice(self._tenant), sources, dead)
         return answer.used
 
-    def refusals(self, held: Slice, records: Sequence[bytes]) -> dict[bytes, WriteStatus]:
+    def refusals(self, slice_: Slice, records: Sequence[bytes]) -> dict[bytes, WriteStatus]:
         """Those of the records, here or abroad, that may not be parents, and why."""
-        catalog = held.catalog
+        catalog = slice_.catalog
         found = {key: self.absent[key] for key in filter(self.absent.__contains__, records)} if self.absent else {}
         for at in np.flatnonzero(catalog.living(records)[1] == 0).tolist():
             key = records[at]
@@ -87,14 +87,14 @@ class Abroad:
         return found
 
 
-def _merge_sources(primary: Primary, held: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:
-    """The sources are a shard's answer, and `dead` has the stamps of those that were dead before it was asked.
+def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:
+    """The sources are a shard's answer, and `dead` has the seqnos of those that were dead before it was asked.
 
     A source may be outlived by its record after a restore, since the first shard is saved last. It then comes back,
     unless anything has been said of it since: the answer might lack a subject.
     """
-    catalog = held.catalog
-    stamp, last_number = primary.last_stamp(held), primary.last_number(held)
+    catalog = slice_.catalog
+    seqno, last_number = primary.last_seqno(slice_), primary.last_number(slice_)
     changed: list[Item] = []
     for source in sources:
         key, version, subjects = source.head.key, source.head.version, source.head.subjects
@@ -103,13 +103,13 @@ def _merge_sources(primary: Primary, held: Slice, sources: Iterable[Item], dead:
         elif old.kind is not Kind.SOURCE:
             continue
         elif catalog.is_dead(old):
-            if dead.get(key) != old.stamp:
+            if dead.get(key) != old.seqno:
                 continue
             number = old.number
         else:
             number, subjects = old.number, united(old.subjects, subjects)
             if (version, subjects) == (old.version, old.subjects):
                 continue
-        stamp += 1
-        changed.append(Item(Head(key, Kind.SOURCE, stamp, version, number, subjects), source.body))
-    primary.put(held, changed)
+        seqno += 1
+        changed.append(Item(Head(key, Kind.SOURCE, seqno, version, number, subjects), source.body))
+    primary.put(slice_, changed)

@@ -19,7 +19,7 @@ from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
-from efface.shard.spread.remote_parents import Abroad
+from efface.shard.spread.remote_parents import RemoteParents
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
@@ -46,7 +46,9 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[
 async def _publish_all(primary: Primary, call: calls.WriteArtifacts) -> list[calls.Outcome]:
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
-    abroad = await Abroad(primary, call.tenant).describe(chain.from_iterable(draft.records for draft in call.drafts))
+    abroad = await RemoteParents(primary, call.tenant).describe(
+        chain.from_iterable(draft.records for draft in call.drafts)
+    )
     await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
     unpaused = 0
@@ -69,13 +71,13 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
     for at, draft in enumerate(call.drafts):
         if primary.state.tenants[call.tenant].gone:
             return
-        held = primary.slice(call.tenant)
-        heads = held.catalog.heads
+        slice_ = primary.slice(call.tenant)
+        heads = slice_.catalog.heads
         if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
             continue
         with primary.replica.guard(call.tenant):
             inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
-            stored = _sources_of(held, {key for key, _ in draft.artifacts if key in heads})
+            stored = _sources_of(slice_, {key for key, _ in draft.artifacts if key in heads})
             sources = union(
                 chain([encode([heads[key].number for key in draft.records if key in heads])], inherited, stored)
             )
@@ -86,16 +88,16 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
         await asyncio.sleep(0)
 
 
-def _sources_of(held: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
+def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
     """One at a time: there may be thousands, each with megabytes."""
-    return (held.shelf.get(key).head.sources for key in artifacts)
+    return (slice_.segment_store.get(key).head.sources for key in artifacts)
 
 
-def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> WriteStatus | None:
-    catalog = held.catalog
-    found = set(abroad.refusals(held, draft.records).values())
+def _refusal(slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -> WriteStatus | None:
+    catalog = slice_.catalog
+    found = set(abroad.refusals(slice_, draft.records).values())
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
-    if held.fittings.door.tombstones(held.tenant, unseen):  # erased before it ever came
+    if slice_.context.door.tombstones(slice_.tenant, unseen):  # erased before it ever came
         found.add("erased")
     below = catalog.descendants(draft.key)
     for key, version in draft.artifacts:
@@ -114,22 +116,22 @@ def _refusal(held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> WriteSt
     return next((status for status in ranking if status in found), None)
 
 
-def _publish(primary: Primary, held: Slice, draft: calls.ArtifactDraft, abroad: Abroad) -> calls.Outcome:
-    if refusal := _refusal(held, draft, abroad):
+def _publish(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -> calls.Outcome:
+    if refusal := _refusal(slice_, draft, abroad):
         return refusal, None
-    catalog = held.catalog
-    item = derive(primary, held, draft)
+    catalog = slice_.catalog
+    item = derive(primary, slice_, draft)
     known = catalog.heads.get(draft.key)
     if known and not catalog.is_dead(known):
-        old = held.shelf.get(draft.key)
-        if _repeats(held, old, item, draft):
-            primary.put(held, [], [old])
+        old = slice_.segment_store.get(draft.key)
+        if _repeats(slice_, old, item, draft):
+            primary.put(slice_, [], [old])
             return "stored", None if old.head.job else old.head.version
-    primary.put(held, [item])
+    primary.put(slice_, [item])
     return "stored", item.head.version if draft.content else None
 
 
-def _repeats(held: Slice, old: Item, new: Item, draft: calls.ArtifactDraft) -> bool:
+def _repeats(slice_: Slice, old: Item, new: Item, draft: calls.ArtifactDraft) -> bool:
     if draft.content or old.head.job:
         return old.body == new.body and old.head.sources == new.head.sources
     # Asking again for a build changes nothing, unless a parent record has changed since.
@@ -137,25 +139,25 @@ def _repeats(held: Slice, old: Item, new: Item, draft: calls.ArtifactDraft) -> b
         old.body is not None
         and replace(old.body, chunks=[]) == new.body
         and old.head.sources == new.head.sources
-        and all(held.catalog.heads[key].stamp < old.head.stamp for key in draft.records)
+        and all(slice_.catalog.heads[key].seqno < old.head.seqno for key in draft.records)
     )
 
 
-def derive(primary: Primary, held: Slice, draft: calls.ArtifactDraft) -> Item:
+def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft) -> Item:
     """The next version of an artifact whose parents are all alive and current, or its job if it has no content."""
-    heads = held.catalog.heads
-    sources = records = encode(held.catalog.living(draft.records)[1])
+    heads = slice_.catalog.heads
+    sources = records = encode(slice_.catalog.living(draft.records)[1])
     artifacts = sorted(set(draft.artifacts))
     if artifacts:
-        sources = union(chain([records], _sources_of(held, (key for key, _ in artifacts))))
+        sources = union(chain([records], _sources_of(slice_, (key for key, _ in artifacts))))
     detail = encode_detail(ArtifactDetail(draft.recipe, None if records == sources else records, artifacts))
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
     head = Head(
         draft.key,
         Kind.ARTIFACT,
-        primary.last_stamp(held) + 1,
-        primary.next_version(held.tenant, version) if chunks else version,
+        primary.last_seqno(slice_) + 1,
+        primary.next_version(slice_.tenant, version) if chunks else version,
         sources=sources,
         chunks=len(chunks),
         job="" if chunks else draft.recipe,
@@ -163,9 +165,9 @@ def derive(primary: Primary, held: Slice, draft: calls.ArtifactDraft) -> Item:
     return Item(head, Body(draft.id, draft.label, chunks, detail))
 
 
-def parents_of(held: Slice, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
+def parents_of(slice_: Slice, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
     """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
-    detail, catalog = artifact_detail(body.detail), held.catalog
+    detail, catalog = artifact_detail(body.detail), slice_.catalog
     numbers = decode(item.head.sources if detail.records is None else detail.records)
     artifacts = [
         (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)

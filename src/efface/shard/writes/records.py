@@ -29,7 +29,7 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> list[call
         await settle_links(primary.mirror, call.tenant, (draft.head.key for draft in call.drafts))
     if refused := {at: planned for at, planned in linked.items() if planned and planned != outcomes[at]}:
         for at, planned in refused.items():
-            outcomes[at] = _bury_if_struck(primary, call.tenant, call.drafts[at].head, planned) or outcomes[at]
+            outcomes[at] = _purge_if_struck(primary, call.tenant, call.drafts[at].head, planned) or outcomes[at]
         await primary.committed()
     return outcomes
 
@@ -59,18 +59,18 @@ async def _write(
     return outcomes, linked
 
 
-def _bury_if_struck(primary: Primary, tenant: bytes, draft: Head, planned: calls.Outcome) -> calls.Outcome | None:
+def _purge_if_struck(primary: Primary, tenant: bytes, draft: Head, planned: calls.Outcome) -> calls.Outcome | None:
     """A write whose link has taken the record came before that erasure, and must not be called refused."""
-    held, state, key = primary.slice(tenant), primary.state, draft.key
+    slice_, state, key = primary.slice(tenant), primary.state, draft.key
     if not (causes := state.links.get(tenant, Links()).causes(key, draft.subjects)):
         return None
-    is_ours = key in held.catalog.heads and state.tenants[tenant].writer_of(key) == held.shard
-    if not is_ours or held.fittings.door.tombstones(tenant, [draft]) != {key, *causes}:  # another may have come first
+    is_ours = key in slice_.catalog.heads and state.tenants[tenant].writer_of(key) == slice_.shard
+    if not is_ours or slice_.context.door.tombstones(tenant, [draft]) != {key, *causes}:  # another may have come first
         return "unavailable", None
     with primary.replica.guard(tenant):
-        [grave] = held.export([key])
-    version = max(grave.head.version, planned[1] or 0)
-    primary.put(held, [Item(replace(grave.head, stamp=primary.last_stamp(held) + 1, version=version), None)])
+        [stub] = slice_.export([key])
+    version = max(stub.head.version, planned[1] or 0)
+    primary.put(slice_, [Item(replace(stub.head, seqno=primary.last_seqno(slice_) + 1, version=version), None)])
     return planned
 
 
@@ -96,8 +96,8 @@ class _Plan:
         self.changed: dict[bytes, Item] = {}
         self.repeated: list[Item] = []
         self._gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
-        self._stamp, self._number = primary.last_stamp(self.held), primary.last_number(self.held)
-        self._erased = self.held.fittings.door.tombstones(tenant, [draft.head for draft, _ in drafts])
+        self._seqno, self._number = primary.last_seqno(self.held), primary.last_number(self.held)
+        self._erased = self.held.context.door.tombstones(tenant, [draft.head for draft, _ in drafts])
         with primary.replica.guard(tenant):
             self.outcomes = [self._decide(draft, if_version) for draft, if_version in drafts]
 
@@ -119,7 +119,7 @@ class _Plan:
         known = catalog.heads.get(head.key)
         if (self._erased and covers(self._erased, head)) or (known and catalog.is_dead(known)):
             return "erased", None
-        old = self.changed.get(head.key) or (known and self.held.shelf.get(head.key))
+        old = self.changed.get(head.key) or (known and self.held.segment_store.get(head.key))
         version = old.head.version if old else 0
         if if_version is not None and if_version != version:
             return "conflict", version or None
@@ -136,16 +136,16 @@ class _Plan:
                 self._gained[head.key] = self._gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
         else:
             number = self._number = self._number + 1
-        self._stamp += 1
+        self._seqno += 1
         version = self._primary.next_version(self.held.tenant, version)
-        head = Head(head.key, Kind.RECORD, self._stamp, version, number, head.subjects, b"", head.chunks, head.job)
+        head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
         self.changed[head.key] = Item(head, draft.body)
         return "stored", version
 
 
 def body_of(item: Item) -> Body:
     if item.body is None:
-        raise ValueError("a buried item has no body")
+        raise ValueError("a purged item has no body")
     return item.body
 
 

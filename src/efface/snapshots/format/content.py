@@ -49,7 +49,7 @@ class ContentFile(Struct, array_like=True, frozen=True):
 
 class Index(Struct, array_like=True, frozen=True):
     keys: bytes  # a digest for each row
-    stamps: bytes  # like the three below, little-endian uint64 for each row
+    seqnos: bytes  # like the three below, little-endian uint64 for each row
     numbers: bytes
     frame_ends: bytes
     subject_ends: bytes  # counted in digests
@@ -94,7 +94,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     heads = [row.head for row in rows]
     index = Index(
         keys=b"".join([head.key for head in heads]),
-        stamps=_packed([head.stamp for head in heads]),
+        seqnos=_packed([head.seqno for head in heads]),
         numbers=_packed([head.number for head in heads]),
         frame_ends=_packed(len(_FORMAT) + np.cumsum([len(frame) for frame in frames])),
         subject_ends=_packed(np.cumsum([len(head.subjects) // DIGEST_BYTES for head in heads])),
@@ -124,7 +124,7 @@ async def read_index(store: ObjectStore, file: ContentFile) -> Index:
 
 
 def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item]:
-    """The items of the wanted rows. Of an erased one comes its outline if that is left, or else its buried head."""
+    """The items of the wanted rows. Of an erased one comes its outline if that is left, or else its purged head."""
     heads = unseal(file.index_key, f"heads of {file.name}", data[file.heads_at : file.index_at], list[Head])
     index = unseal(file.index_key, file.name, data[file.index_at :], Index)
     starts, ends = (bounds.tolist() for bounds in index.frames())
@@ -145,9 +145,9 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
         elif whole := body(row):
             yield Item(heads[row], whole)
         elif row + 1 in outlines and (outline := body(row + 1)):
-            yield Item(replace(heads[row], buried=True, job=artifact_detail(outline.detail).recipe), outline)
+            yield Item(replace(heads[row], purged=True, job=artifact_detail(outline.detail).recipe), outline)
         else:
-            yield Item(replace(heads[row], subjects=b"", sources=b"", job="", buried=True), None)
+            yield Item(replace(heads[row], subjects=b"", sources=b"", job="", purged=True), None)
 
 
 def _frame(body: bytes, key: bytes, plain: bool) -> bytes:

@@ -21,16 +21,16 @@ u32 find_head(Table *table, const u8 *key) {
     return id && row_at(table, id)->kind ? id : 0;
 }
 
-// Replicas bury at different times, so one may keep an artifact for a rebuild that another has given up.
-u64 mark_of(u64 kind, u64 stamp, u8 flags) {
-    bool given_up = kind == ARTIFACT && (flags & (BURIED | HAS_JOB)) == BURIED;
-    return stamp << 2 | given_up << 1 | !!(flags & (BURIED | DOOMED));
+// Replicas purge at different times, so one may keep an artifact for a rebuild that another has given up.
+u64 mark_of(u64 kind, u64 seqno, u8 flags) {
+    bool given_up = kind == ARTIFACT && (flags & (PURGED | HAS_JOB)) == PURGED;
+    return seqno << 2 | given_up << 1 | !!(flags & (PURGED | HIDDEN));
 }
 
 u64 fingerprint_of(const Row *row) {
     u64 weight = 0;
     for (int at = DIGEST / 2; at < DIGEST; at++) weight = weight << 8 | row->key[at];
-    return (weight | 1) * mark_of(row->kind, row->stamp, row->flags);
+    return (weight | 1) * mark_of(row->kind, row->seqno, row->flags);
 }
 
 Row *next_in_cells(Table *table, Cells *cells, u64 *cell) {
@@ -192,13 +192,13 @@ void enter_head(Table *table, const Head *head) {
     Row *row = row_at(table, id);
     if (row->kind) count_head(table, row, -1);
     if (is_numbered(row)) take_number_back(table, id, row->number);
-    row->kind = head->kind, row->stamp = head->stamp, row->version = head->version, row->chunks = head->chunks;
+    row->kind = head->kind, row->seqno = head->seqno, row->version = head->version, row->chunks = head->chunks;
     row->flags = (row->flags & PLACED) | head->flags;
     row->number = head->kind == ARTIFACT ? head->number : 0;
     if (head->kind != ARTIFACT && head->number) give_number(table, id, head->number);
     set_subjects(table, id, head->subjects, head->subject_count);
     count_head(table, row, 1);
-    if (head->stamp > table->last_stamp) table->last_stamp = head->stamp;
+    if (head->seqno > table->last_seqno) table->last_seqno = head->seqno;
 }
 
 void remove_head(Table *table, u32 id) {
@@ -210,9 +210,9 @@ void remove_head(Table *table, u32 id) {
     drop_if_unused(table, id);
 }
 
-void doom(Table *table, Row *row) {
+void hide(Table *table, Row *row) {
     count_head(table, row, -1);
-    row->flags |= DOOMED;
+    row->flags |= HIDDEN;
     count_head(table, row, 1);
 }
 

@@ -64,7 +64,7 @@ static PyObject *remove_by_key(Table *table, PyObject *key) {
     return none_unless_failed();
 }
 
-static PyObject *doom_keys(Table *table, PyObject *bytes) {
+static PyObject *hide_keys(Table *table, PyObject *bytes) {
     u64 count;
     const u8 *keys = packed(bytes, DIGEST, &count);
     PyObject *numbers = keys ? PyBytes_FromStringAndSize(NULL, count * sizeof(u64)) : NULL;
@@ -72,7 +72,7 @@ static PyObject *doom_keys(Table *table, PyObject *bytes) {
         u32 id = find_head(table, keys + at * DIGEST);
         if (!id) return Py_DecRef(numbers), unknown_key();
         Row *row = row_at(table, id);
-        doom(table, row);
+        hide(table, row);
         u64 number = row->kind == ARTIFACT ? 0 : number_of(table, row);
         memcpy(PyBytes_AsString(numbers) + at * sizeof number, &number, sizeof number);
     }
@@ -153,7 +153,7 @@ static PyObject *holds(Table *table, PyObject *object) {
     if (PyErr_Occurred()) return NULL;
     Row *row = id ? row_at(table, id) : NULL;
     return PyBool_FromLong(row &&
-                           mark_of(row->kind, row->stamp, row->flags) == mark_of(head.kind, head.stamp, head.flags));
+                           mark_of(row->kind, row->seqno, row->flags) == mark_of(head.kind, head.seqno, head.flags));
 }
 
 static bool read_cells(PyObject *buckets, u64 each, Cells *cells) {
@@ -252,7 +252,7 @@ static PyMethodDef methods[] = {
     METHOD("look_up", look_up, METH_O),
     METHOD("enter", enter, METH_O),
     METHOD("remove", remove_by_key, METH_O),
-    METHOD("doom", doom_keys, METH_O),
+    METHOD("hide", hide_keys, METH_O),
     METHOD("covered", covered, METH_FASTCALL),
     METHOD("living_keys", living_keys, METH_O),
     METHOD("tally", tally, METH_O),
@@ -269,7 +269,7 @@ static PyMethodDef methods[] = {
 
 #define TOTAL(name, field) {name, T_ULONGLONG, offsetof(Table, field), READONLY, NULL}
 static PyMemberDef members[] = {
-    TOTAL("last_stamp", last_stamp),
+    TOTAL("last_seqno", last_seqno),
     TOTAL("records", records),
     TOTAL("chunks", chunks),
     TOTAL("artifacts", artifacts),

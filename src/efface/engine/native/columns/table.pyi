@@ -5,12 +5,12 @@ from efface.base.items import Head
 
 @final
 class Table:
-    """Maps keys to heads, which are made on demand and have no `sources`. A key may also have a place on the shelf.
+    """Maps keys to heads, which are made on demand and have no `sources`. A key may also have a place in a segment.
 
     Keys, subjects and numbers come in bulk as bytes: digests laid end to end, or 64-bit numbers in native order.
     """
 
-    last_stamp: int
+    last_seqno: int
     records: int  # this and the next two count only what is alive
     chunks: int
     artifacts: int
@@ -35,7 +35,7 @@ class Table:
         """In place of any other with its key. An artifact's `number` is only kept, and must fit in 32 bits."""
 
     def remove(self, key: bytes, /) -> None: ...
-    def doom(self, keys: bytes, /) -> bytes:
+    def hide(self, keys: bytes, /) -> bytes:
         """Each is dead until it is entered again. Returns their numbers, with zero for those that have none."""
 
     def covered(self, targets: bytes, dead_too: bool, /) -> list[bytes]:

@@ -1,7 +1,7 @@
 #include "values.h"
 
-static const char *const FIELD_NAMES[FIELDS] = {"key",      "kind",    "stamp",  "version", "number",
-                                                "subjects", "sources", "chunks", "job",     "buried"};
+static const char *const FIELD_NAMES[FIELDS] = {"key",      "kind",    "seqno",  "version", "number",
+                                                "subjects", "sources", "chunks", "job",     "purged"};
 static PyObject *field_names[FIELDS], *head_type, *kinds[KINDS], *no_job;
 
 // Arguments. No error quotes one, since it may be the digest of an id.
@@ -60,15 +60,15 @@ void release(PyObject **fields) {
 bool read_head(PyObject *object, PyObject **fields, Head *head) {
     for (int field = 0; field < FIELDS; field++)
         if (!(fields[field] = PyObject_GetAttr(object, field_names[field]))) return false;
-    int job, buried;
+    int job, purged;
     if (!(head->key = digest(fields[KEY])) || !whole(fields[KIND], KINDS - 1, &head->kind) ||
-        !whole(fields[STAMP], UINT64_MAX >> 2, &head->stamp) || !whole(fields[VERSION], UINT64_MAX, &head->version) ||
+        !whole(fields[SEQNO], UINT64_MAX >> 2, &head->seqno) || !whole(fields[VERSION], UINT64_MAX, &head->version) ||
         !whole(fields[NUMBER], head->kind == ARTIFACT ? UINT32_MAX : UINT64_MAX, &head->number) ||
         !whole(fields[CHUNKS], UINT32_MAX, &head->chunks) ||
         !(head->subjects = packed(fields[SUBJECTS], DIGEST, &head->subject_count)) ||
-        (job = PyObject_IsTrue(fields[JOB])) < 0 || (buried = PyObject_IsTrue(fields[IS_BURIED])) < 0)
+        (job = PyObject_IsTrue(fields[JOB])) < 0 || (purged = PyObject_IsTrue(fields[IS_PURGED])) < 0)
         return false;
-    head->flags = job * HAS_JOB | buried * BURIED;
+    head->flags = job * HAS_JOB | purged * PURGED;
     return head->kind || fail(PyExc_ValueError, "a head has no kind");
 }
 
@@ -85,7 +85,7 @@ PyObject *with_key(PyObject *list, const Row *row) {
 }
 
 PyObject *with_mark(PyObject *dict, const Row *row) {
-    PyObject *key = key_of(row), *mark = PyLong_FromUnsignedLongLong(mark_of(row->kind, row->stamp, row->flags));
+    PyObject *key = key_of(row), *mark = PyLong_FromUnsignedLongLong(mark_of(row->kind, row->seqno, row->flags));
     if (!key || !mark || PyDict_SetItem(dict, key, mark)) Py_DecRef(dict), dict = NULL;
     Py_DecRef(key), Py_DecRef(mark);
     return dict;
@@ -105,14 +105,14 @@ PyObject *head_of(Table *table, u32 id, PyObject *key) {
     PyObject *made[FIELDS] = {
         [KEY] = Py_NewRef(key),
         [KIND] = Py_NewRef(kinds[row->kind]),
-        [STAMP] = PyLong_FromUnsignedLongLong(row->stamp),
+        [SEQNO] = PyLong_FromUnsignedLongLong(row->seqno),
         [VERSION] = PyLong_FromUnsignedLongLong(row->version),
         [NUMBER] = PyLong_FromUnsignedLongLong(number_of(table, row)),
         [SUBJECTS] = packed_subjects(table, row),
         [SOURCES] = PyBytes_FromStringAndSize(NULL, 0),
         [CHUNKS] = PyLong_FromUnsignedLongLong(row->chunks),
         [JOB] = Py_NewRef(job ? job : no_job),
-        [IS_BURIED] = PyBool_FromLong(row->flags & BURIED),
+        [IS_PURGED] = PyBool_FromLong(row->flags & PURGED),
     };
     if (!PyErr_Occurred())
         head = PyObject_CallFunctionObjArgs(head_type, made[0], made[1], made[2], made[3], made[4], made[5], made[6],

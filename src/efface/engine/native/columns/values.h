@@ -4,7 +4,7 @@
 #include "rows.h"
 
 // The fields of items.Head, in order.
-enum { KEY, KIND, STAMP, VERSION, NUMBER, SUBJECTS, SOURCES, CHUNKS, JOB, IS_BURIED, FIELDS };
+enum { KEY, KIND, SEQNO, VERSION, NUMBER, SUBJECTS, SOURCES, CHUNKS, JOB, IS_PURGED, FIELDS };
 
 void *fail(PyObject *type, const char *message);
 void *unknown_key(void);
