@@ -38,7 +38,7 @@ HELP = {
     "efface_summaries_invalidated_total": "Built artifacts with a recipe that an erasure took.",
     "efface_summaries_rebuilt_total": "Artifacts rebuilt after an erasure.",
     "efface_purge_bytes_written_total": "Bytes written by purges.",
-    "efface_purge_bytes_erased_total": "Stored bytes of the items that purges purged.",
+    "efface_purge_bytes_erased_total": "Stored bytes of the items that purges removed.",
     "efface_verified_bytes_total": "Bytes read by verification and the audit.",
     "efface_leftovers_found_total": "What verification or the audit found that should not be there, by kind.",
     "efface_audited_slices_total": "Slices that the audit has reread.",

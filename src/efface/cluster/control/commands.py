@@ -14,7 +14,7 @@ from efface.base.config.settings import Member
 from efface.cluster.control.model import Move
 from efface.proof.receipt import Receipt
 
-FORMAT = 1
+FORMAT = 2
 BY_PROBE = "probe"  # in place of a token: the erasure of a canary, which has no status and no certificate
 
 TARGET_KINDS: tuple[Literal["subject", "record", "everything"], ...] = ("subject", "record", "everything")
@@ -383,8 +383,8 @@ _decode = msgspec.msgpack.Decoder(Entry).decode
 
 def decode(raw: bytes) -> Entry:
     entry = _decode(raw)
-    if entry.format != FORMAT:
-        raise ValueError(f"the control log has format {entry.format}, and this version reads only {FORMAT}")
+    if not 1 <= entry.format <= FORMAT:
+        raise ValueError(f"the control log has format {entry.format}, and this version reads 1 to {FORMAT}")
     return entry
 
 

@@ -35,7 +35,7 @@ class Cipher:
         self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
         self.entropy = entropy
         # Tells a wrong key from damage, which would be shredded.
-        self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-segment_store-key-v1", "sha256")[:8]
+        self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
 
     def nonces(self) -> Iterator[bytes]:
         """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""

@@ -246,7 +246,7 @@ class SegmentStore:
 
     def _refuse_if_failed(self) -> None:
         if self.failed:
-            raise OSError(errno.EIO, "an earlier write to this segment_store could not be made durable", self._folder)
+            raise OSError(errno.EIO, "an earlier write to this segment store could not be made durable", self._folder)
 
     def _lay_out(self, items: Sequence[Item]) -> tuple[list[_Append], list[Place], list[Locators]]:
         cipher, nonces, serial = self._cipher, self._cipher.nonces(), self._serial
