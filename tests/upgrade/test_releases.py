@@ -16,7 +16,7 @@ from tests.snapshots.test_restore import efface, restored
 from tests.upgrade import sample
 from tests.upgrade.sample import record
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "e2178d0"]
 
 
 @pytest.fixture(params=RELEASES)

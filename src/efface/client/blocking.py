@@ -66,7 +66,7 @@ class Client:
     """A cluster. Give the path of a client.toml (or of its folder), or `urls`, `token` and `ca`.
 
     A call raises Refused if it is wrong, and Unavailable if no node could answer it for `retry_s` seconds.
-    Threads may share a client. A forked process needs its own.
+    Threads and forked processes may share a client.
     """
 
     def __init__(

@@ -7,6 +7,7 @@ Every failure is an OSError. The servers may close an idle connection, so a kept
 
 import asyncio
 import math
+import os
 import socket
 import threading
 import time
@@ -77,9 +78,13 @@ class BlockingTransport:
     """Its coroutines block and never suspend, so they need no event loop. Threads may share it."""
 
     def __init__(self) -> None:
+        self._pid = os.getpid()
         self._idle: defaultdict[Node, list[socket.socket]] = defaultdict(list)
 
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
+        if self._pid != os.getpid():  # two processes that read one socket would get each other's replies
+            self.close()
+            self._pid = os.getpid()
         with suppress(IndexError, ConnectionError):
             return self._exchange_on(self._idle[node].pop(), node, request, timeout_s, vigil)
         pool = self._idle
@@ -172,14 +177,27 @@ class _Connection(asyncio.Protocol):
 
 
 class AsyncioTransport:
-    """Belongs to one event loop. Calls beyond ASYNC_CONNECTIONS at once wait their turn."""
+    """Belongs to one event loop until that is closed. Calls beyond ASYNC_CONNECTIONS at once wait their turn."""
 
     def __init__(self) -> None:
+        self._move_to(None)
+
+    def _move_to(self, loop: asyncio.AbstractEventLoop | None) -> None:
+        self._loop, self._pid = loop, os.getpid()
         self._idle: defaultdict[Node, list[_Connection]] = defaultdict(list)
         self._turns = asyncio.Semaphore(ASYNC_CONNECTIONS)
         self._chores: set[asyncio.Task[None]] = set()
 
+    def _check_loop(self) -> None:
+        """Connections that another loop or process reads would give this caller's reply to one of its own."""
+        loop = asyncio.get_running_loop()
+        if self._loop is None or self._loop.is_closed():
+            self._move_to(loop)
+        elif loop is not self._loop or self._pid != os.getpid():
+            raise RuntimeError("this AsyncClient is in use by another event loop or process: make one for each")
+
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
+        self._check_loop()
         if vigil is None:
             return await self._exchange(node, request, timeout_s, None)
         async with self._turns:
@@ -227,6 +245,7 @@ class AsyncioTransport:
         return response
 
     def start(self, chore: Chore) -> None:
+        self._check_loop()
         task = asyncio.create_task(chore())
         self._chores.add(task)
         task.add_done_callback(self._chores.discard)
@@ -235,6 +254,7 @@ class AsyncioTransport:
         await asyncio.sleep(seconds)
 
     def close(self) -> None:
+        self._check_loop()
         for task in self._chores:
             task.cancel()
         while self._idle:

@@ -1,0 +1,61 @@
+"""A client that is used away from where it began works, or raises before it sends anything."""
+
+import asyncio
+import multiprocessing
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from efface import AsyncClient, Client
+
+FORK = multiprocessing.get_context("fork")
+
+
+def ticket(text: str) -> list[dict]:
+    return [{"id": "t", "subjects": ["p"], "chunks": [{"text": text}]}]
+
+
+def test_forked_workers_get_their_own_replies(cluster):
+    tenants = [f"forked-{number}" for number in range(4)]
+
+    def look(tenant: str) -> None:
+        for _ in range(100):
+            assert client.get_record(tenant, "t").chunks[0].text == tenant
+
+    with Client(cluster.client_toml, retry_s=5) as client:
+        for tenant in tenants:
+            client.put_records(tenant, ticket(tenant))
+        workers = [FORK.Process(target=look, args=[tenant]) for tenant in tenants[1:]]
+        for worker in workers:
+            worker.start()
+        look(tenants[0])
+        for worker in workers:
+            worker.join()
+        assert [worker.exitcode for worker in workers] == [0, 0, 0]
+
+
+def test_an_async_client_moves_on_from_a_closed_loop(cluster):
+    client = AsyncClient(cluster.client_toml, retry_s=1)
+    asyncio.run(client.put_records("two-loops", ticket("words")))
+
+    async def read() -> str:
+        async with client:
+            return (await client.get_record("two-loops", "t")).chunks[0].text
+
+    assert asyncio.run(read()) == "words"
+
+
+async def test_an_async_client_refuses_a_second_loop_and_a_fork(cluster):
+    def write_elsewhere() -> None:
+        with pytest.raises(RuntimeError, match="another event loop or process"):
+            asyncio.run(client.put_records("one-loop", ticket("elsewhere")))
+
+    async with AsyncClient(cluster.client_toml) as client:
+        await client.put_records("one-loop", ticket("here"))
+        with ThreadPoolExecutor() as pool:
+            pool.submit(write_elsewhere).result()
+        child = FORK.Process(target=write_elsewhere)
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+        assert (await client.get_record("one-loop", "t")).chunks[0].text == "here"
