@@ -24,7 +24,17 @@ groups:
         expr: min(efface_cluster_healthy) == 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "A shard lacks a replica in sync, or a keeper its shares."}
+        annotations: {summary: "The cluster is not healthy. `efface status` says why."}
+      - alert: EffaceProblem
+        expr: efface_problems > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has the problem {{ $labels.name }}. `efface status` says more."}
+      - alert: EffaceWarning
+        expr: efface_warnings > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has the warning {{ $labels.name }}. `efface status` says more."}
       - alert: EffaceLeftovers
         # A kind's series begins with its first finding, in which `increase` sees no rise.
         expr: >-

@@ -10,6 +10,7 @@ from efface.base.config.settings import NodeConfig
 from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
 from efface.base.net.rpc import Address
+from efface.base.notices import Notices
 from efface.cluster.etcd.calls import DiskRecovered, SetControl
 from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader
@@ -43,6 +44,7 @@ class Machine:
         self.frozen = 0  # pauses of the whole machine
         self.holds = 0  # faults that keep it down
         self.ends: dict[Address, Endpoint] = {}
+        self.envs: dict[Address, Environment] = {}
         self.services: dict[int, tuple[Process, NodeService]] = {}
         self.arena: int | None = None
         self.keys: list[bytes | None] = []  # each data key that it has used
@@ -70,6 +72,7 @@ class Machine:
         self._boot, self._board = self._random.getrandbits(62), bytearray(BOARD_BYTES // 32)
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
         warden = self._endpoint(Address(self.name, "supervisor"))
+        Notices(warden)
         warden.handle(SetControl, lambda call: self.world.etcd.set_control(self.name, call))
         warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
         for role, slots in ("log", 1), ("steward", 1), ("store", settings.stores), ("serve", settings.workers):
@@ -123,6 +126,7 @@ class Machine:
     def _spawn(self, address: Address) -> None:
         end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
+        self.envs[address] = env
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _wall_ms(self) -> int:

@@ -606,10 +606,11 @@ class Node(Reply):
 class Cluster(Reply):
     """`healthy`: every shard has all its replicas in sync. `problems` says in words what is amiss.
 
-    `changes` says what is being moved; the cluster can be healthy meanwhile."""
+    `changes` says what is being moved, and `warnings` what to put right. Neither makes it unhealthy."""
 
     nodes: list[Node]
     shards: int
     healthy: bool
     problems: list[str] = []
     changes: list[str] = []
+    warnings: list[str] = []

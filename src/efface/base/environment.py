@@ -12,6 +12,7 @@ from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
 from efface.base.disk import Disk
 from efface.base.net.rpc import Address, Network
+from efface.base.notices import Notices
 from efface.base.pace import Pace
 from efface.base.sealing import Sealer
 from efface.base.tasks import now_s
@@ -29,6 +30,10 @@ class Environment:
     open_database: Callable[[str], apsw.Connection]
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    notices: Notices = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.notices = Notices(self.net)
 
     @cached_property
     def node(self) -> str:
@@ -49,6 +54,14 @@ class Environment:
     @cached_property
     def pace(self) -> Pace:
         return Pace(self.board, self.me.slot, self.settings.stores, self.cpu_s)
+
+    @cached_property
+    def processes(self) -> list[Address]:
+        """Those of this node that run the rules."""
+        me, settings = self.node, self.settings
+        stores = [Address(me, "store", slot) for slot in range(settings.stores)]
+        servers = [Address(me, "serve", slot) for slot in range(settings.workers)]
+        return [Address(me, "log"), Address(me, "steward"), *stores, *servers]
 
     def store_of(self, node: str, shard: int) -> Address:
         return Address(node, "store", shard % self.settings.stores)

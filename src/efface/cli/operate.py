@@ -29,6 +29,8 @@ def status(client: Client, as_json: bool) -> None:
         say(f"{counted(cluster.shards, 'shard')}, {'healthy' if cluster.healthy else 'not healthy'}.")
         for problem in cluster.problems + cluster.changes:
             say(f"  {problem}")
+        for warning in cluster.warnings:
+            say(f"Warning: {warning}")
     open_erasures = None
     try:
         open_erasures = {state: client.count_erasures(state=state) for state in OPEN_STATES}

@@ -82,6 +82,7 @@ async def run_steward(
 
     async def stats(_: Stats) -> dict[str, float]:
         found = dict(env.metrics) | inquiries.gauges() | {"efface_cluster_healthy": float(overseer.describe().healthy)}
+        found |= health.checkups.gauges()
         if used := await attempt(env.net.call(supervisor, Usage(), 1.5)):
             found["efface_node_cpu_seconds_total"] = used.cpu_s
             found |= {"efface_memory_bytes": used.memory_bytes, "efface_disk_bytes": used.disk_bytes}

@@ -7,6 +7,7 @@ from multiprocessing.connection import Connection
 from efface.base.config.settings import NodeConfig
 from efface.base.net.rpc import Address
 from efface.base.net.tcp import open_network
+from efface.base.notices import Notices
 from efface.cluster.etcd.binary import NoEtcd
 from efface.cluster.etcd.member import EtcdMember
 from efface.node.calls import Usage
@@ -16,6 +17,7 @@ from efface.node.usage import Meter
 async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
     """Answers each message from `parent` with whether the disk is current, or sends the text of a fatal error."""
     network = await open_network(config, Address(config.me.name, "supervisor"))
+    Notices(network)
     meter = Meter(os.getppid(), config.data)
     network.handle(Usage, lambda _: asyncio.to_thread(meter.read))
 

@@ -1,13 +1,19 @@
 """Who is away. Every node reports to the control nodes, and hears back what each of them sees."""
 
+import zlib
+from collections import defaultdict
+
+import msgspec
 from msgspec import Struct
 
 from efface.base.net.rpc import Address, Call
+from efface.base.notices import Notice
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
+from efface.placement.checkup import Checkups
 
 BEAT_S = 0.5
 AWAY_S = 3.0
@@ -19,14 +25,23 @@ def slowdown(state: ClusterState) -> int:
     return 1 + (state.size - 1) // NODES_AT_FULL_PACE if state.size else 1
 
 
+class Bulletin(Struct, array_like=True):
+    """The notices of all the nodes that one control node hears from."""
+
+    checksum: int = 0
+    notices: dict[str, tuple[Notice, ...]] = {}
+
+
 class View(Struct, array_like=True):
     away_s: dict[str, float]
-    problems: list[str]
+    bulletin: Bulletin | None  # none if the caller has it already
     balanced_at: int
 
 
 class Heartbeat(Call[View]):
     node: str
+    notices: tuple[Notice, ...] = ()
+    bulletin: int = 0  # the checksum of the last one from this control node
 
 
 class Health:
@@ -37,8 +52,10 @@ class Health:
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
         self._ticks = 0
-        self.own_problems: list[str] = []
-        self.problems: list[str] = []  # of the control nodes
+        self.checkups = Checkups(mirror.env)
+        self._notices: dict[str, tuple[Notice, ...]] = {}  # as each node last told this one
+        self._bulletin = Bulletin()
+        self._bulletins: dict[str, Bulletin] = {}  # from the control nodes that answered the last beat
         self.away_s: dict[str, float] = {}  # by a majority of the control nodes
         self.in_touch = False
         self.balanced_at = 0  # the last position at which a leader found nothing to move
@@ -46,7 +63,17 @@ class Health:
         mirror.on_command.append(self._on_command)
 
     async def run(self) -> None:
-        await together(every(BEAT_S, self._count), every(BEAT_S, self._beat))
+        await together(every(BEAT_S, self._count), every(BEAT_S, self._beat), self.checkups.run())
+
+    def notices(self, *, problems: bool) -> list[str]:
+        """All nodes' problems, or their warnings, each once and after the names of the nodes that have it."""
+        told = [(node, some) for bulletin in self._bulletins.values() for node, some in bulletin.notices.items()]
+        me, nodes = self._env.node, defaultdict[str, set[str]](set)
+        for node, some in [(me, self.checkups.notices), *(other for other in told if other[0] != me)]:
+            for notice in some:
+                if notice.is_problem == problems:
+                    nodes[notice.text].add(node)
+        return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items())
 
     def is_away(self, node: str) -> bool:
         return node in self.away_s
@@ -75,13 +102,18 @@ class Health:
     def _heard(self, call: Heartbeat) -> View:
         self._unheard_s[call.node] = 0
         self._silent_s.pop(call.node, None)
-        return View(self._silent_s, self.own_problems, self.balanced_at)
+        self._notices[call.node] = call.notices
+        news = None if call.bulletin == self._bulletin.checksum else self._bulletin
+        return View(self._silent_s, news, self.balanced_at)
 
     async def _count(self) -> None:
         state, limit_s = self._state, AWAY_S * slowdown(self._state)
         watched = [name for name, node in state.nodes.items() if node.state != "removed"] if self._controls else []
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
+        notices = {node: some for node in watched if node not in self._silent_s and (some := self._notices.get(node))}
+        if notices != self._bulletin.notices:
+            self._bulletin = Bulletin(zlib.crc32(msgspec.msgpack.encode(notices)), notices)
 
     @property
     def _controls(self) -> bool:
@@ -91,11 +123,15 @@ class Health:
         self._ticks += 1
         if self.in_touch and not self._controls and self._ticks % slowdown(self._state):
             return
-        control, beat = self._state.control, Heartbeat(self._env.node)
-        answers = await attempt_all(self._env.net.call(Address(node, "steward"), beat, 2 * BEAT_S) for node in control)
+        env, control, own = self._env, self._state.control, self.checkups.notices
+        known = {node: self._bulletins.get(node, Bulletin()) for node in control}
+        answers = await attempt_all(
+            env.net.call(Address(node, "steward"), Heartbeat(env.node, own, known[node].checksum), 2 * BEAT_S)
+            for node in control
+        )
         views, needed = [view for view in answers if view], majority(len(control))
         self.in_touch = len(views) >= needed
-        self.problems = sorted({problem for view in views for problem in view.problems})
+        self._bulletins = {node: v.bulletin or known[node] for node, v in zip(control, answers, strict=True) if v}
         self.balanced_at = max([self.balanced_at, *(view.balanced_at for view in views)])
         if self.in_touch:
             nodes = sorted({node for view in views for node in view.away_s})

@@ -85,11 +85,11 @@ class Overseer:
             for name, node in state.nodes.items()
             if node.state != "removed" or not state.is_destroyed(node.secret)
         ]
-        problems = plan.problems(state, health.away_s) + health.problems
+        problems = plan.problems(state, health.away_s) + health.notices(problems=True)
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
         changes = plan.changes(state) or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
-        return s.Cluster(nodes, len(state.shards), not problems, problems, changes)
+        return s.Cluster(nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False))
 
     async def left_etcd(self) -> None:
         """A removed node's member of etcd may be needed for the vote that removes it."""
@@ -104,11 +104,15 @@ class Overseer:
             self._looks += 1
             if self._env.settings.encrypt and self._looks % slowdown(state) == 0:
                 await attempt(self._vault.mend(everyones=self._health.leads))
-        self._health.own_problems = [
-            f"{keeper} has yet to be dealt its key shares" for keeper in self._vault.incomplete
-        ]
-        if not self._etcd_in_step:
-            self._health.own_problems.append("the members of etcd are changing")
+        notices = self._env.notices
+        if undealt := ", ".join(self._vault.incomplete):
+            notices.problem("keys_undealt", f"key shares have yet to be dealt to {undealt}")
+        else:
+            notices.clear("keys_undealt")
+        if self._etcd_in_step or not self._mirror.booted or me not in state.control:
+            notices.clear("etcd_members")
+        else:
+            notices.problem("etcd_members", "the members of etcd are changing")
 
     async def _oversee(self) -> None:
         state, settings, away = self._state, self._env.settings, self._health.away_s

@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 
 from efface.base.environment import Environment
-from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all
 from efface.cluster.control.calls import Stats
 
@@ -55,7 +54,9 @@ HELP = {
     "efface_snapshot_errands_failed_total": "Steps that a node could not do in the snapshot stores, and this one took.",
     "efface_snapshot_items_saved_total": "Items that this node wrote to snapshots.",
     "efface_snapshot_items_loaded_total": "Items that this node's replicas took from a snapshot.",
-    "efface_cluster_healthy": "1 if every shard has all its replicas in sync.",
+    "efface_cluster_healthy": "1 if every shard answers with all its replicas in sync, and no node has a problem.",
+    "efface_problems": "This node's problems, by name. Each makes the cluster unhealthy.",
+    "efface_warnings": "This node's warnings, by name.",
 }
 _HIGHEST = {
     "efface_tls_expiry_timestamp_seconds",
@@ -65,11 +66,7 @@ _HIGHEST = {
 
 
 async def collect(env: Environment) -> list[dict[str, float]]:
-    me, settings = env.node, env.settings
-    processes = [Address(me, "log"), Address(me, "steward")]
-    processes += [Address(me, "store", slot) for slot in range(settings.stores)]
-    processes += [Address(me, "serve", slot) for slot in range(settings.workers)]
-    reports = await attempt_all(env.net.call(process, Stats(), STATS_S) for process in processes)
+    reports = await attempt_all(env.net.call(process, Stats(), STATS_S) for process in env.processes)
     return [*filter(None, reports), {"efface_processes_silent": reports.count(None)}]
 
 

@@ -1,0 +1,34 @@
+"""Problems and warnings that a process posts, as every node shows them."""
+
+import asyncio
+
+from efface.base.net.rpc import Address
+from efface.cluster.control.calls import Stats
+from tests.simulation.scenarios import scenario
+
+
+@scenario(nodes=7, stores=2)
+async def test_a_notice_of_any_process_shows_on_every_node_until_it_is_cleared(clients):
+    world = clients.world
+    machine = world.machines["n7"]
+    stores = [machine.envs[Address("n7", "store", slot)].notices for slot in range(2)]
+
+    async def shown():
+        await asyncio.sleep(4.0)
+        seen = [await world.ask("cluster", node=name) for name in world.machines]
+        assert all(cluster.problems == seen[0].problems and cluster.warnings == seen[0].warnings for cluster in seen)
+        return seen[0].healthy, seen[0].problems, seen[0].warnings
+
+    for name in "n2", "n6":
+        world.machines[name].envs[Address(name, "log")].notices.warning("damp", "the cellar is damp")
+    assert await shown() == (True, [], ["n2, n6: the cellar is damp"])
+    for notices in stores:
+        notices.problem("flood", "the cellar is flooded")
+    assert await shown() == (False, ["n7: the cellar is flooded"], ["n2, n6: the cellar is damp"])
+    stats = await machine.ends[Address("n7", "steward")]._handlers[Stats](Stats())
+    assert stats['efface_problems{name="flood"}'] == 1
+    for notices in stores:
+        notices.clear("flood")
+    world.machines["n2"].kill_process(Address("n2", "log"))
+    await asyncio.sleep(5.0)
+    assert await shown() == (True, [], ["n6: the cellar is damp"])
