@@ -97,6 +97,9 @@ BOTH = ISSUER.verified("n1", [0, 3])
         ([BOTH, replace(BOTH, name="n2")], "another custodian's"),
         ([BOTH, replace(BOTH, name="n2", receipts=[])], "has no receipt"),
         ([BOTH, Custodian("n3", "node", "revoked", [0], [], 1, [])], "destroyed its key"),
+        ([Custodian("n3", "node", "abandoned", [0, 3], [], 1, [])], "covers shard 0"),
+        ([BOTH, Custodian("n3", "node", "abandoned", [0], [], None, [])], "must show when"),
+        ([BOTH, replace(BOTH, outcome="abandoned", revoked_at_ms=1)], "neither receipts"),
         ([Issuer(b"x" * 32).verified("n1", [0, 3])], "not endorsed"),
         ([replace(BOTH, receipts=[replace(BOTH.receipts[0], position=999)])], "has been changed"),
     ],
@@ -169,6 +172,12 @@ def test_the_command_says_valid_or_why_not(run):
     assert "n3 revoked" in good.output
     assert "NOT VALID: the certificate has been changed" in bad.output
     assert "not an Ed25519 public key" in run("--key audit.key").output
+
+
+def test_the_command_says_what_rests_on_the_operators_word(run):
+    said = run(certificate=ISSUER.certify(custodians=[BOTH, Custodian("n3", "node", "abandoned", [0], [], 1, [])]))
+    assert said.exit_code == 0
+    assert "gone only on the operator's word: n3" in said.output
 
 
 def test_the_command_confirms_the_target(run):

@@ -1,3 +1,4 @@
+from efface.proof.completion import Custodian
 from efface.proof.report import render
 from tests.proof.issuer import Issuer
 
@@ -6,6 +7,14 @@ def test_it_tells_a_revoked_server_from_a_verified_one():
     page = render(Issuer().certify())
     for text in ("one person", "34 seconds later", "15 January 2027, 08:00:00 UTC", "receipt: n1, n2.", "Server n3"):
         assert text in page
+
+
+def test_an_abandoned_server_is_never_called_verified():
+    issuer = Issuer()
+    lost = Custodian("n7", "node", "abandoned", [0, 3], [], 1, [])
+    page = render(issuer.certify(custodians=[issuer.verified("n1", [0, 3]), lost]))
+    assert "It could not check n7" in page
+    assert (page.count("Verified."), page.count("Abandoned.")) == (1, 1)
 
 
 def test_a_reference_stays_text():

@@ -84,7 +84,10 @@ def test_an_old_copy_of_the_snapshots_restores_everyone_but_the_erased(tmp_path)
         assert again[2].version > edit.version
 
         until(lambda: client.erasure(pending).state == "complete")
-        assert checked(client.certificate(pending), kept).keys() == {"n4", "n5", "n6", "snapshots"}
+        outcomes = {name: one.outcome for name, one in checked(client.certificate(pending), kept).items()}
+        assert [name for name in sorted(outcomes) if outcomes[name] == "verified"] == ["n4", "n5", "n6", "snapshots"]
+        assert [name for name in sorted(outcomes) if outcomes[name] != "verified"] == ["n1", "n2", "n3"]
+        assert {outcomes[name] for name in ("n1", "n2", "n3")} == {"abandoned"}
         assert erase(client, kept, "acme", "a")[0]["removed"]["snapshot_items"] > 0
         later = json.loads(group._get(0, "/v1/proof/head"))
         (tmp_path / "head").write_text(json.dumps(later))

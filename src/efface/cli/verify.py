@@ -63,12 +63,15 @@ def verify(
 
 def _summary(certificate: Certificate) -> list[str]:
     custodians = ", ".join(f"{custodian.name} {custodian.outcome}" for custodian in certificate.custodians)
-    return [
+    lines = [
         f"valid: erasure {certificate.erasure} is complete",
         f"blocked at {certificate.blocked_at}, completed at {certificate.completed_at}",
         f"custodians: {custodians or 'none, as the tenant never had data'}",
         f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
     ]
+    if abandoned := [custodian.name for custodian in certificate.custodians if custodian.outcome == "abandoned"]:
+        lines.append(f"not checked, and gone only on the operator's word: {', '.join(abandoned)}")
+    return lines
 
 
 def _read(file: BinaryIO, kind: type[check.D]) -> check.D:

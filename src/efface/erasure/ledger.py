@@ -9,10 +9,11 @@ While snapshots exist, the completion is decided at that entry and shown only on
 A restored cluster therefore repeats every completion that anybody has seen, leaf for leaf.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import CUSTODIAN
@@ -58,6 +59,7 @@ class Tally(Struct):
     departures: list[Departure] = []
     proven: list[Proven] = []
     stages: dict[Literal["purging", "verifying"], int] = {}
+    abandoned: list[Custodian] = []  # what they held may be anybody's, so every later certificate lists them
 
 
 class Ledger:
@@ -113,6 +115,9 @@ class Ledger:
                 listed = Custodian(CUSTODIAN, receipt.kind, "verified", receipt.shards, [receipt], None, [])
                 tally.departures.append(Departure(receipt.position, listed))
             case c.Restored():
+                if entry.format > 1:
+                    lost = [name for name, node in self.state.nodes.items() if node.revoked_at == entry.position]
+                    self.abandon(entry, [*tally.revoking, *lost], range(len(self.state.shards)))
                 tally.receipts = {CUSTODIAN: tally.receipts.get(CUSTODIAN, {})}
                 tally.revoking.clear()
                 self._show(entry.position)
@@ -121,6 +126,10 @@ class Ledger:
         self._complete(entry, list(tally.open))
         oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
+
+    def abandon(self, entry: c.Entry, nodes: Iterable[str], shards: Sequence[int]) -> None:
+        """These nodes' copies of the shards count as gone on an operator's word."""
+        self.tally.abandoned += [Custodian(n, "node", "abandoned", list(shards), [], entry.at_ms, []) for n in nodes]
 
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):
@@ -197,4 +206,5 @@ class Ledger:
             if receipt not in custodian.receipts:
                 custodian.receipts.append(receipt)
         departed = [d.custodian for d in self.tally.departures if d.through >= batch.position]
+        departed += [replace(one, shards=[s for s in shards if s in one.shards]) for one in self.tally.abandoned]
         return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards))]

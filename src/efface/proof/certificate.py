@@ -17,7 +17,7 @@ def issue(completion: Completion, index: int, log: MerkleLog, signer: Signer) ->
     head = _head(log, signer)
     certificate = signer.sign(
         Certificate,
-        format="efface-certificate-1",
+        format="efface-certificate-2",
         erasure=completion.erasure.hex(),
         target=completion.target,
         position=completion.position,

@@ -93,6 +93,9 @@ def _check_custodian(custodian: ListedCustodian, certificate: Certificate, clust
     if custodian.outcome == "revoked":
         if custodian.revoked_at is None or not custodian.keepers:
             raise Invalid(f"{name} is revoked, but nobody is named as having destroyed its key")
+    elif custodian.outcome == "abandoned":
+        if custodian.revoked_at is None or custodian.receipts or custodian.keepers:
+            raise Invalid(f"{name} is abandoned, so it must show when, and neither receipts nor keepers")
     elif not custodian.receipts:
         raise Invalid(f"{name} has no receipt")
     elif uncovered := set(custodian.shards).difference(*(receipt.shards for receipt in custodian.receipts)):

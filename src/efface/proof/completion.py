@@ -2,12 +2,11 @@
 
 import hashlib
 from collections.abc import Sequence
-from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
-from efface.proof.documents import Certificate, ListedCustodian, canonical, rfc3339
+from efface.proof.documents import Certificate, ListedCustodian, Outcome, canonical, rfc3339
 from efface.proof.merkle import leaf_hash
 from efface.proof.receipt import Receipt
 
@@ -15,10 +14,10 @@ from efface.proof.receipt import Receipt
 class Custodian(Struct):
     name: str
     kind: str
-    outcome: Literal["verified", "revoked"]
+    outcome: Outcome
     shards: list[int]
     receipts: list[Receipt]
-    revoked_at_ms: int | None
+    revoked_at_ms: int | None  # or when it was abandoned
     keepers: list[str]  # who destroyed their shares of its key
 
     def document(self) -> ListedCustodian:

@@ -1,6 +1,7 @@
 """The JSON documents that leave the cluster, field by field.
 
-No field has a default and no unknown field is accepted, so a parsed document holds exactly what its text held.
+No unknown field is accepted, and one that an earlier format lacks is UNSET there, which leaves it out of the text
+again. So a parsed document holds exactly what its text held.
 Each signed document names its format, so a signature on one kind is worthless on another.
 """
 
@@ -17,6 +18,8 @@ Hex16 = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Hex64 = Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
 Time = Annotated[str, Meta(pattern=r"^[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}\.[0-9]{3}Z\Z")]
+# `abandoned` rests on an operator's word alone: nobody inspected the disk, and nobody saw its key destroyed.
+Outcome = Literal["verified", "revoked", "abandoned"]
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -59,7 +62,7 @@ class SignedHead(Signed, frozen=True, kw_only=True):
 class ListedCustodian(Document, frozen=True, kw_only=True):
     name: str
     kind: str
-    outcome: Literal["verified", "revoked"]
+    outcome: Outcome
     shards: list[Count]
     receipts: list[SignedReceipt]
     revoked_at: Time | None
@@ -73,7 +76,7 @@ class Inclusion(Document, frozen=True, kw_only=True):
 
 
 class Certificate(Signed, frozen=True, kw_only=True):
-    format: Literal["efface-certificate-1"]
+    format: Literal["efface-certificate-1", "efface-certificate-2"]
     erasure: Hex16
     target: str
     position: Count

@@ -36,7 +36,8 @@ def render(certificate: dict[str, Any]) -> str:
         removed=[(_COPIES.get(kind, kind.replace("_", " ").capitalize()), count) for kind, count in counts.items()],
         rebuilt=rebuilt,
         servers=[one for one in shown.custodians if one.outcome == "verified" and one.kind == "node"],
-        others=[one for one in shown.custodians if one.outcome == "revoked" or one.kind != "node"],
+        abandoned=[one for one in shown.custodians if one.outcome == "abandoned"],
+        others=[one for one in shown.custodians if one.outcome != "verified" or one.kind != "node"],
     )
 
 
