@@ -1,6 +1,6 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
-from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, fetch
 
 
 class MemoryStore:
@@ -31,10 +31,13 @@ class MemoryStore:
     async def put(self, name: str, data: bytes) -> None:
         await self.replace(name, data, None)
 
+    async def swap(self, name: str, data: bytes, tag: str | None) -> str:
+        return await self.replace(name, data, tag)
+
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         stored = await self.get(name)
         if (stored and stored.tag) != tag:
-            raise TakenOver(self.place)
+            raise Conflict(self.place)
         self._change()
         self.objects[name] = data
         self.bytes_written += len(data)
@@ -47,6 +50,9 @@ class MemoryStore:
         for name in names:
             self._change()
             self.objects.pop(name, None)
+
+    async def require_no_history(self, prefix: str) -> None:
+        """It keeps none."""
 
     def _change(self) -> None:
         if self.changes_left <= 0:

@@ -1,4 +1,8 @@
-"""Servers that speak S3 and would break an erasure are refused before they are given anything to keep."""
+"""Servers that speak S3 in their own way: each either works, or is refused before it is given anything to keep."""
+
+import contextlib
+import hashlib
+import secrets
 
 import pytest
 from aiohttp import web
@@ -6,28 +10,121 @@ from aiohttp.test_utils import TestServer
 
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
+from tests.snapshots.servers import bucket_of, set_versioning
 from tests.snapshots.world import World
 
 
-@pytest.mark.parametrize(
-    ("version", "ignored", "reason"),
-    [("v1", "", "old versions"), ("null", "If-Match", "conditional"), ("null", "If-None-Match", "conditional")],
-)
-async def test_an_unfit_bucket_gets_no_content(version, ignored, reason):
-    async def put(request):
-        bodies.append(await request.read())
-        if {"If-Match", "If-None-Match"}.intersection(map(str.title, request.headers)) - {ignored}:
-            return web.Response(status=412)
-        return web.Response(headers={"ETag": '"1"', "x-amz-version-id": version})
+class Server:
+    """As much of S3 as a swap needs, with a quirk."""
 
-    bodies, app = [], web.Application()
-    app.router.add_put("/{name:.*}", put)
-    async with TestServer(app, host="127.0.0.1") as server:
-        endpoint = f"http://127.0.0.1:{server.port}"
-        environment = {"AWS_ENDPOINT_URL": endpoint, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+    def __init__(self, quirk):
+        self.quirk, self.objects, self.bodies = quirk, {}, []
+
+    def _tag(self, name):
+        return f'"{hashlib.md5(self.objects[name]).hexdigest()}"' if name in self.objects else None
+
+    def _holds(self, name, headers):
+        if (wanted := headers.get("If-Match")) and self.quirk != "ignores If-Match":
+            known = self._tag(name)
+            return wanted == {"wants no quotes": known and known.strip('"'), "refuses all": None}.get(self.quirk, known)
+        return "If-None-Match" not in headers or name not in self.objects or self.quirk == "ignores If-None-Match"
+
+    async def handle(self, request):
+        name, body = request.path, await request.read()
+        if "versioning" in request.query:
+            return web.Response(status={"forbids looking": 403}.get(self.quirk, 501))
+        if request.method == "POST":
+            return web.Response(text="<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>")
+        if request.method == "PUT":
+            self.bodies.append(body)
+            if not self._holds(name, request.headers):
+                return web.Response(status=412)
+            if body and self.quirk == "drops a request":
+                self.quirk = request.transport.abort()
+                return web.Response()
+            self.objects[name] = body
+            if body and self.quirk == "drops an answer":
+                self.quirk = request.transport.abort()
+        if name not in self.objects:
+            return web.Response(status=404)
+        headers = {"ETag": self._tag(name), "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
+        headers |= {"x-amz-version-id": "v1"} if self.quirk == "names versions that it does not keep" else {}
+        return web.Response(body=self.objects[name] if request.method == "GET" else None, headers=headers)
+
+    @contextlib.asynccontextmanager
+    async def store(self):
+        app = web.Application()
+        app.router.add_route("*", "/{name:.*}", self.handle)
+        async with TestServer(app, host="127.0.0.1") as server:
+            keys = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+            yield BucketStore("s3://efface", keys | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.port}"})
+
+
+@pytest.mark.parametrize(
+    ("quirk", "reason"),
+    [
+        ("ignores If-Match", "ignores conditional"),
+        ("ignores If-None-Match", "ignores conditional"),
+        ("refuses all", "whose condition holds"),
+        ("forbids looking", "allow s3:GetBucketVersioning"),
+    ],
+)
+async def test_an_unfit_bucket_gets_no_content(quirk, reason):
+    server = Server(quirk)
+    async with server.store() as store:
         with pytest.raises(ArchiveError, match=reason):
-            await World(True, content=BucketStore("s3://efface", environment)).open()
-    assert set(bodies) == {b""}
+            await World(True, bundle=store).open()
+    assert not any(server.bodies)
+
+
+@pytest.mark.parametrize(
+    "quirk", ["wants no quotes", "drops a request", "drops an answer", "names versions that it does not keep"]
+)
+async def test_a_swap_gets_through(quirk):
+    server = Server(quirk)
+    async with server.store() as store:
+        await store.require_no_history("")
+        await store.swap("head", b"second", await store.swap("head", b"first", None))
+    assert server.objects["/efface/head"] == b"second"
+
+
+async def new_bucket(environment):
+    bucket = bucket_of(environment, f"b{secrets.token_hex(4)}")
+    await bucket.request("PUT", {})
+    return bucket, BucketStore(f"s3://{bucket.name}/a", environment)
+
+
+@pytest.mark.parametrize(("plain", "place"), [(True, "content"), (True, "bundle"), (False, "bundle")])
+async def test_no_erasure_verifies_while_an_old_version_holds_it(minio, plain, place):
+    bucket, store = await new_bucket(minio)
+    world = await World(plain, **{place: store}).open()
+    world.record("gone", "u1")
+    await world.take(1)
+    await set_versioning(bucket, "Enabled")
+    with pytest.raises(ArchiveError, match="suspend its versioning"):
+        await world.erase("u1")
+    await set_versioning(bucket, "Suspended")
+    with pytest.raises(ArchiveError, match="delete those of a/"):
+        await world.erase("u1")
+
+
+async def test_sealed_snapshots_may_keep_versions(minio):
+    bucket, store = await new_bucket(minio)
+    await set_versioning(bucket, "Enabled")
+    world = await World(False, content=store).open()
+    world.record("gone", "u1")
+    await world.take(1)
+    assert sum((await world.erase("u1")).values()) == 1
+
+
+async def test_a_bucket_whose_versioning_left_nothing_is_fit(minio):
+    bucket, store = await new_bucket(minio)
+    for status in ("Enabled", "Suspended"):
+        await set_versioning(bucket, status)
+    world = await World(True, bundle=store).open()
+    world.record("gone", "u1")
+    await world.take(1)
+    assert sum((await world.erase("u1")).values()) == 1
 
 
 def test_the_endpoint_that_the_library_prefers_is_the_one_checked():

@@ -12,6 +12,7 @@ from efface.base.config import settings
 from efface.base.errors import Refused
 from efface.node.local import LocalCluster
 from tests.snapshots.living import QUICK, erase, files_with, summary, ticket, until
+from tests.snapshots.servers import SERVERS
 
 
 def metric(cluster, name):
@@ -122,8 +123,9 @@ def test_the_archivist_stands_in_for_a_node_that_does_not_share_the_folder(tmp_p
         assert not (tmp_path / "elsewhere").exists()
 
 
-def test_the_schedule_and_its_retention_in_a_bucket(tmp_path, s3_environment, monkeypatch):
-    for name, value in s3_environment.items():
+@pytest.mark.parametrize("server", SERVERS)
+def test_the_schedule_and_its_retention_in_a_bucket(tmp_path, server, request, monkeypatch):
+    for name, value in request.getfixturevalue(server).items():
         monkeypatch.setenv(name, value)
     places = {"snapshot_dir": "s3://efface/scheduled/snapshots", "bundle_path": "s3://efface/scheduled/bundle"}
     cluster = LocalCluster(tmp_path, nodes=1, snapshot_interval_s=1, snapshot_keep=2, **places, **QUICK)

@@ -1,22 +1,28 @@
-"""One contract, for the folder, a real S3 server and the fake that the other tests use."""
+"""One contract, for the folder, real S3 servers and the fake that the other tests use."""
 
+import asyncio
+import os
 import secrets
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 
 import pytest
 
 from efface.base.config.settings import ConfigError, parse_settings
+from efface.bundle.stores import folder
 from efface.bundle.stores.folder import FolderStore
-from efface.bundle.stores.objects import ArchiveError, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Conflict, TakenOver
 from efface.bundle.stores.s3 import BucketStore
 from tests.fakes.objects import MemoryStore
+from tests.snapshots.servers import SERVERS
 from tests.snapshots.world import World
 
 
-@pytest.fixture(params=["memory", "folder", "s3"])
+@pytest.fixture(params=["memory", "folder", *SERVERS])
 def connect(request, tmp_path):
     """Makes another client of the same store with each call."""
-    if request.param == "s3":
-        environment, run = request.getfixturevalue("s3_environment"), secrets.token_hex(4)
+    if request.param in SERVERS:
+        environment, run = request.getfixturevalue(request.param), secrets.token_hex(4)
         return lambda place="a": BucketStore(f"s3://efface/{run}/{place}", environment)
     places = {"a": {}, "b": {}}
     return lambda place="a": FolderStore(tmp_path / place) if request.param == "folder" else MemoryStore(places[place])
@@ -49,6 +55,74 @@ async def test_a_later_writer_shuts_out_the_earlier(connect):
         with pytest.raises(TakenOver):
             await store.replace("head", b"late", stale_tag)
     assert (await later.get("head")).data == b"second"
+
+
+async def test_a_swap_needs_the_present_tag_and_no_claim(connect):
+    store = connect()
+    first = await store.swap("tail", b"first", None)
+    second = await connect().swap("tail", b"second", first)
+    for stale in (first, None):
+        with pytest.raises(Conflict):
+            await store.swap("tail", b"late", stale)
+    assert await store.get("tail") == (b"second", second)
+    await store.delete(["tail"])
+    with pytest.raises(Conflict):
+        await store.swap("tail", b"back from the dead", second)
+    assert await store.get("tail") is None
+
+
+async def test_writes_go_on_after_refusals(connect):
+    """MinIO closes the connection after each one."""
+    store = connect()
+    tag = await store.swap("tail", b"", None)
+    for number in range(30):
+        await connect().claim()
+        with pytest.raises(Conflict):
+            await store.swap("tail", bytes(100_000), None)
+        tag = await store.swap("tail", b"%d" % number, tag)
+
+
+def count_up(root, times):
+    async def run():
+        store, won = FolderStore(root), []
+        while len(won) < times:
+            stored = await store.get("count")
+            try:
+                await store.swap("count", b"%d" % (int(stored.data) + 1), stored.tag)
+                won.append(int(stored.data))
+            except Conflict:
+                pass
+        return won
+
+    return asyncio.run(run())
+
+
+def test_processes_that_share_a_folder_never_both_win(tmp_path):
+    (tmp_path / "count").write_text("0")
+    with ProcessPoolExecutor(4, get_context("spawn"), exec, (f"import sys; sys.path.append({os.getcwd()!r})",)) as pool:
+        won = [number for some in pool.map(count_up, [tmp_path] * 4, [100] * 4) for number in some]
+    assert sorted(won) == list(range(400))
+
+
+async def test_a_swap_that_freezes_after_it_has_compared_loses(tmp_path, monkeypatch):
+    store, publish = FolderStore(tmp_path), folder._publish
+    tag = await store.swap("tail", b"first", None)
+
+    def thaw_after_a_rival(draft, path):
+        monkeypatch.undo()
+        asyncio.run(FolderStore(tmp_path).swap("tail", b"rival", tag))
+        publish(draft, path)
+
+    monkeypatch.setattr(folder, "_publish", thaw_after_a_rival)
+    with pytest.raises(Conflict):
+        await store.swap("tail", b"frozen", tag)
+    assert [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()] == [b"rival"]
+
+
+async def test_a_swap_leaves_an_empty_mount_point_empty(tmp_path):
+    with pytest.raises(Conflict):
+        await FolderStore(tmp_path / "bundle").swap("tail", b"", "a tag from when it was mounted")
+    assert not list(tmp_path.iterdir())
 
 
 async def test_a_part_of_a_folder_changes_hands_alone(tmp_path):

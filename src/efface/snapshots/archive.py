@@ -67,6 +67,12 @@ class Site:
             raise ArchiveError(f"{self.bundle.place} is the recovery bundle of another cluster")
         return head, stored.tag
 
+    async def require_no_history(self, folder: str = "content-") -> None:
+        """An old head holds erased keys, and an old plain file erased text. Old sealed files open with neither."""
+        await self.bundle.require_no_history(HEAD)
+        if self.plain:
+            await self.content.require_no_history(folder)
+
 
 class Change(Struct, array_like=True):
     """What a worker has made of one shard's part of the archive."""
@@ -89,6 +95,7 @@ class Archive:
     async def open(cls, site: Site, secret: bytes, inherited: bytes | None = None, *, create: bool) -> "Archive":
         """Takes the archive over from any earlier writer. `inherited` is the secret of a lost cluster."""
         await cls._read(site, secret, inherited, create)  # so that a writer with no right to it disturbs nobody
+        await site.require_no_history()
         await site.bundle.claim()
         await site.content.claim()
         archive = await cls._read(site, secret, inherited, create)
@@ -145,7 +152,7 @@ class Archive:
             if self._committed < wanted:
                 asked, head = self._asked, Head.of(site.cluster, self.catalog, self.secret, site.operator_key)
                 try:
-                    self._tag = await site.bundle.replace(HEAD, head.encode(), self._tag)
+                    self._tag = await site.bundle.swap(HEAD, head.encode(), self._tag)
                     self._committed = asked
                 finally:
                     self._broken = self._committed < asked

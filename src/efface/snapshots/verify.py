@@ -36,6 +36,7 @@ async def leftovers(
     site: Site, archive: str, ref: ManifestRef | None, erased: Mapping[SliceName, Erased | None]
 ) -> int:
     """Counts the rows and files that should be gone. None stands for a slice whose whole tenant is erased."""
+    await site.require_no_history(archive)
     manifest = await read_manifest(site.bundle, ref)
 
     async def in_slice(name: SliceName) -> int:

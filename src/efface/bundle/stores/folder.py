@@ -3,21 +3,30 @@
 A file system has no compare-and-swap, and a lock would be held for ever by a frozen process. So each writer drafts
 its files in a folder of its own and renames them into place, and a new writer takes the earlier ones' folders away:
 their renames then fail, however late they come.
+
+A swap does the same among equals. It makes its draft, deletes every other draft of that object, compares, and renames.
+Of two rivals at least one sees the other's draft, and then reads the object only after that draft has landed or gone.
 """
 
 import asyncio
 import contextlib
+import hashlib
 import os
+import random
 import secrets
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
 from efface.base.config.files import sync_folder
-from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, TakenOver
 
 T = TypeVar("T")
+
+SWAP_TRIES = 12
+PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
 
 
 class FolderStore:
@@ -32,13 +41,7 @@ class FolderStore:
         return FolderStore(self._root, await self._run(lambda: self._claim(self._root / "drafts" / part)))
 
     async def get(self, name: str) -> Stored | None:
-        def read() -> Stored | None:
-            try:
-                return Stored((self._root / name).read_bytes(), "")
-            except FileNotFoundError:
-                return None
-
-        return await self._run(read)
+        return await self._run(lambda: _read(self._root / name))
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
         def read() -> bytes:
@@ -49,18 +52,15 @@ class FolderStore:
         return await self._run(read)
 
     async def put(self, name: str, data: bytes) -> None:
-        if (drafts := self._drafts) is None:
-            raise ArchiveError(f"{self.place} was opened for reading only")
-
-        def write() -> None:
-            with self._unless_taken(drafts):
-                _publish(drafts / secrets.token_hex(8), self._root / name, data)
-
-        await self._run(write)
+        await self._write(name, data, lambda: True)
 
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
-        await self.put(name, data)
-        return ""
+        await self._write(name, data, lambda: _has_tag(self._root / name, tag))
+        return _tag_of(data)
+
+    async def swap(self, name: str, data: bytes, tag: str | None) -> str:
+        await self._run(lambda: self._swap(name, data, tag))
+        return _tag_of(data)
 
     async def names(self, folder: str) -> list[str]:
         def walk() -> list[str]:
@@ -79,6 +79,38 @@ class FolderStore:
                     sync_folder(folder)
 
         await self._run(unlink)
+
+    async def require_no_history(self, prefix: str) -> None:
+        """A file system does not tell of its own snapshots and backups."""
+
+    async def _write(self, name: str, data: bytes, may_land: Callable[[], bool]) -> None:
+        if (drafts := self._drafts) is None:
+            raise ArchiveError(f"{self.place} was opened for reading only")
+
+        def write() -> None:
+            with self._unless_taken(drafts), _drafted(drafts, data) as draft:
+                if not may_land():
+                    raise Conflict(self.place)
+                _publish(draft, self._root / name)
+
+        await self._run(write)
+
+    def _swap(self, name: str, data: bytes, tag: str | None) -> None:
+        path, drafts = self._root / name, self._root / "swaps" / name
+        if not drafts.is_dir():
+            if not _has_tag(path, tag):  # so that an empty mount point stays empty
+                raise Conflict(self.place)
+            _make_folder(drafts)
+        for tried in range(SWAP_TRIES):
+            with _drafted(drafts, data) as draft:
+                for rival in set(os.listdir(drafts)) - {draft.name}:
+                    (drafts / rival).unlink(missing_ok=True)
+                if not _has_tag(path, tag):
+                    raise Conflict(self.place)
+                with contextlib.suppress(FileNotFoundError):
+                    return _publish(draft, path)
+            time.sleep(random.uniform(0, PAUSE_S * 2**tried))
+        raise ArchiveError(f"too many writers compete for {name} in {self.place}")
 
     def _claim(self, writers: Path) -> Path:
         _make_folder(writers)
@@ -117,17 +149,41 @@ class FolderStore:
             raise ArchiveError(f"cannot use {error.filename or self.place}: {error.strerror}") from error
 
 
-def _publish(draft: Path, path: Path, data: bytes) -> None:
+def _read(path: Path) -> Stored | None:
+    try:
+        # Opening the folder makes an NFS client forget names that another machine has renamed since.
+        os.close(os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY))
+        data = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    return Stored(data, _tag_of(data))
+
+
+def _tag_of(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def _has_tag(path: Path, tag: str | None) -> bool:
+    stored = _read(path)
+    return (stored and stored.tag) == tag
+
+
+@contextlib.contextmanager
+def _drafted(drafts: Path, data: bytes) -> Iterator[Path]:
+    draft = drafts / secrets.token_hex(8)
     try:
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
-        _make_folder(path.parent)
-        draft.replace(path)
-    except OSError:
+        yield draft
+    finally:
         draft.unlink(missing_ok=True)
-        raise
+
+
+def _publish(draft: Path, path: Path) -> None:
+    _make_folder(path.parent)
+    draft.replace(path)
     sync_folder(path.parent)
 
 

@@ -16,9 +16,13 @@ class TakenOver(ArchiveError):
         super().__init__(f"another node has taken over {place}")
 
 
+class Conflict(TakenOver):
+    """The object is not as the writer last read it. The write may have landed before another's, so read it again."""
+
+
 class Stored(NamedTuple):
     data: bytes
-    tag: str  # what `replace` needs to know that nobody has written since
+    tag: str  # what `swap` and `replace` need to know that nobody has written since
 
 
 class ObjectStore(Protocol):
@@ -39,14 +43,23 @@ class ObjectStore(Protocol):
     async def put(self, name: str, data: bytes) -> None:
         """Writes an object under a name that has never been used."""
 
+    async def swap(self, name: str, data: bytes, tag: str | None) -> str:
+        """Overwrites the object if it is as read with `tag` (None: absent), and returns the new tag. Else Conflict.
+
+        It needs no claim: of any number of rivals with one tag, one wins, however late the others come.
+        """
+
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
-        """Overwrites the object read with `tag` (None: it was absent), keeping no old version. Returns the new tag."""
+        """A swap by the writer that holds the claim. The next claim removes whatever it leaves half-written."""
 
     async def names(self, folder: str) -> list[str]:
         """The full names of the objects under a folder, at any depth."""
 
     async def delete(self, names: list[str]) -> None:
         """Ignores those that do not exist."""
+
+    async def require_no_history(self, prefix: str) -> None:
+        """Raises if the store shows that it keeps what was overwritten or deleted under names that start so."""
 
 
 async def fetch(store: ObjectStore, name: str) -> Stored:

@@ -3,23 +3,24 @@
 The endpoint and credentials are only ever the ones given: no metadata service or default host is tried.
 """
 
+import asyncio
 import contextlib
 import re
+import secrets
 from collections.abc import Iterator, Mapping
 from datetime import timedelta
-from typing import TYPE_CHECKING
 
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
-from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Conflict, Stored
+from efface.bundle.stores.versions import Bucket
 
-if TYPE_CHECKING:
-    from obstore import PutMode
+TRIES = 4
+PAUSE_S = 0.05  # doubles with each try
 
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
-_PROBE = "probe"
-_FALSE_CONDITIONS: "tuple[PutMode, ...]" = ("create", {"e_tag": f'"{0:032}"'})
+_FALSE_TAG = f'"{0:032}"'
 
 
 class BucketStore:
@@ -31,27 +32,35 @@ class BucketStore:
         endpoint = environment.get("AWS_ENDPOINT_URL_S3") or environment["AWS_ENDPOINT_URL"]
         if not re.fullmatch(r"https?://[A-Za-z0-9.:\[\]_-]+(/[A-Za-z0-9./_-]*)?", endpoint):
             raise ArchiveError("AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must be a URL such as https://HOST:PORT")
-        bucket, _, prefix = url.removeprefix("s3://").partition("/")
+        name, _, prefix = url.removeprefix("s3://").partition("/")
+        self._prefix = prefix.strip("/")
+        self._bucket = bucket = Bucket(
+            endpoint,
+            name,
+            environment.get("AWS_REGION") or "us-east-1",
+            environment["AWS_ACCESS_KEY_ID"],
+            environment["AWS_SECRET_ACCESS_KEY"],
+            environment.get("AWS_SESSION_TOKEN", ""),
+        )
         with self._translated():
             self._s3 = S3Store(
-                bucket,
-                prefix=prefix.strip("/") or None,
+                name,
+                prefix=self._prefix or None,
                 endpoint=endpoint,
-                access_key_id=environment["AWS_ACCESS_KEY_ID"],
-                secret_access_key=environment["AWS_SECRET_ACCESS_KEY"],
-                region=environment.get("AWS_REGION") or "us-east-1",
+                access_key_id=bucket.access_key,
+                secret_access_key=bucket.secret_key,
+                region=bucket.region,
                 client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
                 retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
             )
+        self._probing = asyncio.Lock()
+        self._is_probed = False
+        self._strips_quotes = False  # some servers refuse a tag in the quotes that they gave it
+        self._matches_absent = False  # MinIO takes any tag for an object that does not exist
 
     async def claim(self) -> None:
-        """Tags shut earlier writers out. This tries the bucket on an empty object, before it is given any content."""
-        with self._translated():
-            self._refuse_versions((await self._s3.put_async(_PROBE, b""))["version"])
-            for false_condition in _FALSE_CONDITIONS:
-                with contextlib.suppress(AlreadyExistsError, PreconditionError):
-                    await self._s3.put_async(_PROBE, b"", mode=false_condition)
-                    raise ArchiveError(f"{self.place} ignores conditional writes, so an erased key could be put back")
+        """Tags shut earlier writers out."""
+        await self._probe()
 
     async def claim_part(self, part: str) -> "BucketStore":
         return self
@@ -70,13 +79,16 @@ class BucketStore:
             return bytes(await self._s3.get_range_async(name, start=start, end=end))
 
     async def put(self, name: str, data: bytes) -> None:
-        await self.replace(name, data, None)
+        await self.swap(name, data, None)
 
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
-        with self._translated():
-            result = await self._s3.put_async(name, data, mode="create" if tag is None else {"e_tag": tag})
-        self._refuse_versions(result["version"])
-        return result["e_tag"] or ""
+        return await self.swap(name, data, tag)
+
+    async def swap(self, name: str, data: bytes, tag: str | None) -> str:
+        await self._probe()
+        if tag is not None and self._matches_absent and not await self._exists(name):
+            raise Conflict(self.place)
+        return await self._swap(name, data, tag)
 
     async def names(self, folder: str) -> list[str]:
         with self._translated():
@@ -87,15 +99,77 @@ class BucketStore:
             with self._translated():
                 await self._s3.delete_async(names)
 
-    def _refuse_versions(self, version: str | None) -> None:
-        if version not in (None, "null"):
-            raise ArchiveError(f"{self.place} keeps old versions of objects, which would outlive an erasure")
+    async def require_no_history(self, prefix: str) -> None:
+        """Suspending versioning keeps the versions that there are, so then they are listed."""
+        problem = f"{self.place} keeps old versions of objects, which would outlive an erasure"
+        if (versioning := await self._bucket.versioning()) == "Enabled":
+            raise ArchiveError(f"{problem}: suspend its versioning, and delete them")
+        if versioning and (old := await self._bucket.old_version(f"{self._prefix}/{prefix}".lstrip("/"))):
+            raise ArchiveError(f"{problem}: delete those of {old}")
+
+    async def _swap(self, name: str, data: bytes, tag: str | None) -> str:
+        """A write that failed may have landed, and so may one whose repeat was refused: only the object can tell."""
+        failure = ArchiveError(f"{self.place} refuses a conditional write whose condition holds")
+        for tried in range(TRIES):
+            try:
+                if (written := await self._write(name, data, tag)) is not None:
+                    return written
+            except ArchiveError as error:
+                failure = error
+            stored = await self.get(name)
+            if stored and stored.data == data:
+                return stored.tag
+            if (stored and stored.tag.strip('"')) != (tag and tag.strip('"')):
+                raise Conflict(self.place)
+            await asyncio.sleep(PAUSE_S * 2**tried if tried else 0)
+        raise failure
+
+    async def _write(self, name: str, data: bytes, tag: str | None) -> str | None:
+        """One try. None if the server says that the condition is false."""
+        if tag is not None and self._strips_quotes:
+            tag = tag.strip('"')
+        with self._translated(), contextlib.suppress(AlreadyExistsError, PreconditionError, FileNotFoundError):
+            result = await self._s3.put_async(name, data, mode="create" if tag is None else {"e_tag": tag})
+            return result["e_tag"] or ""
+        return None
+
+    async def _exists(self, name: str) -> bool:
+        with self._translated(), contextlib.suppress(FileNotFoundError):
+            return bool(await self._s3.head_async(name))
+        return False
+
+    async def _probe(self) -> None:
+        """Tries every kind of condition on an empty object, before the bucket is given any content."""
+        async with self._probing:
+            if self._is_probed:
+                return
+            name = f"probes/{secrets.token_hex(8)}"
+            with self._translated():
+                tag = (await self._s3.put_async(name, b""))["e_tag"] or ""
+            self._strips_quotes = False
+            self._strips_quotes = not await self._accepts(name, tag)
+            problem = ""
+            if self._strips_quotes and not await self._accepts(name, tag):
+                problem = "refuses a conditional write whose condition holds"
+            elif await self._accepts(name, None) or await self._accepts(name, _FALSE_TAG):
+                problem = "ignores conditional writes, so an erased key could be put back"
+            absent = f"{name}-absent"
+            self._matches_absent = await self._accepts(absent, tag)
+            await self.delete([name, absent])
+            if problem:
+                raise ArchiveError(f"{self.place} {problem}")
+            self._is_probed = True
+
+    async def _accepts(self, name: str, tag: str | None) -> bool:
+        """MinIO closes the connection after it has refused a write, and the next one may already be on it."""
+        for _ in range(TRIES - 1):
+            with contextlib.suppress(ArchiveError):
+                return await self._write(name, b"", tag) is not None
+        return await self._write(name, b"", tag) is not None
 
     @contextlib.contextmanager
     def _translated(self) -> Iterator[None]:
         try:
             yield
-        except (AlreadyExistsError, PreconditionError) as error:
-            raise TakenOver(self.place) from error
         except (BaseError, OSError, ValueError) as error:
             raise ArchiveError(f"cannot use {self.place}: {str(error).splitlines()[0]}") from error
