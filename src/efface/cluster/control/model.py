@@ -18,6 +18,10 @@ def majority(count: int) -> int:
     return count // 2 + 1
 
 
+def without(nodes: tuple[str, ...], node: str) -> tuple[str, ...]:
+    return tuple(other for other in nodes if other != node)
+
+
 class Node(Struct):
     member: Member
     incarnation: int = 1  # rises when a revoked node comes back

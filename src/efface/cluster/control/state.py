@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from efface.base.digests import unpack
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges
+from efface.cluster.control import ranges, revocation
+from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.links import Links
-from efface.cluster.control.model import Dealing, Node, Obsolete, Shard, Tenant, Token, majority
+from efface.cluster.control.model import Node, Shard, Tenant, Token, without
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
 
@@ -23,13 +24,7 @@ TERMS_LOST_AT_MOST = 10_000  # between the last update of the recovery bundle an
 _EVERYTHING = c.TARGET_KINDS.index("everything")
 
 
-class ClusterState(Struct):
-    position: int = 0
-    nodes: dict[str, Node] = {}
-    size: int = 0  # how many nodes have started and are not leaving
-    control: tuple[str, ...] = ()
-    former_control: tuple[str, ...] = ()  # until a majority of them has heard of the change
-    control_changed_at: int = 0
+class ClusterState(Keyring, Struct):
     shards: list[Shard] = []
     last_term: int = 0
     tenants: dict[bytes, Tenant] = {}
@@ -38,9 +33,6 @@ class ClusterState(Struct):
     spreading: dict[bytes, None] = {}  # the tenants that have ranges to move
     tokens: dict[bytes, Token] = {}  # by the hash of their text
     removed_tokens: list[str] = []
-    dealings: dict[str, Dealing] = {}
-    obsolete: list[Obsolete] = []
-    swept: dict[str, int] = {}
     snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
     links: dict[bytes, Links] = {}  # by tenant
 
@@ -51,47 +43,13 @@ class ClusterState(Struct):
     def decode(cls, raw: bytes) -> "ClusterState":
         return msgspec.msgpack.decode(raw, type=cls)
 
-    @property
-    def min_disks(self) -> int:
-        """How many disks must hold a write before it is acknowledged."""
-        return 3 if self.size >= 5 else min(self.size, 2)
-
-    @property
-    def keepers(self) -> tuple[str, ...]:
-        return tuple(name for name in self.control if not self.nodes[name].revoked_at)
-
-    def usable(self, name: str) -> bool:
-        return name in self.nodes and not self.nodes[name].revoked_at
-
     def with_struck(self, tenant: bytes, tombstones: bytes) -> bytes:
         """The tombstones, and the records that they struck: all that their erasures take."""
         struck_by = self.links[tenant].struck_by if tenant in self.links else None
         return tombstones + b"".join(struck_by.get(t, b"") for t in unpack(tombstones)) if struck_by else tombstones
 
-    def is_destroyed(self, secret: str) -> bool:
-        """Whether every dealing of the secret before its current one can no longer be opened."""
-        return all(old.secret != secret for old in self.obsolete)
-
-    def has_stray_share(self, keeper: str, dealt_at: int) -> bool:
-        """Whether the keeper's share of a dealing may be on a disk that it no longer has, and so cannot sweep."""
-        return self.nodes[keeper].replaced_at > dealt_at
-
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
-        """No key is destroyed while it may guard the last copies, or while the other keys need its keeper."""
-        if not self.usable(name):
-            return False
-        if name in self.control and len(self.keepers) - 1 < majority(len(self.control)):
-            return False
-        for secret, dealing in self.dealings.items():
-            left = sum(other != name and self.usable(other) for other in dealing.keepers)
-            if left < dealing.threshold and secret != self.nodes[name].secret:
-                return False
-        needed = 1 if self.nodes[name].stray_key and self.size == 2 else min(2, self.min_disks)
-        return all(
-            sum(other != name and other not in absent for other in shard.trusted) >= needed
-            for shard in self.shards
-            if name in shard.holders
-        )
+        return revocation.can_revoke(self, name, absent)
 
     def apply(self, command: c.Command) -> None:
         """Applies one command of the entry at `self.position`."""
@@ -117,26 +75,24 @@ class ClusterState(Struct):
             case c.Release():
                 shard, node = self.shards[command.shard], command.receipt.custodian
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
-                    self.shards[command.shard] = replace(shard, holders=_without(shard.holders, node))
+                    self.shards[command.shard] = replace(shard, holders=without(shard.holders, node))
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
             case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
                 self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
             case c.Retire() if command.node in self.nodes:
                 self.nodes[command.node].leaving = True
-            case c.Revoke() if self.can_revoke(command.node):
-                self._revoke(command)
+            case c.Revoke():
+                revocation.revoke(self, command)
             case c.Rejoin():
-                self._rejoin(command)
+                revocation.rejoin(self, command)
             case c.ChangeControl():
-                self._change_control(command)
+                self.change_control(command)
             case c.SettleControl() if command.position == self.control_changed_at:
                 self.former_control = ()
-            case c.Deal():
-                self._deal(command)
-            case c.Swept():
-                self.swept[command.keeper] = max(self.swept.get(command.keeper, 0), command.position)
-                self._forget_destroyed()
+            case c.Deal() | c.Swept():
+                self.apply_to_keys(command)
+                revocation.release_destroyed(self)
             case c.AddToken() if command.id not in self.removed_tokens:
                 self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
             case c.RemoveToken():
@@ -175,7 +131,7 @@ class ClusterState(Struct):
             node.leaving, node.revoked_at = True, node.revoked_at or self.position
         self.nodes |= {member.name: Node(member) for member in command.members}
         self.control, self.former_control, self.control_changed_at = tuple(command.control), (), self.position
-        self.dealings, self.obsolete, self.swept = {}, [], {}
+        self.forget_keys()
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term += TERMS_LOST_AT_MOST
@@ -268,7 +224,7 @@ class ClusterState(Struct):
         if not tenant.gone and ranges.next_move(tenant):
             self.spreading[key] = None
 
-    def _next_term(self) -> int:
+    def next_term(self) -> int:
         self.last_term += 1
         return self.last_term
 
@@ -278,7 +234,7 @@ class ClusterState(Struct):
             self.shards[command.shard] = replace(
                 shard,
                 epoch=shard.epoch + 1,
-                term=shard.term if command.primary == shard.primary else self._next_term(),
+                term=shard.term if command.primary == shard.primary else self.next_term(),
                 primary=command.primary,
                 in_sync=command.in_sync,
                 joining=command.joining,
@@ -288,7 +244,7 @@ class ClusterState(Struct):
 
     def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
         """Starts a new term in these shards of the node, so that their members are compared again."""
-        term = self._next_term()
+        term = self.next_term()
         for number in numbers:
             shard = self.shards[number]
             if node in shard.members:
@@ -313,80 +269,14 @@ class ClusterState(Struct):
         """What a failover would do after some seconds of silence."""
         self.nodes[name].stopping = True
         for number, shard in enumerate(self.shards):
-            others = sorted(_without(shard.trusted, name), key=lambda node: node not in shard.wanted)
+            others = sorted(without(shard.trusted, name), key=lambda node: node not in shard.wanted)
             if name in shard.members and len(others) >= min(2, self.min_disks):
                 primary = others[0] if shard.primary == name else shard.primary
-                rest = (_without(nodes, name) for nodes in (shard.in_sync, shard.joining, shard.suspect))
+                rest = (without(nodes, name) for nodes in (shard.in_sync, shard.joining, shard.suspect))
                 self._configure(c.Configure(number, shard.epoch, primary, *rest))
-
-    def _revoke(self, command: c.Revoke) -> None:
-        name, node = command.node, self.nodes[command.node]
-        if node.incarnation != command.incarnation:
-            return
-        node.revoked_at, node.stray_key = self.position, False
-        term = self._next_term()
-        for number, shard in enumerate(self.shards):
-            if name in shard.members:
-                shard = replace(
-                    shard,
-                    term=term,
-                    primary=_without(shard.trusted, name)[0] if shard.primary == name else shard.primary,
-                    in_sync=_without(shard.in_sync, name),
-                    joining=_without(shard.joining, name),
-                    suspect=_without(shard.suspect, name),
-                    epoch=shard.epoch + 1,
-                )
-            self.shards[number] = shard
-        self._replace_dealing(node.secret, Dealing(self.position, (), 0, ()))
-
-    def _rejoin(self, command: c.Rejoin) -> None:
-        node = self.nodes.get(command.node)
-        if not node or node.leaving or not node.revoked_at or node.incarnation != command.incarnation:
-            return
-        if self.is_destroyed(node.secret):
-            node.revoked_at, node.incarnation = 0, node.incarnation + 1
-
-    def _change_control(self, command: c.ChangeControl) -> None:
-        if self.control == command.before and not self.former_control and all(n in self.nodes for n in command.after):
-            self.former_control, self.control, self.control_changed_at = self.control, command.after, self.position
-
-    def _deal(self, command: c.Deal) -> None:
-        current = self.dealings.get(command.secret)
-        if any(self.has_stray_share(keeper, command.begun_at) for keeper in command.keepers):
-            return
-        if (current.position if current else 0) == command.replaces and (not current or current.keepers):
-            dealing = Dealing(self.position, command.keepers, command.threshold, command.share_hashes)
-            self._replace_dealing(command.secret, dealing)
-
-    def _replace_dealing(self, secret: str, dealing: Dealing) -> None:
-        if secret in self.dealings:
-            self.obsolete.append(Obsolete(secret, self.position, self.dealings[secret]))
-        self.dealings[secret] = dealing
-        self._forget_destroyed()
-
-    def _forget_destroyed(self) -> None:
-        """A revoked node stops being a custodian only when too few shares of its key are left to open it."""
-        self.obsolete = [old for old in self.obsolete if self._shares_left(old) >= old.dealing.threshold]
-        for name, node in self.nodes.items():
-            if node.revoked_at and self.is_destroyed(node.secret):
-                self.shards = [
-                    replace(shard, holders=_without(shard.holders, name)) if name in shard.holders else shard
-                    for shard in self.shards
-                ]
-
-    def _shares_left(self, old: Obsolete) -> int:
-        """Stray shares that are enough by themselves are beyond help, and waiting for them would never end."""
-        dealing = old.dealing
-        swept = [keeper for keeper in dealing.keepers if self.swept.get(keeper, 0) >= old.since]
-        stray = sum(self.has_stray_share(keeper, dealing.position) for keeper in swept)
-        return len(dealing.keepers) - len(swept) + min(stray, dealing.threshold - 1)
 
     def _remove_token(self, token_id: str) -> None:
         left = {token_hash: token for token_hash, token in self.tokens.items() if token.id != token_id}
         if len(left) < len(self.tokens) and any(t.role == "admin" and not t.sealed_tenant for t in left.values()):
             self.tokens = left
             self.removed_tokens.append(token_id)
-
-
-def _without(nodes: tuple[str, ...], node: str) -> tuple[str, ...]:
-    return tuple(other for other in nodes if other != node)
