@@ -13,6 +13,7 @@ import apsw
 
 from efface.proof.certificate import issue
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
+from efface.proof.custody import Clean
 from efface.proof.merkle import MerkleLog
 from efface.proof.receipt import Signer
 
@@ -39,7 +40,9 @@ def main(path, leaves=30_000_000):
     print(f"append in bursts  {each_us(lambda: append(burst), leaves // BURST) / BURST:7.2f} us a leaf")
     print(f"append alone      {each_us(lambda: append(burst[:1]), 1000):7.2f} us")
     print(f"on disk           {os.path.getsize(path) / log.size:7.2f} bytes a leaf, {log.size:,} leaves")
-    nodes = [Custodian(n, "node", "verified", [0], [signer.receipt(n, "node", 1, 9, [0], 0)], None, []) for n in "abc"]
+    nodes = [
+        Custodian(n, "node", "verified", [0], [signer.receipt(n, "node", 1, [Clean(0, 9)], 0)], None, []) for n in "abc"
+    ]
     done = Completion("cluster", bytes(16), "subject", 9, 0, 1, "case", [0], dict.fromkeys("abcdefghi", 9), nodes)
     digest, size = custodians_digest(nodes), log.size
     print(f"leaf              {each_us(lambda: leaf(done, digest), 10_000):7.2f} us")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from efface.base.digests import Digests
 from efface.proof.certificate import issue
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
+from efface.proof.custody import Clean
 from efface.proof.merkle import MerkleLog, leaf_hash
 from efface.proof.receipt import Signer
 
@@ -31,7 +32,9 @@ class Issuer:
         return Signer("cluster-1", self._seed, node.encode().ljust(32))
 
     def verified(self, name: str, shards: list[int], kind: str = "node", position: int = POSITION + 2) -> Custodian:
-        receipt = self.signer(name).receipt(name, kind, 2**62, position, shards, BLOCKED_MS + 31_000)
+        receipt = self.signer(name).receipt(
+            name, kind, 2**62, [Clean(shard, position) for shard in shards], BLOCKED_MS + 31_000
+        )
         return Custodian(name, kind, "verified", shards, [receipt], None, [])
 
     def completion(self, **changes: Any) -> Completion:

@@ -47,7 +47,7 @@ def _ungated_cache() -> None:
 
     _replace(ResultCache, "get", get)
     _replace(ResultCache, "drop", lambda *_: None)
-    _replace(ResultCache, "find_stale", lambda *_: [])
+    _replace(ResultCache, "tenants", lambda *_: [])
 
 
 def _skipped_door() -> None:

@@ -110,13 +110,13 @@ def test_a_verification_that_breaks_off_before_the_index_keeps_no_notes():
 
 def test_a_tenant_erased_between_purge_and_verification_is_no_leftover():
     async def script(clients: Clients) -> None:
-        world, sound = clients.world, ReplicaCustodian._verify
+        world, sound = clients.world, ReplicaCustodian.verify
 
-        async def late(custody, call):
+        async def late(custody, *given):
             await asyncio.sleep(2)
-            return await sound(custody, call)
+            return await sound(custody, *given)
 
-        ReplicaCustodian._verify = late
+        ReplicaCustodian.verify = late
         await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
         for target in s.Target(subject="person-gone"), s.Target(everything=True):
             await world.ask("erase", "t", s.Erase([target]))

@@ -121,7 +121,7 @@ def test_a_large_cluster_spaces_out_its_rounds_but_not_those_of_a_quiet_node_or_
 async def test_balancing_waits_for_an_open_erasure_and_moves_once_if_it_stays_open(clients):
     world = clients.world
     await write(clients)
-    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Purge"))
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "DischargeReplica"))
     await clients.erase(clients.history.word("u", TENANT))
     new = await add_node(clients)
 
@@ -150,7 +150,7 @@ async def test_erasures_that_never_stop_hold_balancing_up_only_once(clients):
 
     world = clients.world
     await write(clients)
-    delay(clients, 8, lambda _, __, call: is_a(call, "Verify"))
+    delay(clients, 8, lambda _, __, call: is_a(call, "DischargeReplica"))
     delay(clients, 12, lambda _, __, call: is_a(call, "Fingerprints"))
     erasing, new = world.spawn(keep_one_open()), await add_node(clients)
     await world.until(

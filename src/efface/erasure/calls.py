@@ -4,27 +4,27 @@ from typing import Any, Generic
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Call, Reply
-from efface.shard.calls import ToShard
+from efface.erasure.driver import Discharged
+from efface.proof.custody import Debt
 
 
-class Purge(ToShard[None]):
-    tenants: list[bytes]
+class Discharge(Call[Discharged]):
+    """Succeeds only if nothing of the debt is found after the purge."""
+
+    position: int  # the callee first applies the log this far
+    debt: Debt
 
 
-class Verify(ToShard[dict[bytes, list[int]]]):
-    """Succeeds only if nothing of these targets, by tenant, is found. The reply counts what each had reached."""
-
-    targets: dict[bytes, bytes]
-
-
-class DropReplica(ToShard[None]):
+class DischargeReplica(Discharge):
     pass
 
 
-class VerifyCache(Call[None]):
-    """Succeeds only if the cache holds nothing from before an erasure, or of a tenant that this node does not hold."""
+class DropReplica(Discharge):
+    """Of a node that is no longer a member of the shard."""
 
-    position: int
+
+class DischargeCache(Discharge):
+    pass
 
 
 class ToLedger(Call[Reply], Generic[Reply]):

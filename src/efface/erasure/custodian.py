@@ -5,7 +5,7 @@ A shard that is slow or stuck is signed for later, and holds up no other.
 """
 
 import asyncio
-from typing import Literal, NoReturn
+from typing import NoReturn
 
 from efface.base.digests import unpack
 from efface.base.net.rpc import Address
@@ -13,7 +13,10 @@ from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.erasure import calls
+from efface.erasure.driver import Discharged, sign, summed
 from efface.erasure.ledger import Ledger
+from efface.erasure.ledger_store import Batch
+from efface.proof.custody import Debt
 from efface.proof.receipt import Receipt, Signer
 
 QUIET_S = 0.5
@@ -25,7 +28,6 @@ CACHE_S = 3.0
 ERASURES_A_RECEIPT = 15_000  # their counts must fit in one entry of the log
 RECEIPTS_A_PASS = 20
 
-Owed = dict[int, dict[bytes, bytes]]  # by shard, then by tenant: the targets
 Shares = dict[int, list[bytes]]  # by the position of each receipt, in order: the erasures that it adds
 
 
@@ -39,7 +41,6 @@ class NodeCustodian:
             signer,
         )
         self._busy: set[int] = set()
-        self._marked: dict[str, int] = {}
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
         self._last_s = self._looked_s = -RETRY_S
         mirror.on_command.append(self._on_command)
@@ -64,13 +65,13 @@ class NodeCustodian:
                 await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._mirror.changed.wait(60))
                 if self._due() and not self._state.nodes[self._env.node].stray_key:
                     self._first_s, self._looked_s = None, now_s()
-                    shares, owed = self._owed()
-                    if owed:
-                        self._busy |= owed.keys()
-                        passes.create_task(self._pass(shares, owed))
+                    shares, debts = self._owed()
+                    if debts:
+                        self._busy.update(debt.shard for debt in debts)
+                        passes.create_task(self._pass(shares, debts))
         raise AssertionError("unreachable")
 
-    def _owed(self) -> tuple[Shares, Owed]:
+    def _owed(self) -> tuple[Shares, list[Debt]]:
         ledger, me = self._ledger, self._env.node
         due = []
         for tenant, batches in ledger.tally.open.items():
@@ -81,66 +82,51 @@ class NodeCustodian:
                     and shard not in self._busy
                     and me in self._state.shards[shard].trusted
                 ):
-                    due += [
-                        (batch.position, shard, tenant, batch.digests) for batch in batches if batch.position > signed
-                    ]
-        owed: dict[int, dict[bytes, list[bytes]]] = {}
+                    due += [(shard, batch) for batch in batches if batch.position > signed]
+        owed: dict[int, list[Batch]] = {}
         shares: Shares = {}
         position, share = 0, list[bytes]()
-        for its_position, shard, tenant, digests in sorted(due):
-            if len(share) >= ERASURES_A_RECEIPT and its_position > position:
+        for shard, batch in sorted(due, key=lambda each: (each[1].position, each[0])):
+            if len(share) >= ERASURES_A_RECEIPT and batch.position > position:
                 if len(shares) + 1 == RECEIPTS_A_PASS:
                     break
                 shares[position], share = share, []
-            position = its_position
-            share += unpack(digests)
-            owed.setdefault(shard, {}).setdefault(tenant, []).append(digests)
+            position = batch.position
+            share += unpack(batch.digests)
+            owed.setdefault(shard, []).append(batch)
         shares[position] = share
-        return shares, {shard: {t: b"".join(parts) for t, parts in some.items()} for shard, some in owed.items()}
+        return shares, [ledger.debt(shard, position, batches) for shard, batches in owed.items()]
 
-    async def _pass(self, shares: Shares, owed: Owed) -> None:
-        position = max(shares)
+    async def _pass(self, shares: Shares, debts: list[Debt]) -> None:
         async with asyncio.TaskGroup() as group:
-            cleaning = {group.create_task(attempt(self._clean(shard, position, owed[shard]))): shard for shard in owed}
+            cleaning = {
+                group.create_task(attempt(self._discharge(calls.DischargeReplica, debt))): debt.shard for debt in debts
+            }
             while cleaning:
                 done, _ = await asyncio.wait(cleaning, timeout=STRAGGLER_S)
                 finished = {cleaning.pop(task): task.result() for task in list(cleaning) if task in done}
-                if clean := {shard: removed for shard, removed in finished.items() if removed is not None}:
-                    await attempt(self._sign(shares, clean))
+                if discharged := [each for some in finished.values() for each in some or ()]:
+                    await attempt(self._sign(shares, discharged))
                 self._busy -= finished.keys()
 
-    async def _clean(self, shard: int, position: int, targets: dict[bytes, bytes]) -> dict[bytes, list[int]]:
-        store, known = self._env.store_of(self._env.node, shard), self._state.position
-        await self._mark("purging", position)
-        await self._env.net.call(store, calls.Purge(shard, known, list(targets)), PASS_S)
-        await self._mark("verifying", position)
-        return await self._env.net.call(store, calls.Verify(shard, known, targets), PASS_S)
-
-    async def _mark(self, stage: Literal["purging", "verifying"], position: int) -> None:
-        if position > max(self._marked.get(stage, 0), self._ledger.tally.stages.get(stage, 0)):
-            self._marked[stage] = position
-            await attempt(self._mirror.propose(c.Progress(stage, position)))
-
-    async def _receipt(self, position: int, shards: list[int]) -> Receipt:
-        """A receipt covers the node's caches too."""
-        env, call = self._env, calls.VerifyCache(self._state.position)
+    async def _discharge(self, kind: type[calls.Discharge], debt: Debt) -> list[Discharged]:
+        """A node's receipt covers its replica and its caches. They come last, since the replica can fill them."""
+        env = self._env
+        results = [await env.net.call(env.store_of(env.node, debt.shard), kind(self._state.position, debt), PASS_S)]
+        call = calls.DischargeCache(self._state.position, debt)
         for worker in range(env.settings.workers):
-            await env.net.call(Address(env.node, "serve", worker), call, CACHE_S)
-        incarnation = self._state.nodes[env.node].incarnation
-        return self._signer.receipt(env.node, "node", incarnation, position, shards, env.wall_ms())
+            results.append(await env.net.call(Address(env.node, "serve", worker), call, CACHE_S))
+        return results
 
-    async def _sign(self, shares: Shares, clean: dict[int, dict[bytes, list[int]]]) -> None:
-        """One verification serves for all the receipts: what is clean through a position is so through any before."""
+    def _receipt(self, discharged: list[Discharged], through: int | None = None) -> Receipt:
+        return sign(self._mirror, self._signer, self._env.node, [each.clean for each in discharged], through)
+
+    async def _sign(self, shares: Shares, discharged: list[Discharged]) -> None:
+        """One verification serves for all the receipts."""
+        removed = summed(each.removed for each in discharged)
         for position, share in shares.items():
-            erasures, removed = set(share), dict[bytes, list[int]]()
-            for by_erasure in clean.values():
-                for erasure in filter(erasures.__contains__, by_erasure):
-                    counts = by_erasure[erasure]
-                    removed[erasure] = (
-                        list(map(sum, zip(counts, removed[erasure], strict=True))) if erasure in removed else counts
-                    )
-            receipt = await self._receipt(position, sorted(clean))
-            await self._mirror.propose(c.Receipted(receipt, self._env.boot, removed))
+            counts = {erasure: removed[erasure] for erasure in share if erasure in removed}
+            await self._mirror.propose(c.Receipted(self._receipt(discharged, position), self._env.boot, counts))
 
     async def _release_former_replicas(self) -> None:
         """Deletes replicas that are no longer wanted here, once enough others are whole."""
@@ -149,6 +135,5 @@ class NodeCustodian:
             shard = state.shards[number]
             unneeded = me not in shard.members and me not in shard.wanted and len(shard.trusted) >= state.min_disks
             if me in shard.holders and unneeded and not state.nodes[me].stray_key:
-                position = state.position
-                await self._env.net.call(self._env.store_of(me, number), calls.DropReplica(number, position), PASS_S)
-                await self._mirror.propose(c.Release(number, shard.epoch, await self._receipt(position, [number])))
+                discharged = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
+                await self._mirror.propose(c.Release(number, shard.epoch, self._receipt(discharged)))

@@ -1,24 +1,24 @@
 """A store process as a custodian: it purges and verifies when its steward asks, and audits itself without end."""
 
 import asyncio
-import logging
 from collections import deque
-from typing import NoReturn
+from typing import Literal, NoReturn
 
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.items import Kind
 from efface.base.tasks import Signal, attempt, paced, together
 from efface.cluster.control import commands as c
+from efface.cluster.control.debts import debt_of
 from efface.engine.purge import purge, purge_locked
 from efface.engine.slice import Slice
 from efface.engine.verify import find_leftovers
 from efface.erasure import calls
+from efface.erasure.driver import Discharged, Removed, discharge, report
+from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.shard.replica import Replica
 from efface.shard.routing import flush
 from efface.shard.store import Store
-
-log = logging.getLogger(__name__)
 
 AUDIT_BYTES_PER_S = 4 << 20
 AUDIT_SLICE_S = 60.0
@@ -27,13 +27,13 @@ AUDIT_SLICE_S = 60.0
 class ReplicaCustodian:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
-        self._uncounted: deque[tuple[Slice, bytes, int]] = deque()
+        self._uncounted: deque[tuple[Slice, bytes, Debt]] = deque()
         self._stirred = Signal()
         self._counted: dict[int, dict[bytes, tuple[int, list[int]]]] = {number: {} for number in store.replicas}
         store.mirror.on_command.append(self._on_command)
-        self._env.net.handle(calls.Purge, lambda call: self._env.pace.run_purge(self._purge(call)))
-        self._env.net.handle(calls.Verify, lambda call: self._env.pace.run_purge(self._verify(call)))
-        self._env.net.handle(calls.DropReplica, self._drop)
+        self._stages: dict[str, int] = {}  # how far each is known to have begun
+        self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run_purge(self._discharge(call)))
+        FormerReplicaCustodian(store)
 
     async def run(self) -> None:
         await together(self._count(), self._audit_forever())
@@ -41,10 +41,13 @@ class ReplicaCustodian:
     # Counting what each erasure reached, before rebuilds replace it
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Erase):
+        if isinstance(command, c.Progress):
+            self._stages[command.stage] = max(self._stages.get(command.stage, 0), command.position)
+        elif isinstance(command, c.Erase):
             for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
                 if slice_ := replica.slices.get(command.tenant) or replica.departed.get(command.tenant):
-                    self._uncounted += ((slice_, target, entry.position) for target in unpack(command.digests))
+                    debt = debt_of(self._state, replica.number, entry.position, {command.tenant: command.digests})
+                    self._uncounted += ((slice_, target, debt) for target in unpack(command.digests))
                     self._stirred.notify()
 
     async def _count(self) -> NoReturn:
@@ -56,57 +59,81 @@ class ReplicaCustodian:
 
     def _count_some(self) -> None:
         for _ in range(min(8, len(self._uncounted))):
-            slice_, target, position = self._uncounted.popleft()
-            self._counted[slice_.shard].setdefault(target, (position, _census(slice_, target)))
+            slice_, target, debt = self._uncounted.popleft()
+            self._counted[slice_.shard].setdefault(target, (debt.position, _census(slice_, target, debt)))
 
     # Erasures
 
-    async def _replica(self, call: calls.Purge | calls.Verify) -> Replica:
-        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure."""
+    async def _discharge(self, call: calls.DischargeReplica) -> Discharged:
         await self._store.mirror.reach(call.position)
-        replica = self._store.replicas[call.shard]
+        await self._begin("purging", call.debt.position)
+        return await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
+
+    async def _begin(self, stage: Literal["purging", "verifying"], position: int) -> None:
+        if position > self._stages.get(stage, 0):
+            self._stages[stage] = position
+            await attempt(self._store.mirror.propose(c.Progress(stage, position)))
+
+    def _replica(self, debt: Debt) -> Replica:
+        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure."""
+        replica = self._store.replicas[debt.shard]
         replica.require_open()
         if self._env.node not in replica.shard.trusted:
-            raise Unavailable(f"shard {call.shard} is catching up")
+            raise Unavailable(f"shard {debt.shard} is catching up")
         return replica
 
-    async def _purge(self, call: calls.Purge) -> None:
-        await self._replica(call)
-        await flush(self._store.mirror, call.shard)
-        replica = await self._replica(call)
-        while self._uncounted and self._uncounted[0][2] <= call.position:
+    async def mark(self, debt: Debt) -> int:
+        self._replica(debt)
+        await flush(self._store.mirror, debt.shard)
+        return self._replica(debt).shard.term
+
+    async def purge(self, debt: Debt) -> Removed:
+        replica = self._replica(debt)
+        while self._uncounted and self._uncounted[0][2].position <= debt.position:
             self._count_some()
             await asyncio.sleep(0)
-        for tenant in call.tenants:
+        removed = await self._reached(replica, debt)
+        for tenant in debt.erasures:
             with replica.guard(tenant):
                 if slice_ := replica.slices.get(tenant) or replica.departed.get(tenant):
                     await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
+        return removed
 
-    async def _verify(self, call: calls.Verify) -> dict[bytes, list[int]]:
-        replica = await self._replica(call)
-        term, removed = replica.shard.term, {}
-        counted = self._counted[call.shard]
-        for tenant, targets in call.targets.items():
-            with replica.guard(tenant):
-                await replica.destroy_departed(tenant)  # it may have been erased whole since the purge
-            slice_ = replica.slices.get(tenant)
-            if slice_:
-                await self._examine(replica, slice_, self._state.with_struck(tenant, targets))
-            elif self._env.disk.listdir(f"{replica.folder}/{tenant.hex()}"):
-                self._fail(replica, tenant, {"row": 1})
+    async def _reached(self, replica: Replica, debt: Debt) -> Removed:
+        """What was counted is kept until a later debt shows that it has been signed for."""
+        counted, removed = self._counted[debt.shard], Removed()
+        for tenant, targets in debt.erasures.items():
             async for some in paced(unpack(targets), 256):
+                slice_ = replica.slices.get(tenant)
                 for target in some:
-                    counts = counted[target][1] if target in counted else _census(slice_, target) if slice_ else []
+                    counts = (
+                        counted[target][1] if target in counted else _census(slice_, target, debt) if slice_ else []
+                    )
                     if any(counts):
                         removed[target] = counts
-        await self._replica(call)
-        if replica.shard.term != term:
-            raise Unavailable(f"shard {call.shard} changed while it was verified")
-        for target in [t for t, (position, _) in counted.items() if position <= call.position and t not in removed]:
+        for target in [t for t, (position, _) in counted.items() if position <= debt.position and t not in removed]:
             del counted[target]
         return removed
 
-    async def _examine(self, replica: Replica, slice_: Slice, targets: bytes, bytes_per_s: float | None = None) -> None:
+    async def verify(self, debt: Debt, mark: int) -> Clean | Leftovers:
+        replica = self._replica(debt)
+        for tenant in debt.erasures:
+            with replica.guard(tenant):
+                await replica.destroy_departed(tenant)  # it may have been erased whole since the purge
+            if slice_ := replica.slices.get(tenant):
+                found = await self._examine(replica, slice_, debt.tombstones(tenant))
+            else:
+                found = {"row": len(self._env.disk.listdir(f"{replica.folder}/{tenant.hex()}"))}
+            if any(found.values()):
+                replica.condemn(tenant)
+                return verdict(debt, found)
+        if self._replica(debt).shard.term != mark:
+            raise Unavailable(f"shard {debt.shard} changed while it was verified")
+        return verdict(debt, {})
+
+    async def _examine(
+        self, replica: Replica, slice_: Slice, targets: bytes, bytes_per_s: float | None = None
+    ) -> dict[str, int]:
         with replica.guard(slice_.tenant):
             async with slice_.upkeep:
                 if slice_.segment_store.shredded is None or bytes_per_s:
@@ -119,23 +146,7 @@ class ReplicaCustodian:
             if "row" in found:
                 await slice_.hide_orphans()
                 await purge(slice_)
-        if found:
-            self._fail(replica, slice_.tenant, found)
-
-    def _fail(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> NoReturn:
-        """Loading the slice afresh repairs it: all that it holds passes the door again, and its peers fill any gap."""
-        for kind, count in found.items():
-            self._env.metrics[f'efface_leftovers_found_total{{kind="{kind}"}}'] += count
-        log.error("verification of shard %d failed, and it will be repaired", replica.number, extra={"found": found})
-        replica.condemn(tenant)
-        raise Unavailable(f"verification of shard {replica.number} found leftovers")
-
-    async def _drop(self, call: calls.DropReplica) -> None:
-        await self._store.mirror.reach(call.position)
-        replica = self._store.replicas[call.shard]
-        if self._env.node in replica.shard.members:
-            raise Unavailable(f"this node is a member of shard {call.shard} again")
-        await replica.destroy()
+        return found
 
     # The audit
 
@@ -151,18 +162,46 @@ class ReplicaCustodian:
                     and self._env.node in replica.shard.trusted
                 ):
                     pace = max(AUDIT_BYTES_PER_S, slice_.segment_store.nbytes / AUDIT_SLICE_S)
-                    await attempt(self._env.pace.run(self._examine(replica, slice_, b"", pace)))
+                    if found := await attempt(self._env.pace.run(self._examine(replica, slice_, b"", pace))):
+                        report(self._env, replica.number, Leftovers(found))
+                        replica.condemn(slice_.tenant)
                     self._env.metrics["efface_audited_slices_total"] += 1
             self._env.metrics["efface_audit_passes_total"] += 1
 
 
-def _census(slice_: Slice, target: bytes) -> list[int]:
+class FormerReplicaCustodian:
+    def __init__(self, store: Store) -> None:
+        self._store, self._env = store, store.env
+        self._env.net.handle(calls.DropReplica, self._discharge)
+
+    async def _discharge(self, call: calls.DropReplica) -> Discharged:
+        await self._store.mirror.reach(call.position)
+        return await discharge(self._env, self, call.debt)
+
+    def _replica(self, debt: Debt) -> Replica:
+        replica = self._store.replicas[debt.shard]
+        if self._env.node in replica.shard.members:
+            raise Unavailable(f"this node is a member of shard {debt.shard} again")
+        return replica
+
+    async def mark(self, debt: Debt) -> None:
+        """It needs none: nothing at all may be left."""
+
+    async def purge(self, debt: Debt) -> Removed:
+        await self._replica(debt).destroy()
+        return {}
+
+    async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
+        return verdict(debt, {"row": len(self._env.disk.listdir(self._replica(debt).folder))})
+
+
+def _census(slice_: Slice, target: bytes, debt: Debt) -> list[int]:
     """What an erasure reaches in a slice, in the order of REMOVED."""
     catalog = slice_.catalog
     if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
         phrases = sum(slice_.phrases.counts.values())
         return [catalog.records, catalog.chunks, phrases, len(catalog.waiting), catalog.artifacts, 0, 0]
-    taken = unpack(slice_.context.state.with_struck(slice_.tenant, target))
+    taken = unpack(debt.taken_by(target))
     heads = list({head.key: head for digest in taken for head in catalog.covered_by(digest)}.values())
     records = [head for head in heads if head.kind is Kind.RECORD]
     lost = [slice_.lost_with.get(head.key, (0, 0)) for head in records]

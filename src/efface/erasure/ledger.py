@@ -16,10 +16,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
+from efface.cluster.control.debts import debt_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger_store import STATES, Batch, LedgerStore
 from efface.proof.completion import Custodian
+from efface.proof.custody import Debt
 from efface.proof.receipt import Receipt
 
 
@@ -69,6 +71,13 @@ class Ledger:
     def signed_through(self, custodian: str, shard: int) -> int:
         receipt = self.tally.receipts.get(custodian, {}).get(shard)
         return receipt.position if receipt else 0
+
+    def debt(self, shard: int, position: int, batches: Iterable[Batch]) -> Debt:
+        """`batches` are all of the shard's open ones through the position that the custodian has not signed for."""
+        parts: dict[bytes, list[bytes]] = {}
+        for batch in batches:
+            parts.setdefault(batch.tenant, []).append(batch.digests)
+        return debt_of(self.state, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
 
     def custodians_of(self, tenant: bytes) -> Iterator[tuple[str, int]]:
         """Each custodian that must sign for the tenant's erasures, with the shard that it must sign for."""

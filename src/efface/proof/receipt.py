@@ -1,11 +1,13 @@
 """A custodian's signed word that its shards are clean through a position of the log."""
 
+from collections.abc import Sequence
 from typing import TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
 from msgspec.structs import replace
 
+from efface.proof.custody import Clean
 from efface.proof.documents import Endorsement, Signed, SignedReceipt, canonical, rfc3339, signed_part
 
 S = TypeVar("S", bound=Signed)
@@ -52,10 +54,19 @@ class Signer:
         self._endorsement = Ed25519PrivateKey.from_private_bytes(cluster_signing_key).sign(canonical(vouched))
 
     def receipt(
-        self, custodian: str, kind: str, incarnation: int, position: int, shards: list[int], at_ms: int
+        self,
+        custodian: str,
+        kind: str,
+        incarnation: int,
+        clean: Sequence[Clean],
+        at_ms: int,
+        through: int | None = None,
     ) -> Receipt:
+        """For the shards that were found clean, and no further than all of them were, or than `through`."""
+        position, shards = min(each.position for each in clean), sorted({each.shard for each in clean})
+        position = position if through is None else min(position, through)
         unsigned = Receipt(
-            self.cluster, custodian, kind, incarnation, position, list(shards), at_ms,
+            self.cluster, custodian, kind, incarnation, position, shards, at_ms,
             self._public_key, self._endorsement, b"",
         )  # fmt: skip
         return replace(unsigned, signature=self._key.sign(signed_part(unsigned.document())))

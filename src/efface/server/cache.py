@@ -63,20 +63,6 @@ class ResultCache:
         self._young.pop(key, None)
         self._old.pop(key, None)
 
-    def drop_void(self, opened: Callable[[bytes], int]) -> None:
-        for generation in self._young, self._old:
-            for key, entries in list(generation.items()):
-                now = opened(key)
-                if any(entry.opened != now for entry in entries.values()):
-                    del generation[key]
-
-    def find_stale(self, erased_at: Callable[[bytes], int]) -> list[bytes]:
-        """For verification: the tenant of each entry that is older than a tombstone."""
-        return [
-            key
-            for generation in (self._young, self._old)
-            for key, entries in generation.items()
-            for latest in [erased_at(key)]
-            for entry in entries.values()
-            if entry.erased_at != latest
-        ]
+    def tenants(self) -> list[bytes]:
+        """Those that have entries."""
+        return list(self._young | self._old)

@@ -18,10 +18,10 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
 from efface.engine.index.query import Gathered, Query
 from efface.engine.index.reader import IndexReader, merge
-from efface.erasure.calls import VerifyCache
 from efface.gate.gate import Gate, Verdict
 from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import Entry, ResultCache
+from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
 from efface.server.scatter import Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
@@ -69,7 +69,7 @@ class Searcher:
         front.mirror.on_command.append(self._on_command)
         self._env.net.handle(Gather, self._gather)
         self._env.net.handle(CountSearches, self._count_searches)
-        self._env.net.handle(VerifyCache, self._verify_cache)
+        CacheCustodian(front.mirror, self.cache)
 
     def search(self, tenant: str, request: s.Search) -> bytes | asyncio.Future[bytes]:
         front = self._front
@@ -229,21 +229,9 @@ class Searcher:
             raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
         return share
 
-    # The cache as part of this node's custody
-
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
             self.cache.drop(command.tenant)
-
-    async def _verify_cache(self, call: VerifyCache) -> None:
-        await self._front.mirror.reach(call.position)
-        tenants = self._state.tenants
-        self.cache.drop_void(lambda key: self._gate.opened(tenants[key], tenants[key].shards))
-        if stale := self.cache.find_stale(lambda key: tenants[key].erased_at):
-            self._metrics['efface_leftovers_found_total{kind="cache"}'] += len(stale)
-            for key in stale:
-                self.cache.drop(key)
-            raise Unavailable("verification found entries in a cache")
 
 
 def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> int:

@@ -4,8 +4,8 @@ It follows the nodes. Once a replica has signed for an erasure, that replica kno
 reached, by any subject, and the nodes' batching is the archive's too.
 """
 
+from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -19,7 +19,10 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.erasure.custodian import ERASURES_A_RECEIPT
+from efface.erasure.driver import report, sign
 from efface.erasure.ledger import Ledger
+from efface.erasure.ledger_store import Batch
+from efface.proof.custody import Debt, Leftovers, verdict
 from efface.proof.receipt import Receipt, Signer
 from efface.shard.calls import REMOVED
 from efface.snapshots import calls, logcopy, verify
@@ -28,16 +31,6 @@ from efface.snapshots.dispatch import Dispatcher
 PURGED_S = 20.0
 COPY_LOG_S = 1.0
 RECKON_S = 0.1  # at least, between two looks through all open erasures
-
-
-@dataclass
-class Debt:
-    """What the archive owes for one shard."""
-
-    shard: int
-    position: int = 0
-    count: int = 0
-    tombstones: dict[bytes, list[bytes]] = field(default_factory=dict)  # by tenant
 
 
 class ArchiveCustodian:
@@ -55,31 +48,31 @@ class ArchiveCustodian:
             through = max((ledger.signed_through(n, shard) for n in self._state.shards[shard].trusted), default=0)
             if (signed := ledger.signed_through(CUSTODIAN, shard)) < through:
                 spans[shard] = signed, through
-        debts, self._reckoned_s = dict[int, Debt](), now_s()
+        owed, counts, self._reckoned_s = dict[int, list[Batch]](), Counter[int](), now_s()
         batches = [batch for some in ledger.tally.open.values() for batch in some] if spans else []
         for batch in sorted(batches, key=lambda batch: batch.position):
             for shard in self._state.tenants[batch.tenant].shards:
                 if shard in spans and spans[shard][0] < batch.position <= spans[shard][1]:
-                    debt = debts.setdefault(shard, Debt(shard))
-                    if debt.count < ERASURES_A_RECEIPT or batch.position == debt.position:
-                        debt.position, debt.count = batch.position, debt.count + len(batch.kinds)
-                        debt.tombstones.setdefault(batch.tenant, []).append(batch.digests)
-        return debts
+                    taken = owed.setdefault(shard, [])
+                    if counts[shard] < ERASURES_A_RECEIPT or batch.position == taken[-1].position:
+                        counts[shard] += len(batch.kinds)
+                        taken.append(batch)
+        return {shard: ledger.debt(shard, taken[-1].position, taken) for shard, taken in owed.items()}
 
     async def settle(self, debt: Debt) -> None:
         """The caller holds the shard's turn."""
-        removed: dict[bytes, int] = {}
+        removed, found = dict[bytes, int](), 0
         if debt.shard in self._archive.catalog.manifests or self._archive.site.plain:
-            removed = await self._purge(debt)
+            removed, found = await self._purge(debt)
         counts = {
             erasure: [count if kind == "snapshot_items" else 0 for kind in REMOVED]
             for erasure, count in removed.items()
         }
-        await self._mirror.propose(c.Receipted(self._receipt(debt.position, [debt.shard]), self._env.boot, counts))
+        await self._mirror.propose(c.Receipted(self._receipt([debt], found), self._env.boot, counts))
 
-    async def _purge(self, debt: Debt) -> dict[bytes, int]:
+    async def _purge(self, debt: Debt) -> tuple[dict[bytes, int], int]:
         errands, archive, shard = self._dispatcher, self._archive, debt.shard
-        tombstones = {t: self._state.with_struck(t, b"".join(parts)) for t, parts in debt.tombstones.items()}
+        tombstones = {tenant: debt.tombstones(tenant) for tenant in debt.erasures}
         elsewhere = {
             tenant: await self._erased_elsewhere(debt, tenant, tombstones[tenant])
             for tenant in tombstones
@@ -92,10 +85,8 @@ class ArchiveCustodian:
         if purged.damage:
             raise ArchiveError(purged.damage)
         manifest = await verify.committed(archive.site, archive.secret, shard)
-        if found := await errands.send_to(purged.clerk, shard, witness, manifest, calls.VerifySlices, purged.turn):
-            self._env.metrics['efface_leftovers_found_total{kind="snapshot"}'] += found
-            raise ArchiveError("verification found erased items in the snapshots")
-        return purged.removed
+        found = await errands.send_to(purged.clerk, shard, witness, manifest, calls.VerifySlices, purged.turn)
+        return purged.removed, found
 
     def _witness(self, shard: int, through: int) -> str:
         """One of the replicas that have signed. Taking them in turn spreads the work, and passes a dead one by."""
@@ -109,7 +100,8 @@ class ArchiveCustodian:
         content = self._archive.site.content
         if await content.names(self._archive.catalog.archive):
             raise ArchiveError(f"{content.place} still holds files of deleted snapshots")
-        await self._mirror.propose(c.CloseArchive(self._receipt(position, list(range(len(self._state.shards)))), taken))
+        debts = [Debt(shard, position, whole=True) for shard in range(len(self._state.shards))]
+        await self._mirror.propose(c.CloseArchive(self._receipt(debts, 0), taken))
 
     async def keep_bundle_current(self) -> None:
         """An erasure that has all its receipts completes when the bundle holds them."""
@@ -151,5 +143,11 @@ class ArchiveCustodian:
         # Numbers mean nothing outside their own shard.
         return [replace(head, number=0) for heads in answers for head in heads or () if head.kind is Kind.RECORD]
 
-    def _receipt(self, position: int, shards: list[int]) -> Receipt:
-        return self._signer.receipt(CUSTODIAN, "snapshots", 0, position, shards, self._env.wall_ms())
+    def _receipt(self, debts: list[Debt], found: int) -> Receipt:
+        clean = []
+        for debt in debts:
+            if isinstance(result := verdict(debt, {"snapshot": found}), Leftovers):
+                report(self._env, debt.shard, result)
+                raise ArchiveError("verification found erased items in the snapshots")
+            clean.append(result)
+        return sign(self._mirror, self._signer, CUSTODIAN, clean)

@@ -14,10 +14,11 @@ from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.erasure.ledger import Ledger
+from efface.proof.custody import Debt
 from efface.proof.receipt import Signer
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive, Change
-from efface.snapshots.custody import ArchiveCustodian, Debt
+from efface.snapshots.custody import ArchiveCustodian
 from efface.snapshots.dispatch import Dispatcher
 from efface.snapshots.loading import Loader
 from efface.snapshots.taking import Taking, fail_snapshot

@@ -1,0 +1,80 @@
+"""The one way from a debt to a receipt, for every holder of copies: mark, purge, verify, sign.
+
+`discharge` runs in the process that can reach the copies, and `sign` in the steward. Nothing that the purge says or
+does is handed to the verifier, so a purge that skips any step gets no receipt.
+"""
+
+import logging
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Protocol, TypeVar
+
+from msgspec import Struct
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.snapshots import CUSTODIAN
+from efface.proof.custody import Clean, Debt, Leftovers
+from efface.proof.receipt import Receipt, Signer
+
+log = logging.getLogger(__name__)
+
+Mark = TypeVar("Mark")
+Removed = dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
+
+
+class Custodian(Protocol[Mark]):
+    """A replica, a former replica, a result cache or the snapshots. A step may raise Unavailable, and is repeated."""
+
+    async def mark(self, debt: Debt) -> Mark:
+        """The verifier's own note of what is held before the purge, so that later writes are not taken for remains."""
+
+    async def purge(self, debt: Debt) -> Removed:
+        """The counts are for the certificate, and prove nothing."""
+
+    async def verify(self, debt: Debt, mark: Mark) -> Clean | Leftovers:
+        """Looks for all of the debt in what is stored, and ends with `verdict`."""
+
+
+class Discharged(Struct, array_like=True):
+    clean: Clean
+    removed: Removed
+
+
+async def discharge(
+    env: Environment, custodian: Custodian[Mark], debt: Debt, purged: Callable[[], Awaitable[object]] | None = None
+) -> Discharged:
+    """Raises Unavailable if anything is left. `purged` is awaited between the purge and the verification."""
+    mark = await custodian.mark(debt)
+    removed = await custodian.purge(debt)
+    if purged:
+        await purged()
+    result = await custodian.verify(debt, mark)
+    if isinstance(result, Leftovers):
+        report(env, debt.shard, result)
+        raise Unavailable(f"verification of shard {debt.shard} found leftovers: {', '.join(sorted(result.found))}")
+    return Discharged(result, removed)
+
+
+def report(env: Environment, shard: int, leftovers: Leftovers) -> None:
+    for kind, count in leftovers.found.items():
+        env.metrics[f'efface_leftovers_found_total{{kind="{kind}"}}'] += count
+    log.error("verification of shard %d failed, and it will be repaired", shard, extra={"found": leftovers.found})
+
+
+def sign(
+    mirror: StateFollower, signer: Signer, custodian: str, clean: Sequence[Clean], through: int | None = None
+) -> Receipt:
+    """For this node, or for the snapshots. What is clean through a position is so `through` any before it."""
+    kind, incarnation = (
+        ("snapshots", 0) if custodian == CUSTODIAN else ("node", mirror.state.nodes[custodian].incarnation)
+    )
+    return signer.receipt(custodian, kind, incarnation, clean, mirror.env.wall_ms(), through)
+
+
+def summed(parts: Iterable[Removed]) -> Removed:
+    total: Removed = {}
+    for part in parts:
+        for erasure, counts in part.items():
+            total[erasure] = list(map(sum, zip(counts, total[erasure], strict=True))) if erasure in total else counts
+    return total

@@ -1,0 +1,42 @@
+"""What a holder of copies owes, and what its verification can say. A receipt is made from `Clean` and nothing else."""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from efface.base.digests import unpack
+
+
+class Debt(Struct, frozen=True, array_like=True):
+    """The erasures through a position of the log that one shard's holder has yet to sign for. The ledger makes it."""
+
+    shard: int
+    position: int
+    erasures: dict[bytes, bytes] = {}  # by tenant: concatenated digests
+    struck: dict[bytes, bytes] = {}  # by erasure: the records that it took while they were gaining its subject
+    whole: bool = False  # the holder gives the shard up, so nothing of it may be left
+
+    def taken_by(self, erasure: bytes) -> bytes:
+        return erasure + self.struck.get(erasure, b"")
+
+    def tombstones(self, tenant: bytes) -> bytes:
+        """Every digest by which an item of the tenant must be gone, struck records included."""
+        erasures = self.erasures[tenant]
+        return b"".join(map(self.taken_by, unpack(erasures))) if self.struck else erasures
+
+
+class Clean(Struct, frozen=True, array_like=True):
+    """A verifier looked for all of a debt, and found none of it. Only `verdict` makes one."""
+
+    shard: int
+    position: int
+
+
+class Leftovers(Struct, frozen=True):
+    found: dict[str, int]  # by kind
+
+
+def verdict(debt: Debt, found: Mapping[str, int]) -> Clean | Leftovers:
+    """For a verifier, with its count of each kind of thing that should not be there."""
+    some = {kind: count for kind, count in found.items() if count}
+    return Leftovers(some) if some else Clean(debt.shard, debt.position)

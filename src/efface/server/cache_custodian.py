@@ -1,0 +1,36 @@
+"""A serving process as a custodian: of its result cache, and of the buffers in which its searches wrote their hits.
+
+No step waits, so no search runs between the purge and the verification, and the verifier can ask for nothing at all.
+"""
+
+from efface.cluster.control.follower import StateFollower
+from efface.erasure.calls import DischargeCache
+from efface.erasure.driver import Discharged, Removed, discharge
+from efface.proof.custody import Clean, Debt, Leftovers, verdict
+from efface.server.cache import ResultCache
+
+
+class CacheCustodian:
+    def __init__(self, mirror: StateFollower, cache: ResultCache) -> None:
+        self._mirror, self._cache = mirror, cache
+        mirror.env.net.handle(DischargeCache, self._discharge)
+
+    async def _discharge(self, call: DischargeCache) -> Discharged:
+        await self._mirror.reach(call.position)
+        return await discharge(self._mirror.env, self, call.debt)
+
+    def _owes(self, debt: Debt, tenant: bytes) -> bool:
+        return debt.shard in self._mirror.state.tenants[tenant].shards if debt.whole else tenant in debt.erasures
+
+    async def mark(self, debt: Debt) -> None:
+        """It needs none."""
+
+    async def purge(self, debt: Debt) -> Removed:
+        """The tombstone dropped these tenants' entries, but a write that came after it may have taken more."""
+        for tenant in self._cache.tenants():
+            if self._owes(debt, tenant):
+                self._cache.drop(tenant)
+        return {}
+
+    async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
+        return verdict(debt, {"cache": sum(self._owes(debt, tenant) for tenant in self._cache.tenants())})
