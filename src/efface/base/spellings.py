@@ -1,0 +1,73 @@
+"""When two subject ids name one person, when they may, and when one id names several (journal/spellings.md).
+
+What `fold` returns goes into tombstones, which never expire, so its result for a given id must never change.
+"""
+
+import re
+import unicodedata
+from collections.abc import Iterator
+from typing import Literal
+
+from efface.base.text import caseless, visible
+
+SubjectMatch = Literal["email", "exact"]
+
+SEVERAL = "may name several people; give each person as an id of their own"
+
+_LOCAL = r"""[^\s@<>()\[\]\\,;:"]"""
+_LABEL = r"[^\s!-,./:-@\[-`{-~]+"  # of ASCII, only letters, digits and the hyphen
+_ADDRESS = rf"{_LOCAL}+@(?:{_LABEL}\.)+(?![0-9]){_LABEL}"
+_ANY_ADDRESS = re.compile(_ADDRESS)
+_NAME = r"""(?:"(?:[^"\\]|\\.)*"|[^<>;"\r\n])*"""
+_MAILBOX = re.compile(rf"({_ADDRESS})(?:\s*\([^()]*\))?|{_NAME}<\s*({_ADDRESS})\s*>")
+_LIST_MARK = re.compile(r"[,;\r\n]")
+_ZERO_DECIMALS = re.compile(r"(?<=.)(?:\.0+)+\Z")
+
+
+def fold(subject: str, match: SubjectMatch = "email") -> str:
+    """The spelling under which a tenant knows this subject."""
+    return (match == "email" and address_of(subject)) or subject
+
+
+def address_of(subject: str) -> str | None:
+    """The folded address, if the id is one e-mail address, with or without a display name."""
+    if subject.isascii() and "@" not in subject:
+        return None
+    text = visible(subject).strip()
+    if not (mailbox := _MAILBOX.fullmatch(text)):
+        return None
+    address = lower_case(mailbox[1] or mailbox[2])
+    return address if text.count("@") == 1 or set(_addresses(text)) == {address} else None
+
+
+def names_several(subject: str) -> bool:
+    """Whether the id holds two addresses, or is a list with an address in it. `fold` leaves such an id as it is."""
+    if (subject.isascii() and "@" not in subject) or address_of(subject):
+        return False
+    text = visible(subject).strip()
+    found = set(_addresses(text))
+    return len(found) > 1 or bool(found and _LIST_MARK.search(text))
+
+
+def holds_address(text: str) -> bool:
+    return bool(_ANY_ADDRESS.search(visible(text)))
+
+
+def near_forms(subject: str) -> set[str]:
+    """Two ids are near if they share one of these. A list of people is near each address in it."""
+    if names_several(subject):
+        return set(map(caseless, _addresses(visible(subject))))
+    bare = _ZERO_DECIMALS.sub("", caseless(subject).strip())
+    return {address_of(bare) or bare}
+
+
+def lower_case(address: str) -> str:
+    """Unlike `caseless`, it keeps apart what may be two mailboxes, such as a sharp s and `ss`."""
+    if address.isascii():
+        return address.lower()
+    letters = (letter if len(letter.casefold()) > 1 else letter.casefold() for letter in address.lower())
+    return unicodedata.normalize("NFKC", "".join(letters).replace("i\N{COMBINING DOT ABOVE}", "i"))
+
+
+def _addresses(text: str) -> Iterator[str]:
+    return (lower_case(address.strip("'")) for address in _ANY_ADDRESS.findall(text))

@@ -1,0 +1,30 @@
+"""How users' text is made comparable. Search, suggestions and spellings of ids all start here."""
+
+import re
+import unicodedata
+
+# Unicode's default ignorable code points, and the controls that are not spaces. They are listed, not looked up, since
+# digests depend on them and must not change with Python's version of Unicode.
+_INVISIBLE = re.compile(
+    "[\x00-\x08\x0e-\x1b\x7f-\x84\x86-\x9f\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f"
+    "\u202a-\u202e\u2060-\u206f\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufff8\U0001bca0-\U0001bca3"
+    "\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
+)
+# Marks that a change of case adds or drops: the dot of Turkish and Lithuanian i, and all accents in Greek.
+_CASE_MARKS = re.compile("(?<=[ij])\u0307|(?<=i\u0328)\u0307|(?<=[\u0370-\u03ff])[\u0300-\u036f]+")
+
+
+def visible(text: str) -> str:
+    """In one normal form (NFKC), and without the characters that have no shape."""
+    return unicodedata.normalize("NFKC", _INVISIBLE.sub("", text))
+
+
+def caseless(text: str) -> str:
+    """Equal for texts that differ only in normal form, in invisible characters or in any language's letter case.
+
+    The language is not known. `I` is the capital of `i` in English and of the dotless i in Turkish, so all are one.
+    """
+    if text.isascii() and text.isprintable():
+        return text.lower()
+    folded = unicodedata.normalize("NFD", visible(text).casefold())
+    return unicodedata.normalize("NFC", _CASE_MARKS.sub("", folded.replace("\N{LATIN SMALL LETTER DOTLESS I}", "i")))

@@ -1,0 +1,103 @@
+import sys
+
+import pytest
+
+from efface.base.spellings import address_of, fold, holds_address, names_several, near_forms
+
+RENEE = "ren\u00e9e@example.com"
+
+
+@pytest.mark.parametrize(
+    "spelling",
+    [
+        RENEE,
+        "REN\u00c9E@Example.COM",
+        "rene\u0301e@example.com",
+        "rene\u200d\u0301e@example.com",
+        f" {RENEE}\t\r\n",
+        f"\u00a0{RENEE}\u3000",
+        f"\ufeff\u200b{RENEE}\u200e",
+        "ren\u00ad\u00e9e\uff20\uff45xample.com",
+        f"Ren\u00e9e Roy <{RENEE}>",
+        f"<{RENEE}>",
+        f'"Roy; Ren\u00e9e <x>" < {RENEE} >',
+        f"Roy, Ren\u00e9e <{RENEE}>",
+        f"'{RENEE}' <{RENEE}>",
+        f"Ren\u00e9e @ Home <{RENEE}>",
+        f"{RENEE} (Roy, Ren\u00e9e)",
+    ],
+)
+def test_an_address_has_one_spelling(spelling: str) -> None:
+    assert fold(spelling) == RENEE
+    assert fold(spelling, "exact") == spelling
+    assert not names_several(spelling)
+    assert near_forms(spelling) == {RENEE}
+
+
+@pytest.mark.parametrize(
+    "other", ["U1", " u1", "8052.0", "Ann@localhost", "Pkg@1.2.3", "mailto:Ann@x.org", "Lee, Ann", "@Ann@x.org", "@"]
+)
+def test_other_ids_stay_as_they_are(other: str) -> None:
+    assert fold(other) == other
+    assert not names_several(other)
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("a.b@x.org", "ab@x.org"),
+        ("a+tag@x.org", "a@x.org"),
+        ("wei\u00df@x.de", "weiss@x.de"),
+        (RENEE, "renee@example.com"),
+    ],
+)
+def test_two_mailboxes_stay_apart(one: str, other: str) -> None:
+    assert fold(one) != fold(other)
+
+
+def test_case_is_folded_in_every_script() -> None:
+    assert fold("\u0130nci@x.org") == "inci@x.org"
+    assert fold("\u039d\u0399\u039a\u039f\u03a3@x.gr") == fold("\u03bd\u03b9\u03ba\u03bf\u03c2@x.gr")
+    assert fold("WEI\u1e9e@x.de") == "wei\u00df@x.de"
+
+
+def test_a_folded_address_folds_to_itself() -> None:
+    for code in (*range(0xD800), *range(0xE000, min(sys.maxunicode, 0x20000))):
+        if folded := address_of(f"a{chr(code)}@x.org"):
+            assert fold(folded) == folded, hex(code)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(f"p1@example.com{mark}p2@example.com" for mark in (",", ", ", ";", " ", "|", "/", "\n", " and ", "\uff0c")),
+        "P One <p1@example.com>, P Two <p2@example.com>",
+        "p2@example.com, P One <p1@example.com>",
+        '"p2@example.com" <p1@example.com>',
+        "p1@example.com (p2@example.com)",
+        '["p1@example.com", "p2@example.com"]',
+        "u2; P One <p1@example.com>",
+        "p1@example.com, u2",
+    ],
+)
+def test_a_list_of_people_is_never_folded_to_one_of_them(value: str) -> None:
+    assert names_several(value)
+    assert fold(value) == value
+    assert "p1@example.com" in near_forms(value)
+
+
+@pytest.mark.parametrize(
+    ("one", "other"), [("u1", "U1"), ("8052", "8052.0"), ("u1", "\u200bu1 "), ("wei\u00df@x.de", "WEISS@x.de")]
+)
+def test_near_ids_share_a_form(one: str, other: str) -> None:
+    assert near_forms(one) == near_forms(other)
+
+
+def test_ids_that_differ_otherwise_are_not_near() -> None:
+    forms = [near_forms(name) for name in ("8052", "80520", "8052.5", "a.b@x.org", "ab@x.org", "ab+c@x.org")]
+    assert len(set().union(*forms)) == len(forms)
+
+
+def test_an_address_is_found_in_other_text() -> None:
+    assert holds_address("mail from Ada\uff20example.com, 3 May")
+    assert not holds_address("CASE-7 @ 10.30")
