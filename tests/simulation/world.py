@@ -73,7 +73,7 @@ class World:
             control=[member.name for member in members[: 5 if shape.nodes > 2 else 1]],
             shards=shape.shards,
             settings=Settings(**given, snapshot_interval_s=0),
-            folder=Path("node"),
+            folder=Path(),
             data=Path("data"),
             cluster_secret=secret(32),
             audit_key=secret(32),

@@ -1,12 +1,13 @@
 """All that the rules of one process may touch. Production and the simulation each make their own."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 
 import apsw
 
+from efface.base.config import shared
 from efface.base.config.settings import NodeConfig, Settings
 from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
@@ -30,18 +31,22 @@ class Environment:
     open_database: Callable[[str], apsw.Connection]
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
+    fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
+
     notices: Notices = field(init=False)
 
     def __post_init__(self) -> None:
+        self.settings = self.config.settings
         self.notices = Notices(self.net)
 
     @cached_property
     def node(self) -> str:
         return self.me.node
 
-    @cached_property
-    def settings(self) -> Settings:
-        return self.config.settings
+    def adopt(self, values: Mapping[str, shared.Value]) -> None:
+        """Puts the cluster's settings in force."""
+        self.settings, self.fits = shared.in_force(self.config, values), not shared.conflicts(self.config, values)
 
     @cached_property
     def digests(self) -> Digests:

@@ -22,8 +22,9 @@ from pathlib import Path
 from typing import Any
 
 from efface.base import prctl
-from efface.base.config import pki
+from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
+from efface.base.disk import RealDisk
 from efface.base.net.rpc import Address
 from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, warden
@@ -49,6 +50,7 @@ def run_node(config: NodeConfig, run: Run, *, trust_disk: bool = False, parent: 
     _prepare_process()
     pki.public_context(config.folder)
     _claim(config)
+    ownership.check(RealDisk(config.data), config)
     logs.configure(config.me.name, "node")
     logger.info("starting on %s with its data in %s", config.me.url(config.settings.tls), config.data)
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *STOP_SIGNALS})
@@ -138,6 +140,7 @@ class _Supervisor:
 
     def _boot(self, disk_is_current: bool) -> None:
         """Runs the children on new shared memory until one that writes to it, or the warden, has died."""
+        ownership.check(RealDisk(self._config.data), self._config)  # the last boot may have learnt the fixed settings
         settings, boot = self._config.settings, secrets.randbits(62)
         arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb)
         board = os.memfd_create("efface-board")

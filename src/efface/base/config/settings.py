@@ -27,8 +27,8 @@ MAX_STORES = 16
 MAX_SHARDS = 1024
 
 _CENTURY_S = 100 * 365 * 86400.0
-_PLACE_KEYS = ("snapshot_dir", "bundle_path")  # a folder, or s3://BUCKET/PREFIX
-_PATH_KEYS = (*_PLACE_KEYS, "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
+PLACE_KEYS = ("snapshot_dir", "bundle_path")  # a folder, or s3://BUCKET/PREFIX
+_PATH_KEYS = (*PLACE_KEYS, "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
 _BUCKET_URL = r"s3://[a-z0-9][a-z0-9.-]{1,62}(/[A-Za-z0-9_-][A-Za-z0-9_.-]*)*/?"
 _LABEL = r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}\Z"
 
@@ -49,6 +49,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
     builtin_workers: bool = True
+    refresh_after_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 600.0
     nightly_at: str = "02:00"  # UTC; empty: only on request
     workers: Annotated[int, Meta(ge=1, le=64)] = 1
     stores: Annotated[int, Meta(ge=1, le=MAX_STORES)] = 1  # the same on every node, and fixed at init
@@ -70,7 +71,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("etcd_endpoints are URLs such as https://HOST:2379")
         if (self.etcd_cert is None) != (self.etcd_key is None):
             raise ValueError("etcd_cert and etcd_key go together")
-        for key in _PLACE_KEYS:
+        for key in PLACE_KEYS:
             if "://" in (place := getattr(self, key)) and not re.fullmatch(_BUCKET_URL, place):
                 raise ValueError(f"{key} is a folder or s3://BUCKET/PREFIX")
         if Path(os.path.normpath(self.bundle_path)).is_relative_to(os.path.normpath(self.snapshot_dir)):
@@ -115,6 +116,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     cluster_signing_key: bytes  # Ed25519 seed
     node_signing_key: bytes  # Ed25519 seed
     recovery_public_key: bytes  # X25519
+    written_places: dict[str, str] = {}  # as in the file, where a relative one moves with the cluster's folder
 
     def __repr__(self) -> str:
         return f"NodeConfig({self.me.name} of {self.cluster_id})"
@@ -141,8 +143,10 @@ def load(folder: Path, data: Path | None = None) -> NodeConfig:
     if fields.get("checksum", _checksum(config)) != _checksum(config):
         raise ConfigError(f"{folder / SECRETS_FILE} is damaged: put back a copy, or replace this node")
     absolute = {key: os.path.abspath(folder / path) for key, path in config.settings.paths().items()}
-    paths = {key: path if key in _PLACE_KEYS else Path(path) for key, path in absolute.items()}
-    return msgspec.structs.replace(config, settings=msgspec.structs.replace(config.settings, **paths))
+    paths = {key: path if key in PLACE_KEYS else Path(path) for key, path in absolute.items()}
+    written = {key: getattr(config.settings, key) for key in PLACE_KEYS}
+    settings = msgspec.structs.replace(config.settings, **paths)
+    return msgspec.structs.replace(config, settings=settings, written_places=written)
 
 
 def save(config: NodeConfig) -> None:
@@ -167,7 +171,7 @@ def parse_settings(given: Mapping[str, Any]) -> Settings:
     for key in given.keys() & set(_PATH_KEYS):
         if not given[key]:
             raise ConfigError(f"{key} needs a path")
-        if key not in _PLACE_KEYS or "://" not in str(given[key]):
+        if key not in PLACE_KEYS or "://" not in str(given[key]):
             values[key] = os.path.abspath(os.path.expanduser(given[key]))
     if isinstance(urls := values.get("etcd_endpoints"), str):
         values["etcd_endpoints"] = [url.strip() for url in urls.split(",")]

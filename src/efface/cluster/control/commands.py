@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from efface.base.config.settings import Member
+from efface.base.config.shared import Value
 from efface.cluster.control.model import Move
 from efface.proof.receipt import Receipt
 
@@ -230,6 +231,24 @@ class Swept(Base):
     position: int
 
 
+# Settings
+
+
+class SeedSettings(Base):
+    """What a node's file says. It counts only for settings that the log lacks."""
+
+    node: str
+    values: dict[str, Value]
+
+
+class ChangeSettings(Base):
+    """It does nothing unless the settings last changed at this position."""
+
+    changed_at: int
+    values: dict[str, Value]
+    by: str
+
+
 # Tokens
 
 
@@ -360,6 +379,8 @@ Command = (
     | SettleControl
     | Deal
     | Swept
+    | SeedSettings
+    | ChangeSettings
     | AddToken
     | RemoveToken
     | SnapshotCommand

@@ -21,6 +21,15 @@ def learn_members(env: Environment, state: ClusterState) -> None:
         env.net.learn(name, node.member.host, node.member.port)
 
 
+def apply(env: Environment, state: ClusterState, command: c.Command) -> None:
+    """Applies a command to the state, and to what the process keeps in step with it."""
+    state.apply(command)
+    if isinstance(command, c.Found | c.Restored | c.AddNode):
+        learn_members(env, state)
+    if state.settings.changed_at == state.position:
+        env.adopt(state.settings.values)
+
+
 class StateFollower:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self.env, self.state = env, state
@@ -31,6 +40,7 @@ class StateFollower:
         self._log = Address(env.node, "log")
         self._chased = 0
         learn_members(env, state)
+        env.adopt(state.settings.values)
 
     @classmethod
     async def open(cls, env: Environment) -> "StateFollower":
@@ -41,7 +51,7 @@ class StateFollower:
     def booted(self) -> bool:
         """Whether the state knows of this start of the node. Before that it may be of any age."""
         node = self.state.nodes.get(self.env.node)
-        return node is not None and node.boot == self.env.boot
+        return node is not None and node.boot == self.env.boot and self.env.fits
 
     async def run(self) -> None:
         state = self.state
@@ -51,9 +61,7 @@ class StateFollower:
                 entry = c.decode(raw)
                 state.position = entry.position
                 for command in entry.commands:
-                    state.apply(command)
-                    if isinstance(command, c.Found | c.Restored | c.AddNode):
-                        learn_members(self.env, state)
+                    apply(self.env, state, command)
                     for on_command in self.on_command:
                         on_command(entry, command)
                 for on_entry in self.on_entry:

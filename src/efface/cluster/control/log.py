@@ -11,13 +11,14 @@ from collections import deque
 from collections.abc import Iterable
 from functools import partial
 
+from efface.base.config import ownership, shared
 from efface.base.environment import Environment, Reboot
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
 from efface.cluster.control import calls, local_log
 from efface.cluster.control import commands as c
-from efface.cluster.control.follower import learn_members
+from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
@@ -61,6 +62,7 @@ class Log:
         self._trimmed = self._unsynced_bytes = 0
         self._purged_s, self._checkpointed_s = -PURGE_S, now_s()
         learn_members(env, self.state)
+        env.adopt(self.state.settings.values)
 
     async def run(self) -> None:
         net = self._env.net
@@ -85,10 +87,8 @@ class Log:
     def _apply(self, entry: c.Entry) -> None:
         self.state.position = entry.position
         for command in entry.commands:
-            self.state.apply(command)
-            if isinstance(command, c.Found | c.Restored | c.AddNode):
-                learn_members(self._env, self.state)
-            elif isinstance(command, c.Restarted) and command.old_disk:  # as a node says after it has left a fork
+            apply(self._env, self.state, command)
+            if isinstance(command, c.Restarted) and command.old_disk:  # as a node says after it has left a fork
                 self._may_have_forked = True
 
     def _take(self, entries: Iterable[bytes]) -> bool:
@@ -267,10 +267,15 @@ class Log:
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)
             commands: list[c.Command] = [found, restarted] if controls and not self.state.shards else [restarted]
+            if self.state.settings.wants_seed(env.node, offered := shared.in_file(config)):
+                commands.insert(-1, c.SeedSettings(env.node, offered))
             return await self.propose(commands, here=controls)
 
         position = await insist(announce)
         await insist(partial(self._reach, position))
+        ownership.record(env.disk, config, self.state.settings.values)
+        if not env.fits:
+            raise Reboot("this node's file differs from the cluster on a fixed setting")
         env.board.learn_head(self._marks.at(position))
         if rescued:
             env.disk.shred_file(RESCUED)

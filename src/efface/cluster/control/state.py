@@ -17,6 +17,7 @@ from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.links import Links
 from efface.cluster.control.model import Node, Shard, Tenant, Token, without
 from efface.cluster.control.placement import REPLICAS, first_placement
+from efface.cluster.control.settings import SharedSettings
 from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
 
 FOUNDING_TOKEN = "admin"
@@ -35,6 +36,7 @@ class ClusterState(Keyring, Struct):
     removed_tokens: list[str] = []
     snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
     links: dict[bytes, Links] = {}  # by tenant
+    settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -97,6 +99,11 @@ class ClusterState(Keyring, Struct):
                 self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
             case c.RemoveToken():
                 self._remove_token(command.id)
+            case c.SeedSettings():
+                have_run = (name for name, node in self.nodes.items() if node.boot and not node.leaving)
+                self.settings.seed(command, self.position, have_run)
+            case c.ChangeSettings() if command.changed_at == self.settings.changed_at:
+                self.settings.change(command.values, self.position)
             case c.Spread():
                 self._spread(command)
             case c.BeginMove() | c.FlipMove() | c.EndMove():
@@ -142,6 +149,7 @@ class ClusterState(Keyring, Struct):
             for old, nodes in zip(self.shards, first_placement(command.members, len(self.shards)), strict=True)
         ]
         self.snapshots.restore(command, self.position)
+        self.settings.restore(self.position)
         # Each slice is loaded into the shard that it was saved from, so the ranges go back to where they were then.
         restored = self.snapshots.by_id.get(command.snapshot)
         earlier = dict(restored.ranges) if restored else {}

@@ -1,0 +1,54 @@
+"""Whose a data folder is, and the fixed settings of its cluster. A node that does not fit them is refused at once.
+
+Under another name it would take over that node's votes and replicas, and under other fixed settings it could not read
+its files or reach its peers, which alone could tell it so.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec import Struct
+
+from efface.base.config import shared
+from efface.base.config.settings import NODE_FILE, ConfigError, NodeConfig
+from efface.base.disk import Disk
+
+FILE = "owner.json"
+FORMAT = 1
+
+
+class _Owner(Struct):
+    format: int
+    cluster_id: str
+    node: str
+    fixed: dict[str, shared.Value]  # empty until the log has told them
+
+
+def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value]) -> None:
+    fixed = {name: settings[name] for name in shared.FIXED if name in settings}
+    raw = msgspec.json.encode(_Owner(FORMAT, config.cluster_id, config.me.name, fixed))
+    if disk.read_file(FILE) != raw:
+        disk.write_file(FILE, raw)
+
+
+def check(disk: Disk, config: NodeConfig) -> None:
+    """Takes a folder that has no owner yet."""
+    if (raw := disk.read_file(FILE)) is None:
+        record(disk, config, {})
+        return
+    try:
+        owner = msgspec.json.decode(raw, type=_Owner)
+    except msgspec.DecodeError as error:
+        raise ConfigError(f"{config.data / FILE} is damaged: delete it if this is {config.me.name}'s data") from error
+    if owner.format != FORMAT:
+        raise ConfigError(f"{config.data / FILE} has format {owner.format}, and this release reads format {FORMAT}")
+    if (owner.cluster_id, owner.node) != (config.cluster_id, config.me.name):
+        whose = owner.node if owner.cluster_id == config.cluster_id else f"{owner.node} of another cluster"
+        raise ConfigError(
+            f"{config.data} holds the data of {whose}: start {config.me.name} on its own, or on an empty one"
+        )
+    for name in shared.conflicts(config, owner.fixed):
+        value = msgspec.json.encode(owner.fixed[name]).decode()
+        raise ConfigError(
+            f"{name} is fixed for this cluster: put `{name} = {value}` back in {config.folder / NODE_FILE}"
+        )
