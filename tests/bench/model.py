@@ -38,7 +38,7 @@ class Model:
         erased_at = min(self.erased_at.get((tenant, name), np.inf) for name in (record.subjects[0], ""))
         return time.monotonic() < erased_at + lag_s
 
-    def write_records(self, tenant, request):
+    def write_records(self, grant, tenant, request):
         results = []
         for record in request.records:
             stored = self.alive(tenant, record)

@@ -32,6 +32,7 @@ PHRASES = 1000
 PARENTS = 10_000
 SOURCES = 1_000_000  # the records that one artifact descends from
 SHARDS = 4096
+SEEN_BYTES = 128 * KIB
 
 # Reads
 HITS = 1000  # k and candidates

@@ -26,6 +26,14 @@ Cursor = Annotated[str, Meta(max_length=limits.CURSOR_BYTES, description="The `n
 PageSize = Annotated[int, Meta(ge=1, le=limits.PAGE)]
 HitCount = Annotated[int, Meta(ge=1, le=limits.HITS)]
 Version = Annotated[int, Meta(ge=0, le=limits.VERSION)]
+Seen = Annotated[
+    str,
+    Meta(
+        max_length=limits.SEEN_BYTES,
+        description='The `seen` of the last reply to a write to this tenant, or "". An item that has changed since '
+        "gets `unavailable`; send it again with the new one.",
+    ),
+]
 Time = Annotated[str, Meta(extra_json_schema={"format": "date-time"})]
 Vector = (
     Annotated[list[float], Meta(min_length=1, max_length=limits.DIMENSIONS)]
@@ -122,12 +130,15 @@ class Chunk(Request):
 
 
 class Record(Request):
+    """`merge`: what is stored under this id belongs to these subjects, so it is erased if one of them is."""
+
     id: Id
     subjects: Annotated[list[Id], Meta(min_length=1, max_length=limits.SUBJECTS)]
     chunks: Annotated[list[Chunk], Meta(max_length=limits.CHUNKS)] = []
     suggest: Annotated[list[Annotated[str, Meta(min_length=1)]], Meta(max_length=limits.PHRASES)] = []
     meta: dict[str, Any] = {}
     if_version: Version | None = None
+    merge: bool = False
 
     def __post_init__(self) -> None:
         check_size("`id`", self.id, limits.ID_BYTES)
@@ -141,21 +152,34 @@ class Record(Request):
 
 class WriteRecords(Request):
     records: Annotated[list[Record], Meta(max_length=limits.BATCH)]
+    seen: Seen | None = None
 
 
 WriteStatus = Literal[
-    "stored", "erased", "conflict", "too_many_subjects", "unknown_parent", "stale_parent", "cycle", "unavailable"
+    "stored",
+    "erased",
+    "has_erased_subject",
+    "conflict",
+    "too_many_subjects",
+    "unknown_parent",
+    "stale_parent",
+    "cycle",
+    "unavailable",
 ]
 
 
 class WriteResult(Reply):
+    """`erasure`: the id of the record's own erasure, after a write with `merge`."""
+
     id: str
     status: WriteStatus
     version: int | None = None
+    erasure: str | None = None
 
 
 class WriteResults(Reply):
     results: list[WriteResult]
+    seen: str = ""
 
 
 class ChunkText(Reply):
@@ -168,6 +192,7 @@ class StoredRecord(Reply):
     subjects: list[str]
     chunks: list[ChunkText]
     meta: dict[str, Any]
+    suggest: list[str] = []
 
 
 # Artifacts and jobs
@@ -206,12 +231,15 @@ class Artifact(Request):
             raise ValueError('the kind "chunk" is kept for the chunks of records')
         if self.recipe == "embed":
             raise ValueError('the recipe "embed" is kept for the chunks of records')
+        if self.recipe and "\0" in self.recipe:
+            raise ValueError("a recipe's name may not hold a NUL")
         if self.recipe is None and self.text is None and self.vector is None:
             raise ValueError("an artifact needs `text`, a `vector` or a `recipe`")
 
 
 class WriteArtifacts(Request):
     artifacts: Annotated[list[Artifact], Meta(max_length=limits.BATCH)]
+    seen: Seen | None = None
 
 
 class StoredArtifact(Reply):

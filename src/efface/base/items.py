@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 EMBED = "embed"
+SET_ASIDE = "\0"  # before the recipe of a job that has failed too often, and is no longer offered
 
 
 class Kind(IntEnum):
@@ -40,7 +41,7 @@ class Body(Struct, array_like=True, frozen=True, gc=False):
     id: str
     label: str  # the `kind` of its search hits: "chunk" for a record
     chunks: list[Chunk]
-    detail: bytes  # an encoded RecordDetail or ArtifactDetail
+    detail: bytes  # an encoded RecordDetail, ArtifactDetail or SourceDetail
 
 
 class Item(Struct, array_like=True, frozen=True, gc=False):
@@ -48,19 +49,32 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
     body: Body | None
 
 
-class RecordDetail(Struct, array_like=True, frozen=True, gc=False):
+class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     subjects: list[str]
     suggest: list[str]
     meta: bytes  # a JSON object with sorted keys
-    unembedded: tuple[int, ...] = ()  # the chunks that came with no vector
+    unused: tuple[int, ...] = ()  # keeps a place that earlier releases filled
+    rewritten: int = 0  # the last version that changed or dropped a chunk's text
+    unreported: bool = False  # the artifacts that descend from it have yet to be queued for that
+    outdated: tuple[int, ...] = ()  # the chunks whose vector serves only until a job has made another
+    set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
 
 
-class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False):
+class SourceDetail(Struct, array_like=True, frozen=True, gc=False):
+    """Left out while it has nothing to say."""
+
+    rewritten: int
+
+
+class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     recipe: str
     records: bytes | None  # encoded numbers of the parent records; None when they are exactly the head's sources
     artifacts: list[tuple[bytes, int]]  # the key and version of each parent artifact
+    read: int = 0  # the sum of the parent records' versions. They only rise, so it differs once any has changed
+    order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts
 
 
 encode_detail = msgspec.msgpack.Encoder().encode
 record_detail = msgspec.msgpack.Decoder(RecordDetail).decode
+source_detail = msgspec.msgpack.Decoder(SourceDetail).decode
 artifact_detail = msgspec.msgpack.Decoder(ArtifactDetail).decode

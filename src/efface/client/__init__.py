@@ -6,6 +6,7 @@ from efface.client.blocking import Client, Erasing
 from efface.client.calls import AsyncClient
 from efface.client.encoding import pack_vector
 from efface.client.erasing import AsyncErasing
+from efface.client.merging import HasErasedSubject
 
 __all__ = [
     "Artifact",
@@ -14,6 +15,7 @@ __all__ = [
     "Chunk",
     "Client",
     "Erasing",
+    "HasErasedSubject",
     "Parent",
     "Record",
     "Refused",

@@ -10,6 +10,7 @@ from efface.base.errors import Refused
 from efface.client.access import StrPath, find_nodes
 from efface.client.encoding import batches, encode, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing
+from efface.client.merging import HasErasedSubject
 from efface.client.session import READ_PATIENCE_S, Session
 from efface.client.transport import AsyncioTransport, Transport
 
@@ -66,9 +67,15 @@ class AsyncClient:
     async def put_records(
         self, tenant: str, records: Iterable[Record | Mapping[str, Any]]
     ) -> list[schemas.WriteResult]:
-        """Writes any number of records, in batches. No result is `unavailable`: those are sent again."""
+        """Writes any number of records, in batches. No result is `unavailable`: those are sent again.
+
+        Raises HasErasedSubject, once all the others are written, if a living record would have gained an erased person.
+        """
         path = tenant_path(tenant, "/records")
-        return await self._session.write(path, b"records", records, schemas.WriteResult, tenant)
+        results = await self._session.write(path, b"records", records, schemas.WriteResult, tenant)
+        if any(result.status == "has_erased_subject" for result in results):
+            raise HasErasedSubject(results)
+        return results
 
     async def get_record(self, tenant: str, record: str) -> schemas.StoredRecord | None:
         """None if the record is unknown or erased."""

@@ -27,8 +27,8 @@ from efface.client.transport import Response, Transport
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0
 WRITE_PATIENCE_S = 15.0
-# How long it waits for a node that answers no probe either, if a late copy of the call can do no harm. A late copy of a
-# write could undo a later one, so a write waits out its patience.
+# How long it waits for a node that answers no probe either, if a late copy of the call can do no harm. Two copies of a
+# write would do its work twice, so a write waits out its patience.
 SILENCE_S = 0.4
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
@@ -51,6 +51,7 @@ class Session:
         self._lookout = Lookout(nodes, transport)
         self._router = Router(nodes, self._lookout)
         self._retry_s = retry_s
+        self._seen: dict[str, str] = {}  # by tenant
 
     async def call(
         self,
@@ -117,21 +118,29 @@ class Session:
     async def write(
         self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None
     ) -> list[Result]:
-        """Posts items in batches, and again those that come back `unavailable`. One result for each item, in order."""
+        """Posts items in batches, and again those that come back `unavailable`. One result for each item, in order.
+
+        A tenant's items go with `seen`, so that no try can land over a write that starts after this call has ended.
+        """
         results: list[Result] = []
         for batch in batches(items, limits.BATCH):
             deadline = time.monotonic() + self._retry_s
             settled: dict[int, Result] = {}
             waiting = list(range(len(batch)))
-            rounds = 0
+            rounds, is_fresh = 0, False
             while waiting:
                 if rounds and time.monotonic() >= deadline:
                     raise Unavailable(f"{len(waiting)} of a batch of {len(batch)} are still unavailable")
-                if rounds:
-                    await self._pause(rounds)
+                # An item that was fenced goes again at once, while its `seen` is fresh. A crowd needs pauses too.
+                if rounds and not (is_fresh and rounds % 2):
+                    await self._pause((rounds + 1) // 2)
                 rounds += 1
-                body = b'{"%b":[%b]}' % (field, b",".join([batch[index] for index in waiting]))
+                seen = None if tenant is None else self._seen.get(tenant, "")
+                more = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
+                body = b'{"%b":[%b]%b}' % (field, b",".join([batch[index] for index in waiting]), more)
                 reply = await self.call(b"POST", path, _results_of(result), body, tenant=tenant, outlasts_crowds=True)
+                if tenant is not None:
+                    self._seen[tenant], is_fresh = reply.seen, reply.seen != seen
                 settled.update(zip(waiting, reply.results, strict=True))
                 waiting = [index for index in waiting if settled[index].status == "unavailable"]
                 if len(waiting) < len(reply.results):
@@ -176,7 +185,7 @@ def _wait_on() -> bool:
 
 @functools.cache
 def _results_of(result: type) -> Any:
-    return msgspec.defstruct("Results", [("results", list[result])])  # type: ignore[valid-type]
+    return msgspec.defstruct("Results", [("results", list[result]), ("seen", str, "")])  # type: ignore[valid-type]
 
 
 def _failure(response: Response) -> Refused | Unavailable:

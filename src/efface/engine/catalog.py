@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from efface.base.items import Head, Item, Kind, artifact_detail
+from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail
 from efface.cluster.control.model import Move
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
@@ -66,6 +66,8 @@ class Catalog:
         self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
         self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
         self.waiting: dict[bytes, str] = {}  # the recipe of each item's job
+        self.set_aside: dict[bytes, str] = {}  # the same, of jobs that are no longer offered
+        self.unreported: dict[bytes, None] = {}  # records whose descendants have yet to follow a change of text
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
         self.parent_links = self.encoded_sources_bytes = 0
@@ -93,7 +95,8 @@ class Catalog:
     def readable(self, key: bytes) -> Head | None:
         """The head, if the item has content that may be shown."""
         head = self.heads.get(key)
-        return None if head is None or self.is_dead(head) or (head.job and head.kind is Kind.ARTIFACT) else head
+        is_unbuilt = head and head.kind is Kind.ARTIFACT and not head.chunks
+        return None if head is None or self.is_dead(head) or is_unbuilt else head
 
     def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
         """Their versions, and the numbers of records and sources. Zeros for a key that is unknown or dead."""
@@ -171,10 +174,16 @@ class Catalog:
                     self.last_number = number
         if self.hidden:
             self.hidden.pop(key, None)
-        if self.waiting:
-            self.waiting.pop(key, None)
+        if self.waiting or self.set_aside or self.unreported:
+            self._forget_work(key)
         if head.job:
-            self.waiting[key] = head.job
+            jobs = self.set_aside if head.job.startswith(SET_ASIDE) else self.waiting
+            jobs[key] = head.job.removeprefix(SET_ASIDE)
+
+    def _forget_work(self, key: bytes) -> None:
+        self.waiting.pop(key, None)
+        self.set_aside.pop(key, None)
+        self.unreported.pop(key, None)
 
     def _enter_artifact(self, item: Item) -> bytes:
         head, size = item.head, len(item.head.sources)
@@ -226,7 +235,7 @@ class Catalog:
             self._leave_artifact(key)
         self.heads.remove(key)
         self.hidden.pop(key, None)
-        self.waiting.pop(key, None)
+        self._forget_work(key)
 
     def hide(self, keys: list[bytes]) -> Numbers:
         """Returns the numbers of the records and sources among them.
@@ -235,8 +244,8 @@ class Catalog:
         """
         numbers = np.frombuffer(self.heads.hide(b"".join(keys)), np.uint64)
         self.hidden |= dict.fromkeys(keys)
-        for key in filter(self.waiting.__contains__, keys):
-            if key not in self.artifact_keys:
-                del self.waiting[key]
+        for work in self.waiting, self.set_aside, self.unreported:
+            for key in filter(work.__contains__, keys if work else ()):
+                self._forget_work(key)
         self.waiting |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}
         return numbers.compress(numbers)

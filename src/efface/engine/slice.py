@@ -125,8 +125,12 @@ class Slice:
             if body and key not in refused:
                 if body.chunks:
                     searchable[key] = entry
-                if head.kind is Kind.RECORD and (phrases := record_detail(body.detail).suggest):
-                    self.phrases.add(key, phrases)
+                if head.kind is Kind.RECORD:
+                    detail = record_detail(body.detail)
+                    if detail.suggest:
+                        self.phrases.add(key, detail.suggest)
+                    if detail.unreported:
+                        catalog.unreported[key] = None
             if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
                 self.on_job(self, key)
             if head.kind is Kind.ARTIFACT and not body:

@@ -46,7 +46,8 @@ class Probe:
     async def replace(self, living: list[str]) -> None:
         service = self._service
         name = f"{WORD}{service.state.position}"
-        await service.write_records(TENANT, s.WriteRecords([s.Record(name, [name], [s.Chunk(WORD, VECTOR)], [name])]))
+        canary = s.Record(name, [name], [s.Chunk(WORD, VECTOR)], [name])
+        await service.write_records(s.Grant(c.BY_PROBE, "write", TENANT), TENANT, s.WriteRecords([canary]))
         if living:
             digests = b"".join(service.digests.of(self._tenant, "subject", name) for name in living)
             sealed_name = service.sealer.seal_name(TENANT)

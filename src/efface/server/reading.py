@@ -19,7 +19,7 @@ from efface.cluster.control.model import Tenant
 from efface.server.front import Front, bad_cursor, not_found
 from efface.shard import calls
 from efface.shard.routing import across_moves
-from efface.shard.writes.records import body_of
+from efface.shard.writes.updates import body_of
 
 T = TypeVar("T")
 
@@ -40,7 +40,8 @@ class Reading(Front):
             raise not_found("record")
         body = body_of(item)
         detail, chunks = record_detail(body.detail), [s.ChunkText(chunk.text) for chunk in body.chunks]
-        return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, msgspec.json.decode(detail.meta))
+        meta = msgspec.json.decode(detail.meta)
+        return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest)
 
     async def get_artifact(self, tenant: str, artifact: str) -> s.StoredArtifact:
         key = self.tenant_key(tenant)

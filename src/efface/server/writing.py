@@ -1,6 +1,7 @@
 """Tenants, records and artifacts on their way in: ids become digests, vectors are checked, and shards are chosen."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import msgspec
 
@@ -8,9 +9,13 @@ from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
+from efface.base.net.rpc import Call
 from efface.base.tasks import attempt, attempt_all, now_s, paced
 from efface.cluster.control import commands as c
-from efface.server.front import Front, group, not_found
+from efface.cluster.control.follower import StateFollower
+from efface.server.erasing import Erasing
+from efface.server.fence import Seqnos, decode_seen, encode_seen
+from efface.server.front import group, not_found
 from efface.server.vectors import units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
@@ -21,7 +26,11 @@ DRAFTS_A_STEP = 128
 _encode_meta = msgspec.json.Encoder(order="sorted").encode
 
 
-class Writing(Front):
+class Writing(Erasing):
+    def __init__(self, mirror: StateFollower) -> None:
+        super().__init__(mirror)
+        self._seen: dict[bytes, Seqnos] = {}  # by tenant, for clients that send none
+
     async def put_tenant(self, grant: s.Grant, tenant: str, request: s.TenantSettings) -> s.TenantInfo:
         key = self.tenant_key(tenant)
         if (request.shards or 1) > len(self.state.shards):
@@ -63,77 +72,121 @@ class Writing(Front):
         await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
         return key, iter(checked)
 
-    async def write_records(self, tenant: str, request: s.WriteRecords) -> s.WriteResults:
+    async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         records = request.records
+        seen = self._seen_by(tenant, request.seen)
         if not records:
-            return s.WriteResults([])
+            return s.WriteResults([], request.seen or "")
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, vectors = await self._prepare(tenant, given)
         known = self.state.tenants[key]
         if known.gone:
-            return s.WriteResults([s.WriteResult(record.id, "erased") for record in records])
+            return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
         drafts: list[Item] = []
         async for some in paced(records, DRAFTS_A_STEP):
             drafts += [self._draft(key, record, vectors) for record in some]
-        results = [s.WriteResult(record.id, "unavailable") for record in records]
+        terms = [calls.Terms(record.if_version, record.merge) for record in records]
+        outcomes = await self._send(
+            key,
+            seen,
+            request.seen is None,
+            calls.WriteRecords,
+            lambda at: known.writer_of(drafts[at].head.key),
+            drafts,
+            terms,
+        )
+        results = list(map(_result, (record.id for record in records), outcomes))
+        if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
+            await attempt(self._erase_merged(grant, tenant, merged))
+        return s.WriteResults(results, encode_seen(key, seen))
+
+    async def _erase_merged(self, grant: s.Grant, tenant: str, results: list[s.WriteResult]) -> None:
+        blocked = await self.erase(grant, tenant, s.Erase([s.Target(record=result.id) for result in results]))
+        for result, erasure in zip(results, blocked.erasures, strict=True):
+            result.status, result.erasure = "erased", erasure.id
+
+    def _seen_by(self, tenant: str, token: str | None) -> Seqnos:
+        key = self.tenant_key(tenant)
+        return dict(self._seen.get(key, ())) if token is None else decode_seen(key, token)
+
+    async def _send(
+        self,
+        key: bytes,
+        seen: Seqnos,
+        retries_fenced: bool,
+        kind: Callable[..., Call[calls.Written]],
+        shard_of: Callable[[int], int | None],
+        *columns: Sequence[Any],
+    ) -> list[calls.Outcome]:
+        """Gives each item to its shard's primary, and brings `seen` up to date. A column has a value for each item.
+
+        A client that sends `seen` must do its own retries: this request may be one that it has long given up.
+        """
+        known = self.state.tenants[key]
+        outcomes: list[calls.Outcome] = [("unavailable", None)] * len(columns[0])
         failures: list[Unavailable] = []
-        turned_away: list[int] = []  # because their range is being moved
+        moving: list[int] = []
+        fenced: list[int] = []
         retried: set[int] = set()
+        sent = seen if retries_fenced else dict(seen)
 
         async def write(shard: int, places: list[int]) -> None:
-            fields = key, [drafts[at] for at in places], [records[at].if_version for at in places]
+            fields = key, sent.get(shard, 0), *([column[at] for at in places] for column in columns)
             try:
-                outcomes = await ask_primary(
-                    self.mirror, shard, calls.WriteRecords, *fields, on_retry=lambda: retried.update(places)
-                )
+                reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.update(places))
             except Unavailable as failure:
                 failures.append(failure)
                 return
-            for at, outcome in zip(places, outcomes, strict=True):
+            seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
+            for at, outcome in zip(places, reply.outcomes, strict=True):
                 if outcome is None:
-                    turned_away.append(at)
+                    moving.append(at)
+                elif outcome == calls.FENCED and retries_fenced:
+                    fenced.append(at)
                 elif not (at in retried and outcome[0] == "conflict"):  # it may be in conflict with its own first try
-                    results[at] = s.WriteResult(records[at].id, *outcome)
+                    outcomes[at] = outcome
 
-        left, deadline_s = list(range(len(drafts))), now_s() + MOVED_S
+        left, deadline_s = list(range(len(outcomes))), now_s() + MOVED_S
         while left and now_s() < deadline_s:
-            seen, by_shard = known.shaped_at, group([known.writer_of(drafts[at].head.key) for at in left])
-            turned_away[:] = [left[n] for n in by_shard.pop(None, ())]
+            shaped_at, by_shard = known.shaped_at, group(list(map(shard_of, left)))
+            moving[:], fenced[:] = [left[n] for n in by_shard.pop(None, ())], ()
             await attempt_all(write(shard, [left[n] for n in some]) for shard, some in by_shard.items())
-            left = sorted(turned_away)
-            while left and known.shaped_at == seen and not known.gone and now_s() < deadline_s:
+            left = sorted(moving + fenced)
+            while left and not fenced and known.shaped_at == shaped_at and not known.gone and now_s() < deadline_s:
                 await self.mirror.changed.wait(0.1)
-        if failures and all(result.status == "unavailable" for result in results):
+        if failures and all(status == "unavailable" for status, _ in outcomes):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
-        return s.WriteResults(results)
+        return outcomes
 
     def _draft(self, tenant: bytes, record: s.Record, vectors: Iterator[bytes]) -> Item:
         digest = self.digests.of
         names = record.subjects if len(record.subjects) == 1 else list(dict.fromkeys(record.subjects))
         chunks = [Chunk(chunk.text, None if chunk.vector is None else next(vectors)) for chunk in record.chunks]
-        unembedded = tuple([at for at, chunk in enumerate(chunks) if chunk.vector is None])
-        detail = RecordDetail(names, record.suggest, _encode_meta(record.meta), unembedded)
+        detail = RecordDetail(names, record.suggest, _encode_meta(record.meta))
         head = Head(
             digest(tenant, "record", record.id),
             Kind.RECORD,
             subjects=b"".join([digest(tenant, "subject", name) for name in names]),
             chunks=len(chunks),
-            job=EMBED if unembedded else "",
+            job=EMBED if any(chunk.vector is None for chunk in chunks) else "",
         )
         return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail)))
 
     async def write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         artifacts = request.artifacts
+        seen = self._seen_by(tenant, request.seen)
         if not artifacts:
-            return s.WriteResults([])
+            return s.WriteResults([], request.seen or "")
         self._check_job_sizes(tenant, artifacts)
         key, vectors = await self._prepare(tenant, [each.vector for each in artifacts if each.vector is not None])
         known = self.state.tenants[key]
         if known.gone:
-            return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts])
+            return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
         drafts = [self._artifact_draft(key, artifact, vectors) async for [artifact] in paced(artifacts, 1)]
-        outcomes = await ask_primary(self.mirror, known.shards[0], calls.WriteArtifacts, key, drafts)
-        return s.WriteResults([s.WriteResult(a.id, *outcome) for a, outcome in zip(artifacts, outcomes, strict=True)])
+        outcomes = await self._send(
+            key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], drafts
+        )
+        return s.WriteResults(list(map(_result, (a.id for a in artifacts), outcomes)), encode_seen(key, seen))
 
     def _check_job_sizes(self, tenant: str, artifacts: list[s.Artifact]) -> None:
         known = self.living(self.tenant_key(tenant))
@@ -146,18 +199,21 @@ class Writing(Front):
     def _artifact_draft(self, tenant: bytes, artifact: s.Artifact, vectors: Iterator[bytes]) -> calls.ArtifactDraft:
         digest, parents = self.digests.of, artifact.parents
         vector = None if artifact.vector is None else next(vectors)
+        keys = [
+            digest(tenant, "record", p.record) if p.record else digest(tenant, "artifact", p.artifact or "")
+            for p in parents
+        ]
+        records = list(dict.fromkeys(key for key, parent in zip(keys, parents, strict=True) if parent.record))
+        order = list(dict.fromkeys(keys))
         return calls.ArtifactDraft(
             digest(tenant, "artifact", artifact.id),
             artifact.id,
             artifact.kind,
             artifact.recipe or "",
-            list(dict.fromkeys(digest(tenant, "record", parent.record) for parent in parents if parent.record)),
-            [
-                (digest(tenant, "artifact", parent.artifact), parent.version or 0)
-                for parent in parents
-                if parent.artifact
-            ],
+            records,
+            [(key, parent.version or 0) for key, parent in zip(keys, parents, strict=True) if parent.artifact],
             None if artifact.text is None and vector is None else Chunk(artifact.text or "", vector),
+            [] if order[: len(records)] == records else order,
         )
 
     async def condense(self, tenant: str) -> s.Condensed:
@@ -169,3 +225,8 @@ class Writing(Front):
         if None in counts:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
         return s.Condensed(sum(filter(None, counts)))
+
+
+def _result(name: str, outcome: calls.Outcome) -> s.WriteResult:
+    status, version = outcome
+    return s.WriteResult(name, "unavailable" if status == "fenced" or status == "merged" else status, version)

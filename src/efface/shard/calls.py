@@ -1,6 +1,6 @@
 """Calls to a store process."""
 
-from typing import Generic
+from typing import Generic, Literal
 
 from msgspec import Struct
 
@@ -79,7 +79,14 @@ class Weigh(Call[Weights]):
 
 # To a primary
 
-Outcome = tuple[WriteStatus, int | None]  # and the version
+# `fenced`: the item has changed since the call's `seen`. `merged`: the record is to be erased with its subject.
+Outcome = tuple[Literal[WriteStatus, "fenced", "merged"], int | None]  # and the version
+FENCED: Outcome = ("fenced", None)
+
+
+class Written(Struct, array_like=True):
+    outcomes: list[Outcome | None]  # None for a record that is being moved, or belongs to another shard now
+    seen: int
 
 
 class ToPrimary(ToShard[Reply], Generic[Reply]):
@@ -87,11 +94,17 @@ class ToPrimary(ToShard[Reply], Generic[Reply]):
     tenant: bytes
 
 
-class WriteRecords(ToPrimary[list[Outcome | None]]):
-    """None for a record that is being moved, or belongs to another shard now."""
+class Terms(Struct, array_like=True, frozen=True, gc=False):
+    """What a client has said about a record, besides its content."""
 
+    if_version: int | None
+    merge: bool
+
+
+class WriteRecords(ToPrimary[Written]):
+    seen: int
     drafts: list[Item]
-    if_versions: list[int | None]
+    terms: list[Terms]
 
 
 class TakeRecords(ToPrimary[None]):
@@ -108,9 +121,11 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     records: list[bytes]
     artifacts: list[tuple[bytes, int]]
     content: Chunk | None
+    order: list[bytes] = []  # the keys of all parents as they were declared, unless the records came first
 
 
-class WriteArtifacts(ToPrimary[list[Outcome]]):
+class WriteArtifacts(ToPrimary[Written]):
+    seen: int
     drafts: list[ArtifactDraft]
 
 

@@ -9,7 +9,7 @@ from efface.base.tasks import paced
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.writes.artifacts import parents_of
-from efface.shard.writes.records import body_of
+from efface.shard.writes.updates import body_of
 
 
 def get_record(slice_: Slice, call: calls.GetRecord) -> Item | None:

@@ -62,7 +62,12 @@ class Connection(asyncio.Protocol):
                 self._intake.end_with(Exchange(self._desk, OVERLOADED, b"", self._advance))
 
     def eof_received(self) -> bool:
+        """A client that has given up on a write looks no different from one that only has no more to say."""
         self._intake.end()
+        if any(type(each.match) is Match and each.match.route.overwrites for each in (*self._running, *self._held)):
+            self.abort()
+            self.connection_lost(None)  # at once: the write's freshness round may end before the transport says so
+            return False
         if not self._transport.can_write_eof():  # TLS has no half-open state
             return False
         self._advance()

@@ -25,7 +25,7 @@ from efface.shard.jobs.queue import JobId, JobQueue
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import derive, parents_of
-from efface.shard.writes.records import body_of
+from efface.shard.writes.updates import body_of
 
 PREPARE_S = 30.0
 RETRY_S = 0.5

@@ -24,7 +24,7 @@ async def condense(primary: Primary, tenant: bytes) -> int:
     if tenant not in primary.replica.slices:
         return 0
     slice_, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
-    catalog = slice_.catalog
+    catalog, seen = slice_.catalog, 0
     async with slice_.condensing:
         mark = catalog.heads.get(MARK_KEY)
         heads = (catalog.readable(key) for key in catalog.numbered_after(mark.version if mark else 0))
@@ -34,9 +34,11 @@ async def condense(primary: Primary, tenant: bytes) -> int:
             key = primary.env.digests.of(tenant, "artifact", name)
             while alive := [head.key for head in group if catalog.readable(head.key)]:
                 draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
-                [(status, _)] = await ask_primary(
-                    primary.mirror, known.shards[0], calls.WriteArtifacts, tenant, [draft]
-                )
+                reply = await ask_primary(primary.mirror, known.shards[0], calls.WriteArtifacts, tenant, seen, [draft])
+                [outcome], seen = reply.outcomes, reply.seen
+                status = outcome and outcome[0]
+                if status == "fenced":
+                    continue
                 if status == "stored":
                     queued += 1
                     break

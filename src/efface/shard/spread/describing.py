@@ -5,20 +5,24 @@ import asyncio
 import numpy as np
 from msgspec.structs import replace
 
-from efface.base.items import Body, Head, Item, Kind
+from efface.base.items import Body, Head, Item, Kind, SourceDetail, encode_detail
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.slice import STEP_BYTES, Slice
 from efface.shard import calls
 from efface.shard.replica import batch_length
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import by_shard, moved
+from efface.shard.writes.updates import body_of, rewritten_in
 
-SOURCE_BYTES = 512  # what reading one id counts as
+SOURCE_BYTES = 512  # what reading one record counts as, at least
+READ_SHARE = 16  # a record's content is only read, which costs this much less than sending it
 
 
 def as_source(slice_: Slice, record: Head) -> Item:
-    """What the shard with a tenant's artifacts keeps of another shard's living record: its id and its subjects."""
-    body = Body(slice_.segment_store.get_id(record.key), "", [], b"")
+    """What the shard with a tenant's artifacts keeps of another shard's living record: all but its content."""
+    item = slice_.segment_store.get(record.key)
+    rewritten = rewritten_in(item)
+    body = Body(body_of(item).id, "", [], encode_detail(SourceDetail(rewritten)) if rewritten else b"")
     return Item(Head(record.key, Kind.SOURCE, 0, record.version, 0, record.subjects), body)
 
 
@@ -56,7 +60,8 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
                 described.erased.append(head.key)
             else:
                 described.changed.append(as_source(slice_, head))
-                size += SOURCE_BYTES + len(head.subjects)
+                read_bytes = slice_.segment_store.stored_bytes(head.key)
+                size += max(SOURCE_BYTES, read_bytes // READ_SHARE) + len(head.subjects)
     return described
 
 

@@ -8,27 +8,31 @@ import asyncio
 from collections.abc import Iterable, Iterator
 from itertools import chain
 
+import numpy as np
 from msgspec.structs import replace
 
 from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
-from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
-from efface.engine.lineage.encoding import decode, encode, union
+from efface.base.items import SET_ASIDE, ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
+from efface.engine.lineage.encoding import Numbers, decode, encode, union
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
 from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes.fence import Fence
+from efface.shard.writes.updates import body_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
 
 
-async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[calls.Outcome]:
+async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
     await primary.writable()
+    fence = Fence(primary, call.tenant, call.seen)
     if primary.state.tenants[call.tenant].gone:
-        return [("erased", None)] * len(call.drafts)
+        return fence.reply([("erased", None)] * len(call.drafts))
     publishing = primary.slice(call.tenant).publishing
     try:
         async with asyncio.timeout(WAIT_S):
@@ -36,14 +40,14 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> list[
     except TimeoutError:
         raise Overloaded("too many of this tenant's artifacts wait to be stored") from None
     try:
-        outcomes = await _publish_all(primary, call)
+        outcomes = await _publish_all(primary, call, fence)
     finally:
         publishing.release()
-    await primary.committed()
-    return outcomes
+    await fence.committed(outcomes)
+    return fence.reply(outcomes)
 
 
-async def _publish_all(primary: Primary, call: calls.WriteArtifacts) -> list[calls.Outcome]:
+async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fence) -> list[calls.Outcome]:
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
     abroad = await RemoteParents(primary, call.tenant).describe(
@@ -51,12 +55,17 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts) -> list[cal
     )
     await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
-    unpaused = 0
+    unpaused, fenced = 0, set[bytes]()
     for draft in call.drafts:
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
+        slice_ = primary.slice(call.tenant)
+        if fence.refuses(slice_.catalog.heads.get(draft.key)) or any(key in fenced for key, _ in draft.artifacts):
+            fenced.add(draft.key)  # its children in this call must be judged after it
+            outcomes.append(calls.FENCED)
+            continue
         with primary.replica.guard(call.tenant):
-            outcomes.append(_publish(primary, primary.slice(call.tenant), draft, abroad))
+            outcomes.append(_publish(primary, slice_, draft, abroad, fence))
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         if unpaused >= STEP_PARENTS:
             unpaused = 0
@@ -110,47 +119,52 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -
             found.add("stale_parent")
         elif catalog.is_dead(head):
             found.add("erased")
-        elif head.job:
+        elif not head.chunks:
             found.add("stale_parent")
     ranking: tuple[WriteStatus, ...] = ("erased", "cycle", "unknown_parent", "stale_parent", "unavailable")
     return next((status for status in ranking if status in found), None)
 
 
-def _publish(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -> calls.Outcome:
+def _publish(
+    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents, fence: Fence
+) -> calls.Outcome:
     if refusal := _refusal(slice_, draft, abroad):
         return refusal, None
     catalog = slice_.catalog
     item = derive(primary, slice_, draft)
     known = catalog.heads.get(draft.key)
-    if known and not catalog.is_dead(known):
-        old = slice_.segment_store.get(draft.key)
-        if _repeats(slice_, old, item, draft):
-            primary.put(slice_, [], [old])
-            return "stored", None if old.head.job else old.head.version
+    if known and not catalog.is_dead(known) and _repeats(old := slice_.segment_store.get(draft.key), item):
+        item = Item(replace(old.head, seqno=item.head.seqno), old.body)
     primary.put(slice_, [item])
-    return "stored", item.head.version if draft.content else None
+    fence.passed([item])
+    return "stored", item.head.version if item.head.chunks else None
 
 
-def _repeats(slice_: Slice, old: Item, new: Item, draft: calls.ArtifactDraft) -> bool:
-    if draft.content or old.head.job:
-        return old.body == new.body and old.head.sources == new.head.sources
-    # Asking again for a build changes nothing, unless a parent record has changed since.
-    return (
-        old.body is not None
-        and replace(old.body, chunks=[]) == new.body
-        and old.head.sources == new.head.sources
-        and all(slice_.catalog.heads[key].seqno < old.head.seqno for key in draft.records)
-    )
+def _repeats(old: Item, new: Item) -> bool:
+    before, after = body_of(old), body_of(new)
+    was, now = artifact_detail(before.detail), artifact_detail(after.detail)
+    if (old.head.sources, before.label, replace(was, read=now.read)) != (new.head.sources, after.label, now):
+        return False
+    if after.chunks:  # a vector that a job has added since makes no difference
+        return any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
+    # Asking again for a build changes nothing, unless it was set aside or a parent record has changed since.
+    return not old.head.job.startswith(SET_ASIDE) and (not before.chunks or was.read == now.read)
 
 
-def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft) -> Item:
-    """The next version of an artifact whose parents are all alive and current, or its job if it has no content."""
+def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, versions: list[int] | None = None) -> Item:
+    """The next version of an artifact whose parents are all alive and current, or its job if it has no content.
+
+    `versions` are those of the parent records that were read, if they may be older than the current ones.
+    """
     heads = slice_.catalog.heads
-    sources = records = encode(slice_.catalog.living(draft.records)[1])
-    artifacts = sorted(set(draft.artifacts))
+    current, numbers = slice_.catalog.living(draft.records)
+    sources = records = encode(numbers)
+    artifacts = list(dict.fromkeys(draft.artifacts))
     if artifacts:
         sources = union(chain([records], _sources_of(slice_, (key for key, _ in artifacts))))
-    detail = encode_detail(ArtifactDetail(draft.recipe, None if records == sources else records, artifacts))
+    read = sum_of(current if versions is None else np.array(versions, np.uint64))
+    order = _order(draft, numbers, [key for key, _ in artifacts])
+    detail = ArtifactDetail(draft.recipe, None if records == sources else records, artifacts, read, order)
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
     head = Head(
@@ -162,14 +176,43 @@ def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft) -> Item:
         chunks=len(chunks),
         job="" if chunks else draft.recipe,
     )
-    return Item(head, Body(draft.id, draft.label, chunks, detail))
+    return Item(head, Body(draft.id, draft.label, chunks, encode_detail(detail)))
+
+
+def sum_of(versions: Numbers) -> int:
+    return int(versions.sum(dtype=np.uint64))
+
+
+def _order(draft: calls.ArtifactDraft, numbers: Numbers, artifacts: list[bytes]) -> bytes:
+    """Empty if the parents were declared in the order in which they are stored."""
+    if not draft.order and (numbers[1:] > numbers[:-1]).all():
+        return b""
+    places = np.append(numbers.argsort().argsort(), np.arange(len(numbers), len(numbers) + len(artifacts)))
+    if draft.order:
+        by_key = dict(zip([*draft.records, *artifacts], places.tolist(), strict=True))
+        places = np.array([by_key[key] for key in draft.order if key in by_key])
+    return places.astype("<u2").tobytes()
 
 
 def parents_of(slice_: Slice, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
     """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
+    draft = draft_of(slice_, item, body)
+    return draft.records, draft.artifacts
+
+
+def draft_of(slice_: Slice, item: Item, body: Body) -> calls.ArtifactDraft:
+    """The artifact as it would be declared with the parents that it has left, and without its content."""
     detail, catalog = artifact_detail(body.detail), slice_.catalog
     numbers = decode(item.head.sources if detail.records is None else detail.records)
     artifacts = [
         (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)
     ]
-    return catalog.keys_of(numbers), artifacts
+    places = np.frombuffer(detail.order, "<u2")
+    is_record = places < len(numbers)
+    records = catalog.keys_of(numbers[places[is_record]] if detail.order else numbers)
+    order: list[bytes] = []
+    if not is_record[: len(numbers)].all():
+        keys = dict(zip(catalog.living(records)[1].tolist(), records, strict=True))
+        stored = [*map(keys.get, numbers.tolist()), *(key for key, _ in detail.artifacts)]
+        order = list(filter(None, map(stored.__getitem__, places.tolist())))
+    return calls.ArtifactDraft(item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order)

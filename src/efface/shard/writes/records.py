@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from efface.api.limits import SUBJECTS_IN_ALL
 from efface.base.digests import DIGEST_BYTES, united
 from efface.base.errors import Overloaded
-from efface.base.items import Body, Head, Item, Kind, encode_detail, record_detail
+from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
 from efface.engine.door import covers
@@ -15,27 +15,30 @@ from efface.engine.slice import Slice, size_of, steps
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
+from efface.shard.writes.fence import Fence
+from efface.shard.writes.updates import over
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 
 
-async def write_records(primary: Primary, call: calls.WriteRecords) -> list[calls.Outcome | None]:
+async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
     async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts))):
         await primary.writable()
-        outcomes, linked = await _write(primary, call)
-    await primary.committed()
+        fence = Fence(primary, call.tenant, call.seen)
+        outcomes, linked = await _write(primary, call, fence)
+    await fence.committed(outcomes)
     if call.tenant in primary.state.links:
         await settle_links(primary.mirror, call.tenant, (draft.head.key for draft in call.drafts))
     if refused := {at: planned for at, planned in linked.items() if planned and planned != outcomes[at]}:
         for at, planned in refused.items():
             outcomes[at] = _purge_if_struck(primary, call.tenant, call.drafts[at].head, planned) or outcomes[at]
         await primary.committed()
-    return outcomes
+    return fence.reply(outcomes)
 
 
 async def _write(
-    primary: Primary, call: calls.WriteRecords
+    primary: Primary, call: calls.WriteRecords, fence: Fence
 ) -> tuple[list[calls.Outcome | None], dict[int, calls.Outcome | None]]:
     """The outcomes; and by place, the one that was planned for each record when it was linked."""
     state = primary.state
@@ -46,15 +49,16 @@ async def _write(
             await asyncio.sleep(0)
         if state.tenants[call.tenant].gone:
             return [("erased", None)] * len(call.drafts), {}
-        drafts = list(zip(call.drafts[step], call.if_versions[step], strict=True))
+        drafts = list(zip(call.drafts[step], call.terms[step], strict=True))
         async with primary.slice(call.tenant).writing:
-            plan, began_at = _Plan(primary, call.tenant, drafts), state.position
+            plan, began_at = _Plan(primary, call.tenant, drafts, fence), state.position
             while links := plan.unlinked(began_at):
                 places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
                 linked |= {step.start + at: plan.outcomes[at] for at in places}
                 await _link(primary, call.tenant, links)
-                plan = _Plan(primary, call.tenant, drafts)
-            primary.put(plan.held, list(plan.changed.values()), plan.repeated)
+                plan = _Plan(primary, call.tenant, drafts, fence)
+            primary.put(plan.held, list(plan.changed.values()))
+            fence.passed(plan.changed.values())
         outcomes += plan.outcomes
     return outcomes, linked
 
@@ -90,16 +94,15 @@ async def flush(primary: Primary, _: calls.Flush) -> int:
 class _Plan:
     """What some drafts would do to a slice as it is now."""
 
-    def __init__(self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, int | None]]) -> None:
-        self._primary, self._tenant = primary, primary.state.tenants[tenant]
+    def __init__(self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, calls.Terms]], fence: Fence) -> None:
+        self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
         self.held: Slice = primary.slice(tenant)
         self.changed: dict[bytes, Item] = {}
-        self.repeated: list[Item] = []
         self._gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self._seqno, self._number = primary.last_seqno(self.held), primary.last_number(self.held)
         self._erased = self.held.context.door.tombstones(tenant, [draft.head for draft, _ in drafts])
         with primary.replica.guard(tenant):
-            self.outcomes = [self._decide(draft, if_version) for draft, if_version in drafts]
+            self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
@@ -112,61 +115,33 @@ class _Plan:
             if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
         }
 
-    def _decide(self, draft: Item, if_version: int | None) -> calls.Outcome | None:
+    def _decide(self, draft: Item, terms: calls.Terms) -> calls.Outcome | None:
         head, catalog = draft.head, self.held.catalog
         if self._tenant.writer_of(head.key) != self.held.shard:
             return None
-        known = catalog.heads.get(head.key)
-        if (self._erased and covers(self._erased, head)) or (known and catalog.is_dead(known)):
-            return "erased", None
+        known, is_covered = catalog.heads.get(head.key), self._erased and covers(self._erased, head)
+        if head.key in self._erased or (known and catalog.is_dead(known)):
+            return "merged" if terms.merge and is_covered else "erased", None
+        if self._fence.refuses(known):
+            return calls.FENCED
         old = self.changed.get(head.key) or (known and self.held.segment_store.get(head.key))
+        if is_covered:
+            return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
         version = old.head.version if old else 0
-        if if_version is not None and if_version != version:
+        if terms.if_version is not None and terms.if_version != version:
             return "conflict", version or None
+        version = self._primary.next_version(self.held.tenant, version)
         if old:
-            draft = _over(old, draft)
-            if len(draft.head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:
+            may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.held.shard
+            draft = over(old, draft, version, may_have_descendants)
+            head, version, number = draft.head, draft.head.version, old.head.number
+            if len(head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:
                 return "too_many_subjects", None
-            if _same_content(old, draft):
-                if head.key not in self.changed:
-                    self.repeated.append(old)
-                return "stored", version
-            number, head = old.head.number, draft.head
             if head.subjects != old.head.subjects:
                 self._gained[head.key] = self._gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
         else:
             number = self._number = self._number + 1
-        self._seqno += 1
-        version = self._primary.next_version(self.held.tenant, version)
+        self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
         head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
         self.changed[head.key] = Item(head, draft.body)
         return "stored", version
-
-
-def body_of(item: Item) -> Body:
-    if item.body is None:
-        raise ValueError("a purged item has no body")
-    return item.body
-
-
-def _over(old: Item, draft: Item) -> Item:
-    """The draft with the old record's subjects kept."""
-    body = body_of(draft)
-    detail = record_detail(body.detail)
-    names = list(dict.fromkeys(record_detail(body_of(old).detail).subjects + detail.subjects))
-    return Item(
-        replace(draft.head, subjects=united(old.head.subjects, draft.head.subjects)),
-        replace(body, detail=encode_detail(replace(detail, subjects=names))),
-    )
-
-
-def _same_content(old: Item, new: Item) -> bool:
-    """A vector that a job has added since does not make a repeated write differ."""
-    before, after = body_of(old), body_of(new)
-    return (
-        before.detail == after.detail
-        and len(before.chunks) == len(after.chunks)
-        and all(
-            a.text == b.text and b.vector in (None, a.vector) for a, b in zip(before.chunks, after.chunks, strict=True)
-        )
-    )

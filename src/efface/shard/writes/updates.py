@@ -1,0 +1,79 @@
+"""What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from efface.base.digests import united
+from efface.base.items import (
+    EMBED,
+    SET_ASIDE,
+    Body,
+    Chunk,
+    Item,
+    Kind,
+    RecordDetail,
+    encode_detail,
+    record_detail,
+    source_detail,
+)
+
+
+def body_of(item: Item) -> Body:
+    if item.body is None:
+        raise ValueError("a purged item has no body")
+    return item.body
+
+
+def unembedded(chunks: Sequence[Chunk], detail: RecordDetail) -> list[int]:
+    """The places of the chunks that an `embed` job is due for."""
+    outdated, set_aside = set(detail.outdated), set(detail.set_aside)
+    return [at for at, chunk in enumerate(chunks) if (chunk.vector is None or at in outdated) and at not in set_aside]
+
+
+def revised(record: Item, chunks: list[Chunk], detail: RecordDetail) -> Item:
+    """The record with these chunks and this detail, and with the job that they call for."""
+    job = EMBED if unembedded(chunks, detail) else SET_ASIDE + EMBED if detail.set_aside else ""
+    body = replace(body_of(record), chunks=chunks, detail=encode_detail(detail))
+    return Item(replace(record.head, chunks=len(chunks), job=job), body)
+
+
+def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) -> Item:
+    """The draft with the old record's subjects, and its vectors for text that stays. A repeat keeps the version."""
+    before, after = body_of(old), body_of(draft)
+    was, now = record_detail(before.detail), record_detail(after.detail)
+    chunks, kept = _with_kept_vectors(before.chunks, after.chunks)
+    outdated, set_aside = set(was.outdated), set(was.set_aside)
+    is_rewritten = [chunk.text for chunk in chunks[: len(before.chunks)]] != [chunk.text for chunk in before.chunks]
+    detail = RecordDetail(
+        list(dict.fromkeys(was.subjects + now.subjects)),
+        now.suggest,
+        now.meta,
+        rewritten=next_version if is_rewritten else was.rewritten,
+        unreported=was.unreported or (is_rewritten and may_have_descendants),
+        outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
+        set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
+    )
+    repeats = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
+    version = old.head.version if repeats else next_version
+    head = replace(old.head, version=version, subjects=united(old.head.subjects, draft.head.subjects))
+    return revised(Item(head, after), chunks, detail)
+
+
+def _with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
+    """The new chunks; and for each that came with no vector and whose text was there before, where that was."""
+    places = {chunk.text: at for at, chunk in enumerate(before)}
+    kept = {
+        at: at if at < len(before) and before[at].text == chunk.text else places[chunk.text]
+        for at, chunk in enumerate(after)
+        if chunk.vector is None and chunk.text in places
+    }
+    return [before[kept[at]] if at in kept else chunk for at, chunk in enumerate(after)], kept
+
+
+def rewritten_in(item: Item) -> int:
+    """The version in which a record, or the one that a source stands for, last had text changed or dropped."""
+    detail = body_of(item).detail
+    if item.head.kind is Kind.RECORD:
+        return record_detail(detail).rewritten
+    return source_detail(detail).rewritten if detail else 0
