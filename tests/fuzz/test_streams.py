@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from efface.base.errors import Refused, Unavailable
 from efface.base.net import wire
 from efface.base.net.connection import Connection as PeerConnection
+from efface.base.net.handshake import Identity
 from efface.base.net.listener import Listener
 from efface.base.net.rpc import Call
 from efface.server.http.capacity import Capacity
@@ -19,7 +20,8 @@ from efface.server.http.router import Router
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 from tests.http.wire import Recorder, erasure, request, search
 
-SECRET, NAME = b"s" * 32, "n1/log"
+NAME = "n1/log"
+LISTENER, CALLER = (Identity("c", b"s" * 32, node, node.encode() * 16, None) for node in ("n1", "n2"))
 cuts = st.sets(st.integers(0, 300), max_size=4)
 
 
@@ -82,7 +84,7 @@ async def settle():
 
 
 def listen():
-    calls, listener = [], Listener(NAME, SECRET)
+    calls, listener = [], Listener(NAME, LISTENER)
     listener.handle(Pair, lambda call: calls.append(call) or [])
     return Transport(listener.accept()), calls
 
@@ -91,7 +93,7 @@ async def call_out():
     async def dial(protocol):
         transports.append(Transport(protocol()))
 
-    transports, link = [], PeerConnection(NAME, SECRET, dial)
+    transports, link = [], PeerConnection(NAME, CALLER, dial, lambda: None)
     answer = link.call(Pair([1], "a"), 3600)
     await settle()
     return transports[0], answer, link
@@ -103,7 +105,7 @@ REPLIES = [wire.frame(1, wire.OK, wire.encode([(1, "a")])), wire.failure_frame(1
 
 
 @fuzz
-@given(damaged(HELLO + wire.frame(0, wire.VERSION, bytes(32)) + CALL, CALL), cuts)
+@given(damaged(HELLO + wire.frame(0, wire.VERSION, CALLER.greet(b"caller", NAME, b"")) + CALL, CALL), cuts)
 def test_a_stranger_reaches_no_handler(stream, cuts):
     async def scenario():
         transport, calls = listen()
@@ -120,7 +122,7 @@ def test_a_listener_outlives_a_peers_bad_frames(stream, cuts):
         transport, calls = listen()
         transport.feed(HELLO)
         nonces = bytes(wire.NONCE_BYTES) + transport.sent[wire.HEADER.size :][: wire.NONCE_BYTES]
-        transport.feed(wire.frame(0, wire.VERSION, wire.proof(SECRET, b"caller", NAME, nonces)))
+        transport.feed(wire.frame(0, wire.VERSION, CALLER.greet(b"caller", NAME, nonces)))
         transport.feed(CALL + stream, cuts)
         assert calls[0] == Pair([1, 300], "text")
 
@@ -128,7 +130,7 @@ def test_a_listener_outlives_a_peers_bad_frames(stream, cuts):
 
 
 @fuzz
-@given(damaged(wire.frame(0, wire.VERSION, bytes(48))), cuts)
+@given(damaged(wire.frame(0, wire.VERSION, bytes(16) + LISTENER.greet(b"listener", NAME, b""))), cuts)
 def test_nothing_is_sent_to_a_stranger(stream, cuts):
     async def scenario():
         transport, answer, link = await call_out()
@@ -149,7 +151,7 @@ def test_a_call_ends_whatever_its_reply_is(stream, cuts):
     async def scenario():
         transport, answer, link = await call_out()
         nonces = transport.sent[wire.HEADER.size :] + bytes(wire.NONCE_BYTES)
-        shown = bytes(wire.NONCE_BYTES) + wire.proof(SECRET, b"listener", NAME, nonces)
+        shown = bytes(wire.NONCE_BYTES) + LISTENER.greet(b"listener", NAME, nonces)
         transport.feed(wire.frame(0, wire.VERSION, shown))
         await settle()
         transport.feed(stream, cuts)

@@ -10,6 +10,7 @@ from typing import Any
 
 from efface.base.errors import Refused, Unavailable
 from efface.base.net import wire
+from efface.base.net.roll import Roll
 from efface.base.net.rpc import ANY, Address, Call
 from tests.simulation.loop import Process, VirtualLoop
 
@@ -47,11 +48,14 @@ class Wires:
             delay_s += self._latency_s * (0.2 + chance() ** 4 * 4)
         self.loop.call_later(delay_s, arrive, context=self.process.context)
 
-    def deliver(self, to: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
+    def deliver(self, sender: Address, to: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
         slots = range(self._workers) if to.slot == ANY else [to.slot]
         listening = [end for slot in slots if (end := self.endpoints.get(Address(to.node, to.role, slot)))]
         if listening:
             end = self._random.choice(listening)
+            if sender.node != to.node and (kind.own_node_only or sender.node in end.roll.withdrawn):
+                answer(wire.UNAVAILABLE, wire.encode("refused"))
+                return
             end.answering[answer] = None
             self.loop.call_soon(end.receive, kind, body, answer, context=end.process.context)
         elif to.node not in self.unpowered:
@@ -65,6 +69,7 @@ class Endpoint:
         self._wires, self._loop, self.me, self.process = wires, wires.loop, me, process
         self._handlers: dict[type, Callable[[Any], Any]] = {}
         self.answering: dict[Answer, None] = {}
+        self.roll = Roll()
         wires.endpoints[me] = self
 
     def close(self, reset: bool) -> None:
@@ -76,6 +81,9 @@ class Endpoint:
 
     def learn(self, node: str, host: str, port: int) -> None:
         """Names are enough here."""
+
+    def admit(self, roll: Roll) -> None:
+        self.roll = self.roll.including(roll)
 
     def handle(self, kind: type, handler: Callable[[Any], Any]) -> None:
         self._handlers[kind] = handler
@@ -101,7 +109,7 @@ class Endpoint:
             wires.carry(to, self.me, partial(loop.call_soon, settle, outcome, answered, context=context))
 
         timer = loop.call_later(timeout_s, settle, wire.UNAVAILABLE, _TIMED_OUT, context=context)
-        wires.carry(self.me, to, partial(wires.deliver, to, kind, body, answer), delay_s)
+        wires.carry(self.me, to, partial(wires.deliver, self.me, to, kind, body, answer), delay_s)
         return reply
 
     def receive(self, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:

@@ -1,9 +1,12 @@
 """The cluster's own certificate authority, and the TLS contexts made from what it issues."""
 
 import datetime
+import hashlib
 import ipaddress
 import ssl
+from collections.abc import Mapping
 from pathlib import Path
+from typing import cast
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -16,12 +19,18 @@ from efface.base.config.settings import ConfigError, Member
 
 AUTHORITY_DAYS = 7300
 NODE_DAYS = 820  # some browsers refuse a server certificate that lasts more than 825 days
+SERIALS = 16  # that a node's certificates take in turn
 
 
 def create_authority(root: Path, cluster_id: str) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     name = _name(f"efface {cluster_id}")
-    certificate = _draft(name, key, AUTHORITY_DAYS, authority=True).issuer_name(name).sign(key, hashes.SHA256())
+    certificate = (
+        _draft(name, key, AUTHORITY_DAYS, authority=True)
+        .issuer_name(name)
+        .serial_number(x509.random_serial_number())
+        .sign(key, hashes.SHA256())
+    )
     write_private_key(root / "ca.key", key)
     write_file(root / "ca.pem", certificate.public_bytes(serialization.Encoding.PEM))
 
@@ -40,20 +49,52 @@ def issue(root: Path, member: Member) -> datetime.datetime:
     ):
         raise ConfigError(f"{root / 'ca.key'} is not the key of ca.pem")
     key = ec.generate_private_key(ec.SECP256R1())
+    folder = root / member.name
+    turn = int.from_bytes(serial(folder)) + 1
     hosts = dict.fromkeys([member.host, "localhost", "127.0.0.1", "::1"])
     certificate = (
         _draft(_name(member.name), key, NODE_DAYS, authority=False)
         .issuer_name(authority.subject)
+        .serial_number(_serials(authority, member.name)[turn % SERIALS])
         .add_extension(x509.SubjectAlternativeName([_host_name(host) for host in hosts]), False)
         .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]), False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), False)
         .sign(authority_key, hashes.SHA256())
     )
-    folder = root / member.name
     write_file(folder / "ca.pem", authority_pem)
     write_private_key(folder / "node.key", key)
     write_file(folder / "node.pem", certificate.public_bytes(serialization.Encoding.PEM))
     return certificate.not_valid_after_utc
+
+
+def _serials(authority: x509.Certificate, node: str) -> range:
+    """They follow from the name, so that any member can bar every certificate that a removed node was ever given."""
+    digest = hashlib.sha256(authority.subject.public_bytes() + node.encode()).digest()
+    first = int.from_bytes(b"\1" + digest[:16]) * SERIALS
+    return range(first, first + SERIALS)
+
+
+def serial(folder: Path) -> bytes:
+    """Of the node's certificate. Empty if the folder has none."""
+    try:
+        return x509.load_pem_x509_certificate((folder / "node.pem").read_bytes()).serial_number.to_bytes(20)
+    except (OSError, ValueError):
+        return b""
+
+
+def revocation_list(folder: Path, nodes: Mapping[str, bytes]) -> bytes:
+    """Bars these nodes, each given with any serial that does not follow from its name.
+
+    etcd reads only the serials, so the node signs the list with its own key, and the authority's can stay offline.
+    """
+    authority = x509.load_pem_x509_certificate((folder / "ca.pem").read_bytes())
+    key = cast(ec.EllipticCurvePrivateKey, serialization.load_pem_private_key((folder / "node.key").read_bytes(), None))
+    serials = {number for node in nodes for number in _serials(authority, node)}
+    serials.update(int.from_bytes(other) for other in nodes.values() if other)
+    since, until = authority.not_valid_before_utc, authority.not_valid_after_utc
+    barred = [x509.RevokedCertificateBuilder(number, since).build() for number in sorted(serials)]
+    draft = x509.CertificateRevocationListBuilder(authority.subject, since, until, [], barred)
+    return draft.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.DER)
 
 
 def expiry(folder: Path) -> datetime.datetime:
@@ -106,7 +147,6 @@ def _draft(name: x509.Name, key: ec.EllipticCurvePrivateKey, days: int, *, autho
         x509.CertificateBuilder()
         .subject_name(name)
         .public_key(key.public_key())
-        .serial_number(x509.random_serial_number())
         .not_valid_before(now - datetime.timedelta(days=2))  # a node's clock may be behind
         .not_valid_after(now + datetime.timedelta(days=days))
         .add_extension(x509.BasicConstraints(ca=authority, path_length=0 if authority else None), True)

@@ -101,6 +101,23 @@ class Member(Struct, frozen=True):
         return f"{'https' if tls else 'http'}://{host}:{self.port + offset}"
 
 
+class Admission(Struct, frozen=True):
+    """A node's own key, and the operator's endorsement of it."""
+
+    public_key: bytes  # Ed25519
+    signatures: int  # how many nodes must sign a certificate that this one signs
+    endorsement: bytes
+
+
+class Authority(Struct, frozen=True):
+    """What the nodes know of the operator's signing key."""
+
+    public_key: bytes  # Ed25519
+    sealed_key: bytes  # to the recovery key
+    earlier_keys: tuple[bytes, ...] = ()  # which endorsed the signers of older receipts
+    was_shared: bool = False  # a restore inherited it from an earlier release, whose nodes all held it
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True):
     cluster_id: str
     me: Member
@@ -113,9 +130,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     cluster_secret: bytes
     audit_key: bytes
     admin_token_hash: bytes  # SHA-256 of the token's text
-    cluster_signing_key: bytes  # Ed25519 seed
+    cluster_signing_key: bytes  # Ed25519 seed; only an earlier release gave nodes one, and a rotation makes it void
     node_signing_key: bytes  # Ed25519 seed
     recovery_public_key: bytes  # X25519
+    authority: Authority | None = None  # as it was when the folder was written; the log has the last word
+    admissions: dict[str, Admission] = {}  # of this node, and of those that it founds the cluster with
     written_places: dict[str, str] = {}  # as in the file, where a relative one moves with the cluster's folder
 
     def __repr__(self) -> str:
@@ -157,7 +176,8 @@ def save(config: NodeConfig) -> None:
         if path.is_relative_to(config.folder.parent):
             settings[key] = os.path.relpath(path, config.folder)
     fields |= {"settings": settings, "checksum": _checksum(config)}
-    for name, keys in ((SECRETS_FILE, (*_SECRET_KEYS, "checksum")), (NODE_FILE, _PUBLIC_KEYS)):
+    endorsed = ("authority", "admissions") if config.authority else ()
+    for name, keys in ((SECRETS_FILE, (*_SECRET_KEYS, "checksum", *endorsed)), (NODE_FILE, _PUBLIC_KEYS)):
         content = msgspec.toml.encode({"format": FORMAT} | {key: fields[key] for key in keys})
         write_file(config.folder / name, content, secret=name == SECRETS_FILE)
 
@@ -199,7 +219,10 @@ def parse_member(name: str, text: str) -> Member:
 
 def _checksum(config: NodeConfig) -> str:
     """Under a changed audit key a node would digest every id differently, and its erasures would match nothing."""
-    return hashlib.sha256(b"".join(getattr(config, key) for key in _SECRET_KEYS)).hexdigest()[:16]
+    endorsed = (
+        msgspec.msgpack.encode((config.authority, config.admissions), order="sorted") if config.authority else b""
+    )
+    return hashlib.sha256(b"".join(getattr(config, key) for key in _SECRET_KEYS) + endorsed).hexdigest()[:16]
 
 
 def _read(path: Path) -> dict[str, Any]:

@@ -4,7 +4,6 @@ No request leaves before the listener has proved who it is, and none is ever sen
 """
 
 import asyncio
-import hmac
 import logging
 import math
 import os
@@ -15,6 +14,7 @@ import msgspec
 
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.net import wire
+from efface.base.net.handshake import Greeting, Identity, Stranger
 from efface.base.net.reset import reset_on_close
 from efface.base.net.rpc import Call
 
@@ -28,8 +28,8 @@ logger = logging.getLogger(__name__)
 
 
 class Connection:
-    def __init__(self, peer: str, secret: bytes, dial: Dial) -> None:
-        self._peer, self._secret, self._dial = peer, secret, dial
+    def __init__(self, peer: str, identity: Identity, dial: Dial, on_dismissed: Callable[[], None]) -> None:
+        self._peer, self._identity, self._dial, self._on_dismissed = peer, identity, dial, on_dismissed
         self._loop = asyncio.get_running_loop()
         self._open: dict[int, tuple[asyncio.Future[Any], msgspec.msgpack.Decoder[Any], float]] = {}
         self._number = 0
@@ -78,6 +78,13 @@ class Connection:
             self._keeper.cancel()
         return self._keeper
 
+    def check_listener(self) -> None:
+        if (stream := self._connection) and stream.listener:
+            try:
+                self._identity.check(b"listener", stream.listener)
+            except Stranger as why:
+                stream.hang_up(str(why))
+
     def _hold(self, number: int, frame: bytes) -> None:
         self._unsent[number] = frame
         self._unsent_bytes += len(frame)
@@ -85,7 +92,7 @@ class Connection:
             self._keeper = self._loop.create_task(self._keep_connection())
 
     async def _keep_connection(self) -> None:
-        connection = _Stream(self._peer, self._secret, self._answer)
+        connection = _Stream(self._peer, self._identity, self._answer)
         try:
             try:
                 async with asyncio.timeout(wire.HANDSHAKE_S):
@@ -93,7 +100,7 @@ class Connection:
                     await connection.greeted.wait()
             except OSError as error:
                 connection.reason = f"cannot connect ({error.strerror or type(error).__name__})"
-            if connection.is_trusted and not connection.transport.is_closing():
+            if connection.listener and not connection.transport.is_closing():
                 self._connection, self._failure = connection, ""
                 connection.transport.writelines(list(self._unsent.values()))
                 self._unsent, self._unsent_bytes = {}, 0
@@ -111,6 +118,11 @@ class Connection:
     def _answer(self, number: int, outcome: int, body: bytes) -> None:
         waiting = self._open.pop(number, None)
         if waiting is None or waiting[0].done():
+            if outcome == wire.DISMISSED:
+                self._retry_at = max(self._retry_at, self._loop.time() + RETRY_AFTER_S)
+                self._failure = "it says that this node has been removed from the cluster"
+                self._fail_all(self._failure)
+                self._on_dismissed()
             return
         future, decoder, _ = waiting
         try:
@@ -149,12 +161,12 @@ class Connection:
 
 
 class _Stream(wire.Framed):
-    def __init__(self, peer: str, secret: bytes, answer: Callable[[int, int, bytes], None]) -> None:
+    def __init__(self, peer: str, identity: Identity, answer: Callable[[int, int, bytes], None]) -> None:
         super().__init__()
-        self._peer, self._secret, self._answer = peer, secret, answer
+        self._peer, self._identity, self._answer = peer, identity, answer
         self._nonce = os.urandom(wire.NONCE_BYTES)
         self._is_probing = False
-        self.is_trusted = False
+        self.listener: Greeting | None = None  # once it has proved itself
         self.reason = "the connection was lost"
         self.greeted, self.lost = asyncio.Event(), asyncio.Event()
 
@@ -167,17 +179,20 @@ class _Stream(wire.Framed):
         self.lost.set()
 
     def frame_received(self, number: int, code: int, body: bytes) -> None:
-        if self.is_trusted:
+        if self.listener is not None:
             self._answer(number, code, body)
             return
         nonces, shown = self._nonce + body[: wire.NONCE_BYTES], body[wire.NONCE_BYTES :]
         if code != wire.VERSION:
             self.hang_up(f"it speaks wire version {code:x}, and this release speaks {wire.VERSION:x}")
-        elif not hmac.compare_digest(shown, wire.proof(self._secret, b"listener", self._peer, nonces)):
-            self.hang_up("another node or another cluster answers at its address")
+            return
+        try:
+            self.listener = self._identity.hear(b"listener", self._peer, nonces, shown, self.transport)
+        except Stranger as why:
+            self.hang_up(str(why))
         else:
-            self.transport.write(wire.frame(0, wire.VERSION, wire.proof(self._secret, b"caller", self._peer, nonces)))
-            self.is_trusted, self.limit_bytes = True, wire.MAX_FRAME_BYTES
+            self.transport.write(wire.frame(0, wire.VERSION, self._identity.greet(b"caller", self._peer, nonces)))
+            self.limit_bytes = wire.MAX_FRAME_BYTES
             self.greeted.set()
 
     def hang_up(self, reason: str) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import hmac
 import logging
 import os
 from collections.abc import Callable
@@ -13,6 +12,7 @@ import msgspec
 
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.net import wire
+from efface.base.net.handshake import Greeting, Identity, Stranger, Withdrawn
 from efface.base.net.rpc import Call
 
 logger = logging.getLogger(__name__)
@@ -23,9 +23,9 @@ _AWAITABLES = (CoroutineType, asyncio.Future)
 class Listener:
     """The handlers of one process, and the connections on which calls reach them."""
 
-    def __init__(self, name: str, secret: bytes) -> None:
-        self.name, self.secret = name, secret
-        self.handlers: dict[int, tuple[type, msgspec.msgpack.Decoder[Any], Callable[[Any], Any]]] = {}
+    def __init__(self, name: str, identity: Identity) -> None:
+        self.name, self.identity = name, identity
+        self.handlers: dict[int, tuple[type[Call[Any]], msgspec.msgpack.Decoder[Any], Callable[[Any], Any]]] = {}
         self.connections: set[_Connection] = set()
         self.running: set[asyncio.Future[Any]] = set()
 
@@ -37,6 +37,10 @@ class Listener:
 
     def accept(self) -> asyncio.Protocol:
         return _Connection(self)
+
+    def check_callers(self) -> None:
+        for connection in list(self.connections):
+            connection.check_caller()
 
     async def close(self) -> None:
         for connection in list(self.connections):
@@ -50,8 +54,8 @@ class _Connection(wire.Framed):
     def __init__(self, listener: Listener) -> None:
         super().__init__()
         self._listener = listener
-        self._expected_proof = b""
-        self._is_trusted = False
+        self._nonces = b""
+        self._caller: Greeting | None = None  # once it has proved itself
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -64,12 +68,12 @@ class _Connection(wire.Framed):
 
     def part_received(self) -> None:
         # The caller's ping is queued behind this frame, and on a slow path it would take the wait for silence.
-        if self._is_trusted:
+        if self._caller is not None:
             self._send(wire.frame(wire.PING, wire.OK))
 
     def frame_received(self, number: int, code: int, body: bytes) -> None:
         listener = self._listener
-        if not self._is_trusted:
+        if self._caller is None:
             self._greet(code, body)
         elif code == wire.PING:
             self._send(wire.frame(wire.PING, wire.OK))
@@ -82,6 +86,8 @@ class _Connection(wire.Framed):
         else:
             kind, decoder, handler = listener.handlers[code]
             try:
+                if kind.own_node_only and self._caller.node != listener.identity.node:
+                    raise Unavailable(f"{listener.name} takes {kind.__name__} only from its own node")
                 reply = handler(decoder.decode(body))
                 if isinstance(reply, _AWAITABLES):
                     task = asyncio.ensure_future(reply)
@@ -93,17 +99,34 @@ class _Connection(wire.Framed):
                 self._fail(number, kind, error)
 
     def _greet(self, version: int, body: bytes) -> None:
-        secret, name = self._listener.secret, self._listener.name
+        identity, name = self._listener.identity, self._listener.name
         if version != wire.VERSION:
             self._send(wire.frame(0, wire.VERSION))
             self.transport.close()
-        elif not self._expected_proof:
+        elif not self._nonces:
             nonce = os.urandom(wire.NONCE_BYTES)
-            self._expected_proof = wire.proof(secret, b"caller", name, body + nonce)
-            self._send(wire.frame(0, wire.VERSION, nonce + wire.proof(secret, b"listener", name, body + nonce)))
-        elif hmac.compare_digest(body, self._expected_proof):
-            self._is_trusted, self.limit_bytes = True, wire.MAX_FRAME_BYTES
-            self._deadline.cancel()
+            self._nonces = body + nonce
+            self._send(wire.frame(0, wire.VERSION, nonce + identity.greet(b"listener", name, self._nonces)))
+        else:
+            try:
+                self._caller = identity.hear(b"caller", name, self._nonces, body, self.transport)
+            except Stranger as why:
+                self._turn_away(why)
+            else:
+                self.limit_bytes = wire.MAX_FRAME_BYTES
+                self._deadline.cancel()
+
+    def check_caller(self) -> None:
+        try:
+            if self._caller:
+                self._listener.identity.check(b"caller", self._caller)
+        except Stranger:
+            self.transport.abort()  # with the replies that are still to be sent
+
+    def _turn_away(self, why: Stranger) -> None:
+        if isinstance(why, Withdrawn):
+            self._send(wire.frame(0, wire.DISMISSED))
+            self.transport.close()
         else:
             self.transport.abort()
 

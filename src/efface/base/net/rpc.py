@@ -1,9 +1,11 @@
 """What the rules know of the network: typed calls that return, are refused, or end as unknown."""
 
 from collections.abc import Awaitable, Callable
-from typing import Any, Generic, Literal, NamedTuple, Protocol, TypeVar
+from typing import Any, ClassVar, Generic, Literal, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
+
+from efface.base.net.roll import Roll
 
 Reply = TypeVar("Reply")
 
@@ -22,6 +24,8 @@ class Address(NamedTuple):
 
 class Call(Struct, Generic[Reply], array_like=True):
     """A request. `class Ping(Call[int])` declares that its reply is an int. The class name is its name on the wire."""
+
+    own_node_only: ClassVar[bool] = False  # refused when another node asks
 
 
 C = TypeVar("C", bound=Call[Any])
@@ -42,3 +46,6 @@ class Network(Protocol):
 
     def learn(self, node: str, host: str, port: int) -> None:
         """Says where a node listens."""
+
+    def admit(self, roll: Roll) -> None:
+        """Says who the members are. Connections with any other node end."""

@@ -12,8 +12,11 @@ from efface.base.config.settings import ROLE_PORTS, NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net import wire
 from efface.base.net.connection import Connection
+from efface.base.net.handshake import Identity
 from efface.base.net.listener import Listener
+from efface.base.net.roll import Roll, read_roll
 from efface.base.net.rpc import ANY, Address, C, Call, Reply
+from efface.base.tasks import Signal
 
 BACKLOG = 1024
 
@@ -35,7 +38,13 @@ class TcpNetwork:
         self._loop = asyncio.get_running_loop()
         self._places = {member.name: (member.host, member.port) for member in (*config.founders, config.me)}
         self._caller_tls = pki.peer_context(config.folder, server=False) if config.settings.tls else None
-        self._listener = Listener(_name(me), config.cluster_secret)
+        self._identity = Identity(
+            config.cluster_id, config.cluster_secret, me.node, config.node_signing_key, config.admissions.get(me.node)
+        )
+        self._identity.roll = read_roll(config.data)
+        self._dismissed_by: set[str] = set()
+        self.roll_changed = Signal()
+        self._listener = Listener(_name(me), self._identity)
         self._servers: list[asyncio.Server] = []
         self._links: dict[Address, Connection] = {}
         self._sockets = select.epoll()  # one that is closed leaves it by itself
@@ -63,9 +72,8 @@ class TcpNetwork:
                 future = self._loop.create_future()
                 future.set_exception(Unavailable(f"there is no way to {to.node} from here"))
                 return future
-            link = self._links[to] = Connection(
-                _name(to), self._config.cluster_secret, functools.partial(self._dial, to)
-            )
+            dial, on_dismissed = functools.partial(self._dial, to), functools.partial(self._dismissed_by.add, to.node)
+            link = self._links[to] = Connection(_name(to), self._identity, dial, on_dismissed)
         return link.call(request, timeout_s)
 
     def handle(self, kind: type[C], handler: Callable[[C], Any]) -> None:
@@ -76,6 +84,24 @@ class TcpNetwork:
             self._places[node] = (host, port)
             for address in [address for address in self._links if address.node == node]:
                 self._links.pop(address).close()
+
+    @property
+    def roll(self) -> Roll:
+        return self._identity.roll
+
+    def admit(self, roll: Roll) -> None:
+        if (merged := self.roll.including(roll)) != self.roll:
+            self._identity.roll = merged
+            self._listener.check_callers()
+            for link in self._links.values():
+                link.check_listener()
+            self.roll_changed.notify()
+
+    @property
+    def is_withdrawn(self) -> bool:
+        """By this node's log, or else by two others' word: one alone may be a removed node, of which we know not."""
+        others = len(self._places) - 1
+        return self._me.node in self.roll.withdrawn or len(self._dismissed_by) >= (2 if others > 1 else 1)
 
     def block_until_traffic(self, timeout_s: float) -> bool:
         """Whether any came. For a process that wants to be woken by these connections and by nothing else."""

@@ -1,4 +1,4 @@
-"""The wire format: frames, the handshake's proofs, and how replies and failures are encoded.
+"""The wire format: frames, and how replies and failures are encoded.
 
 A frame is a header (body length, call number, code) and a msgpack body. In a request the code names the call, in a
 reply it is the outcome, and in the handshake it is the version of this format.
@@ -6,7 +6,6 @@ reply it is the outcome, and in the handshake it is the version of this format.
 
 import asyncio
 import functools
-import hmac
 import os
 import socket
 import struct
@@ -19,18 +18,19 @@ import msgspec
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.net.rpc import Call
 
-VERSION = 0xEFFA_0002
+VERSION = 0xEFFA_0003
 HEADER = struct.Struct("<III")
 _PEER = struct.Struct("4xI4x")  # the user in a struct ucred
 NONCE_BYTES = 16
 HANDSHAKE_S = 4.0
-MAX_HANDSHAKE_BYTES = 64
+MAX_HANDSHAKE_BYTES = 1024
 MAX_FRAME_BYTES = 128 << 20
 MAX_UNSENT_BYTES = 128 << 20  # a connection with more than this waiting takes no further call
 MAX_OPEN_CALLS = 65_536
 
 PING = 0  # as a call number and as a request's code: belongs to no call, and only shows that the peer is there
 OK, REFUSED, OVERLOADED, UNAVAILABLE = range(4)
+DISMISSED = 4  # belongs to no call either: the listener's last word to a node that has been removed
 
 encode = msgspec.msgpack.Encoder().encode
 _decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str]).decode
@@ -66,11 +66,6 @@ def decode_failure(outcome: int, body: bytes) -> Refused | Unavailable:
     if outcome == REFUSED:
         return Refused(*_decode_refusal(body))
     return (Overloaded if outcome == OVERLOADED else Unavailable)(_decode_text(body))
-
-
-def proof(secret: bytes, side: bytes, listener: str, nonces: bytes) -> bytes:
-    """Shows that one side knows the cluster's secret, and which process it takes the listener to be."""
-    return hmac.digest(secret, b"%x\0%b\0%b\0%b" % (VERSION, side, listener.encode(), nonces), "sha256")
 
 
 class Framed(asyncio.Protocol):

@@ -7,7 +7,7 @@ from efface.cluster.control.commands import Command
 
 
 class GetState(Call[bytes]):
-    pass
+    own_node_only = True
 
 
 class Follow(Call[list[bytes]]):
@@ -25,6 +25,8 @@ class Chase(Call[None]):
 
 class Propose(Call[int]):
     """Appends the commands. The reply is their position."""
+
+    own_node_only = True
 
     commands: list[Command]
 

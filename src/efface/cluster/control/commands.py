@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from efface.base.config.settings import Member
+from efface.base.config.settings import Admission, Authority, Member
 from efface.base.config.shared import Value
 from efface.cluster.control.model import Move
 from efface.proof.receipt import Receipt
@@ -178,6 +178,23 @@ class AddNode(Base):
     member: Member
     by: str
     replaces: str = ""  # a node to retire when this one first starts
+    admission: Admission | None = None
+
+
+class Entrust(Base):
+    """The operator's key is this one from now on, if it was `replaces`, and if it endorses every node."""
+
+    replaces: bytes
+    authority: Authority
+    admissions: dict[str, Admission]
+    serials: dict[str, bytes] = {}  # of the nodes' TLS certificates, since an earlier release drew them at random
+    by: str | None = None  # None at a founding or a restore
+
+
+class Withdraw(Base):
+    """A removed node's key opens nothing any more."""
+
+    node: str
 
 
 class Retire(Base):
@@ -372,6 +389,8 @@ Command = (
     | Restarted
     | Stopping
     | AddNode
+    | Entrust
+    | Withdraw
     | Retire
     | Revoke
     | Rejoin

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, insist
-from efface.cluster.control import calls
+from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 
@@ -19,12 +19,13 @@ LARGE_ENTRY_BYTES = 32 << 10
 def learn_members(env: Environment, state: ClusterState) -> None:
     for name, node in state.nodes.items():
         env.net.learn(name, node.member.host, node.member.port)
+    env.net.admit(state.admissions.roll)
 
 
 def apply(env: Environment, state: ClusterState, command: c.Command) -> None:
     """Applies a command to the state, and to what the process keeps in step with it."""
     state.apply(command)
-    if isinstance(command, c.Found | c.Restored | c.AddNode):
+    if isinstance(command, c.Found | c.Restored | admissions.CHANGES):
         learn_members(env, state)
     if state.settings.changed_at == state.position:
         env.adopt(state.settings.values)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges, revocation
+from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.links import Links
 from efface.cluster.control.model import Node, Shard, Tenant, Token, without
@@ -36,6 +37,7 @@ class ClusterState(Keyring, Struct):
     removed_tokens: list[str] = []
     snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
     links: dict[bytes, Links] = {}  # by tenant
+    admissions: Admissions = msgspec.field(default_factory=Admissions)
     settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
 
     def encode(self) -> bytes:
@@ -120,6 +122,8 @@ class ClusterState(Keyring, Struct):
                     self.snapshots.apply(c.EndRebuild(command.id, "too few nodes are left to spare a replica"))
             case _ if isinstance(command, c.SnapshotCommand):
                 self.snapshots.apply(command)
+        if isinstance(command, CHANGES):
+            self.admissions.apply(command, self.nodes)
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
             self.size = sum(node.started and not node.leaving for node in self.nodes.values())
 

@@ -16,12 +16,16 @@ class ControlSet(Struct, array_like=True):
 class SetControl(Call[bool]):
     """Says which nodes should run etcd. The reply says whether etcd's voters are exactly these."""
 
+    own_node_only = True
+
     members: list[Member]
     position: int  # of the log state that they were read from, so that a lagging steward undoes nothing
 
 
 class DiskRecovered(Call[None]):
     """The log now knows that this disk was old. Until this call, that verdict survives restarts."""
+
+    own_node_only = True
 
 
 class Stamps(Struct, array_like=True):

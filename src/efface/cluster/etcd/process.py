@@ -7,13 +7,17 @@ import functools
 import ipaddress
 import os
 import shutil
+import threading
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 import msgspec
 
 from efface.base import prctl
+from efface.base.config import pki
+from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
+from efface.base.net.roll import read_roll
 from efface.cluster.etcd.binary import Binary, plain_environment
 from efface.cluster.etcd.roster import client_url, peer_url
 
@@ -24,6 +28,8 @@ ROOM_BYTES = 160 << 20  # etcd reserves two log files of 64 MB as it starts
 THREADS_MAX = 2
 STOP_GRACE_S = 1.0  # time to hand leadership over
 OUTPUT_BYTES_KEPT = 1 << 16
+
+_barring = threading.Lock()
 
 _OUTSIDE_CAUSES = (
     "no space left on device",
@@ -92,11 +98,27 @@ class Running:
         return await process.wait()
 
 
+def bar_withdrawn(config: NodeConfig) -> None:
+    """Shuts the nodes that the stored roll has withdrawn out of etcd, which reads this list for each connection."""
+    with _barring:
+        _barred_path(config).parent.mkdir(mode=0o700, exist_ok=True)
+        write_file(_barred_path(config), pki.revocation_list(config.folder, read_roll(config.data).withdrawn))
+
+
+def _barred_path(config: NodeConfig) -> Path:
+    return config.data / "etcd" / "barred.crl"
+
+
 @contextlib.asynccontextmanager
 async def run_etcd(
     binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool
 ) -> AsyncIterator[Running]:
     """`peers` maps names to peer URLs. etcd heeds it, and `founding`, only if its folder is empty."""
+    try:
+        await asyncio.to_thread(bar_withdrawn, config)
+    except OSError:
+        if not _barred_path(config).exists():  # a full disk leaves the list as it was
+            raise
     process = await asyncio.create_subprocess_exec(
         binary.path,
         *(f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding).items()),
@@ -153,6 +175,7 @@ def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], foundin
         flags[f"{side}key-file"] = config.folder / "node.key"
         flags[f"{side}trusted-ca-file"] = config.folder / "ca.pem"
         flags[f"{side}client-cert-auth"] = "true"
+        flags[f"{side or 'client-'}crl-file"] = _barred_path(config)
     # A peer proves itself by the cluster's authority. Its packets may leave from an address that is not its own.
     flags[("experimental-" if binary.version < (3, 6) else "") + "peer-skip-client-san-verification"] = "true"
     return flags

@@ -31,6 +31,8 @@ class DataKey(Struct, array_like=True):
 class GetDataKey(Call[DataKey]):
     """Asked by a node's own processes."""
 
+    own_node_only = True
+
 
 class DataKeyHolder:
     def __init__(self, mirror: StateFollower, vault: Vault) -> None:

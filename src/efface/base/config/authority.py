@@ -1,0 +1,72 @@
+"""The operator's signing key. No node holds it: it endorses each node's own key, for that node's name alone."""
+
+from pathlib import Path
+
+import rfc8785
+from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hpke, serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from efface.base.config.settings import Admission, Authority, ConfigError
+
+KEY_FILE = "signing.key"
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+_SEALED = b"efface-signing-key-1"
+
+
+def signatures_for(nodes: int) -> int:
+    """How many nodes must sign a certificate. A majority of three or more is at least two."""
+    return 2 if nodes >= 3 else 1
+
+
+def public_key_of(seed: bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(seed).public_key().public_bytes_raw()
+
+
+def is_signature(public_key: bytes, signature: bytes, message: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+def endorse(key: Ed25519PrivateKey, cluster: str, node: str, public_key: bytes, signatures: int) -> Admission:
+    return Admission(public_key, signatures, key.sign(_endorsed(cluster, node, public_key, signatures)))
+
+
+def is_endorsed(operator_key: bytes, cluster: str, node: str, admission: Admission) -> bool:
+    message = _endorsed(cluster, node, admission.public_key, admission.signatures)
+    return is_signature(operator_key, admission.endorsement, message)
+
+
+def _endorsed(cluster: str, node: str, public_key: bytes, signatures: int) -> bytes:
+    fields = {"format": "efface-endorsement-2", "cluster": cluster, "node": node, "public_key": public_key.hex()}
+    return rfc8785.dumps({**fields, "signatures": signatures})
+
+
+def describe(key: Ed25519PrivateKey, recovery_public_key: bytes, earlier_keys: tuple[bytes, ...] = ()) -> Authority:
+    """What the log may know of the key. A restore gets the key back from it, with the recovery key."""
+    sealed = _SUITE.encrypt(key.private_bytes_raw(), X25519PublicKey.from_public_bytes(recovery_public_key), _SEALED)
+    return Authority(key.public_key().public_bytes_raw(), sealed, earlier_keys)
+
+
+def recover(authority: Authority, recovery_key: X25519PrivateKey) -> Ed25519PrivateKey:
+    try:
+        return Ed25519PrivateKey.from_private_bytes(_SUITE.decrypt(authority.sealed_key, recovery_key, _SEALED))
+    except (InvalidTag, ValueError):
+        raise ConfigError("the cluster's signing key was sealed to another recovery key") from None
+
+
+def read_key(path: Path) -> Ed25519PrivateKey:
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), None)
+    except (OSError, ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise ConfigError(
+            f"cannot read {path}: {error}. Put it back, or make a new one with `efface cluster rotate-keys`"
+        ) from error
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ConfigError(f"{path} is not an Ed25519 private key")
+    return key

@@ -1,0 +1,72 @@
+"""cluster.pub: all that an auditor must take from the operator.
+
+It begins with the operator's public key in PEM form. Once that key has been changed, or the cluster has grown to
+three nodes, a second block follows, which the key signs. It says what is asked of certificates from then on, and
+vouches for the log of completions until then.
+"""
+
+import base64
+import re
+from dataclasses import dataclass, field
+
+import msgspec
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec import Struct
+
+from efface.base.config.authority import is_signature
+
+FILE = "cluster.pub"
+ROOT_BYTES = 16  # of each earlier head's root. Nobody can aim a new tree at one of them.
+
+_FORMAT = b"efface-charter-1\n"
+_BLOCK = re.compile(rb"-----BEGIN EFFACE CHARTER-----(.*)-----END EFFACE CHARTER-----", re.DOTALL)
+_SIGNATURE_BYTES = 64
+
+
+class Charter(Struct, frozen=True):
+    signatures: int = 1  # the fewest nodes that must sign, whatever their endorsements say
+    earlier_keys: tuple[bytes, ...] = ()
+    size: int = 0  # of the log's last head until then
+    root: bytes = b""
+    roots: bytes = b""  # of that head and of every one before it, since a certificate may show any of them
+
+    def vouches_for(self, root: bytes) -> bool:
+        wanted = root[:ROOT_BYTES]
+        return any(self.roots.startswith(wanted, at) for at in range(0, len(self.roots), ROOT_BYTES))
+
+
+@dataclass(frozen=True)
+class Trust:
+    key: bytes
+    charter: Charter = field(default_factory=Charter)
+
+
+def encode(key: Ed25519PrivateKey, charter: Charter) -> bytes:
+    pem = key.public_key().public_bytes(serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
+    if charter == Charter():
+        return pem
+    body = _FORMAT + msgspec.msgpack.encode(charter)
+    block = base64.encodebytes(body + key.sign(body))
+    return b"%b-----BEGIN EFFACE CHARTER-----\n%b-----END EFFACE CHARTER-----\n" % (pem, block)
+
+
+def decode(text: bytes) -> Trust:
+    """Raises ValueError, with what is wrong."""
+    try:
+        loaded = serialization.load_pem_public_key(text.partition(b"-----BEGIN EFFACE")[0])
+    except (ValueError, UnsupportedAlgorithm):
+        loaded = None
+    if not isinstance(loaded, Ed25519PublicKey):
+        raise ValueError("not an Ed25519 public key in PEM form")
+    key = loaded.public_bytes_raw()
+    if b"EFFACE CHARTER" not in text:
+        return Trust(key)
+    signed = base64.b64decode(block[1]) if (block := _BLOCK.search(text)) else b""
+    body, signature = signed[:-_SIGNATURE_BYTES], signed[-_SIGNATURE_BYTES:]
+    if not is_signature(key, signature, body):
+        raise ValueError("damaged: its key has not signed its charter")
+    if not body.startswith(_FORMAT):
+        raise ValueError("from a later release")
+    return Trust(key, msgspec.msgpack.decode(body[len(_FORMAT) :], type=Charter))

@@ -1,0 +1,43 @@
+"""What the cluster state knows of the nodes' own keys: who endorses them, and which are admitted or withdrawn."""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from efface.base.config.settings import Admission, Authority
+from efface.base.net.roll import Roll
+from efface.cluster.control import commands as c
+from efface.cluster.control.model import Node
+
+# The commands after which the roll may be another.
+CHANGES = c.Entrust | c.AddNode | c.Withdraw
+
+
+class Admissions(Struct):
+    authority: Authority | None = None  # none in a cluster of an earlier release, until its keys are rotated
+    by_node: dict[str, Admission] = {}
+    serials: dict[str, bytes] = {}
+    withdrawn: list[str] = []
+
+    @property
+    def operator_key(self) -> bytes:
+        return self.authority.public_key if self.authority else b""
+
+    @property
+    def roll(self) -> Roll:
+        keys = {name: admission.public_key for name, admission in self.by_node.items()}
+        return Roll(self.operator_key, keys, {name: self.serials.get(name, b"") for name in self.withdrawn})
+
+    def apply(self, command: c.Command, nodes: Mapping[str, Node]) -> None:
+        """The nodes are as the command has left them."""
+        match command:
+            case c.Entrust() if command.replaces == self.operator_key:
+                if all(name in command.admissions or node.state == "removed" for name, node in nodes.items()):
+                    self.authority = command.authority
+                    self.by_node |= {name: one for name, one in command.admissions.items() if name in nodes}
+                    self.serials = command.serials | self.serials
+            case c.AddNode() if command.admission and self.authority and command.member.name in nodes:
+                self.by_node.setdefault(command.member.name, command.admission)
+            case c.Withdraw() if command.node in nodes and command.node not in self.withdrawn:
+                if nodes[command.node].state == "removed":
+                    self.withdrawn.append(command.node)
