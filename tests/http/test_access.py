@@ -22,7 +22,7 @@ ALLOWED = {
     "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency"},
     "admin": {route.name for route in ROUTES},
 }
-CLUSTER_PATHS = ("/v1/snapshots", "/v1/operations", "/v1/cluster", "/metrics")
+CLUSTER_PATHS = ("/v1/settings", "/v1/snapshots", "/v1/operations", "/v1/cluster", "/metrics")
 BODIES = {
     "write_records": {"records": []},
     "write_artifacts": {"artifacts": []},

@@ -36,7 +36,7 @@ class Route:
     roles: tuple[s.Role, ...] | None  # besides admin; None: no token is needed
     act: Callable[[Service, Call], Any]
     reply: Any
-    body: type[s.Request] | None = None
+    body: type[s.Request | s.Settings] | None = None
     query: type[s.Request] | None = None
     media: str = JSON
     body_bytes: int = limits.BODY_BYTES
@@ -194,6 +194,10 @@ SECTIONS: dict[str, list[Route]] = {
               (), lambda v, c: v.add_node(c.grant, c.request), s.Empty, s.NewNode, cluster_wide=True),
         Route("remove_node", "DELETE /v1/cluster/nodes/{id}", "Move a node's replicas away, then retire it",
               (), lambda v, c: v.remove_node(c.grant, c.id), s.Empty, cluster_wide=True),
+        Route("get_settings", "GET /v1/settings", "The settings that all nodes share",
+              (), lambda v, c: v.get_settings(), s.Settings, cluster_wide=True),
+        Route("put_settings", "PUT /v1/settings", "Change those that are given",
+              (), lambda v, c: v.put_settings(c.grant, c.request), s.Settings, s.Settings, cluster_wide=True),
         Route("metrics", "GET /metrics", "This node's metrics, for Prometheus",
               ANY_ROLE, lambda v, c: v.metrics(), str, media=PROMETHEUS, cluster_wide=True, fresh=False),
         Route("healthz", "GET /healthz", "200 while the process runs",

@@ -607,6 +607,9 @@ class Tokens(Reply):
     tokens: list[Grant]
 
 
+Settings = dict[str, bool | int | float | str]
+
+
 class NewNode(Request):
     """The node that it `replaces` is removed once this one has started."""
 

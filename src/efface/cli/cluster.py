@@ -96,5 +96,5 @@ def rotate_certs(folder: Path) -> None:
 def split_settings(pairs: tuple[str, ...]) -> dict[str, str]:
     for pair in pairs:
         if "=" not in pair:
-            raise ConfigError(f"--set takes KEY=VALUE, not {pair!r}")
+            raise ConfigError(f"a setting is given as KEY=VALUE, not {pair!r}")
     return dict(pair.split("=", 1) for pair in pairs)

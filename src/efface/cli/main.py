@@ -23,6 +23,7 @@ COMMANDS = {
     "erase": "efface.cli.erase:erase",
     "erasure": "efface.cli.erasure:erasure",
     "status": "efface.cli.operate:status",
+    "settings": "efface.cli.settings:settings",
     "snapshot": "efface.cli.operate:snapshot",
     "condense": "efface.cli.operate:condense",
     "token": "efface.cli.tokens:token",

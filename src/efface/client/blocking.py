@@ -111,6 +111,8 @@ class Client:
     lease_jobs = _call(AsyncClient.lease_jobs)
     complete_jobs = _call(AsyncClient.complete_jobs)
     cluster = _call(AsyncClient.cluster)
+    settings = _call(AsyncClient.settings)
+    put_settings = _call(AsyncClient.put_settings)
     add_node = _call(AsyncClient.add_node)
     remove_node = _call(AsyncClient.remove_node)
     create_snapshot = _call(AsyncClient.create_snapshot)

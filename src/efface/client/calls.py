@@ -256,6 +256,14 @@ class AsyncClient:
         """The nodes and their health."""
         return await self._session.call(b"GET", "/v1/cluster", schemas.Cluster, patience_s=READ_PATIENCE_S)
 
+    async def settings(self) -> schemas.Settings:
+        """The settings that all nodes share."""
+        return await self._get("/v1/settings", schemas.Settings)
+
+    async def put_settings(self, changes: schemas.Settings) -> schemas.Settings:
+        """Changes those that are given, on every node, and returns all."""
+        return await self._session.call(b"PUT", "/v1/settings", schemas.Settings, encode(changes))
+
     async def add_node(self, node: schemas.NewNode) -> None:
         """Admits a node. `efface cluster add` also writes the folder that it needs."""
         await self._session.call(b"POST", "/v1/cluster/nodes", dict, encode(node))

@@ -14,6 +14,7 @@ from efface.server.erasing import Erasing
 from efface.server.operating import Operating
 from efface.server.reading import Reading
 from efface.server.search import Searcher
+from efface.server.settings import Configuring
 from efface.server.snapshotting import Snapshotting
 from efface.server.working import Working
 from efface.server.writing import Writing
@@ -22,7 +23,7 @@ READY_ROUND_S = 1.0
 HAND_OVER_S = 2.0
 
 
-class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Snapshotting):
+class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Configuring, Snapshotting):
     def __init__(self, mirror: StateFollower, index: IndexReader) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)

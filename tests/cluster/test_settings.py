@@ -1,0 +1,96 @@
+"""Settings belong to the cluster, and a node that does not fit it or its data folder is refused by name."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from efface import Client, Refused
+from efface.base.config import layout
+from efface.cluster.control import commands as c
+from efface.cluster.control.settings import SharedSettings
+from efface.node.local import LocalCluster
+
+
+def efface(*arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "efface", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("settings"), shards=2, workers=1, stores=1) as nodes:
+        nodes.wait_healthy()
+        yield nodes
+
+
+def test_a_change_reaches_every_node_and_outlives_their_files(nodes):
+    assert efface("settings", "-c", nodes.client_toml, "snapshot_keep=30", "nightly_at=").returncode == 0
+    nodes.stop(1)
+    shutil.rmtree(nodes.data(1))  # like a node that is added: all that it has is the file of day one
+    nodes.start(1)
+    nodes.wait_healthy()
+    for config in nodes.configs:
+        with Client(nodes.client_toml, urls=[config.me.url(False)]) as client:
+            now = client.settings()
+            assert (now["snapshot_keep"], now["nightly_at"], now["encrypt"]) == (30, "", True)
+            assert client.put_settings(now) == now
+
+
+@pytest.mark.parametrize(
+    ("change", "status", "cause"),
+    [
+        ({"encrypt": False}, 409, "encrypt is fixed"),
+        ({"snapshot_dir": "/elsewhere"}, 409, "snapshot move"),
+        ({"workers": 3}, 400, "node.toml"),
+        ({"snapshot_kep": 3}, 400, "unknown setting 'snapshot_kep'"),
+        ({"snapshot_keep": 0}, 400, "snapshot_keep"),
+    ],
+)
+def test_a_change_that_cannot_be_made_changes_nothing(nodes, change, status, cause):
+    with Client(nodes.client_toml) as client:
+        before = client.settings()
+        with pytest.raises(Refused, match=cause) as refusal:
+            client.put_settings({"purge_interval_s": 77} | change)
+        assert (refusal.value.status, client.settings()) == (status, before)
+
+
+@pytest.mark.parametrize(
+    ("line", "edited", "emptied"),
+    [
+        ("stores = 1", "stores = 2", False),
+        ("encrypt = true", "encrypt = false", False),
+        ("tls = false", "tls = true", False),
+        ("encrypt = true", "encrypt = false", True),
+    ],
+)
+def test_a_node_whose_file_differs_on_a_fixed_setting_stops(nodes, line, edited, emptied):
+    file = nodes.configs[2].folder / "node.toml"
+    nodes.stop(2)
+    file.write_text((before := file.read_text()).replace(line, edited))
+    if emptied:
+        shutil.rmtree(nodes.data(2))
+    ran = efface("node", file.parent)
+    assert (ran.returncode, f"put `{line}` back" in ran.stderr) == (1, True)
+    file.write_text(before)
+    nodes.start(2)
+    nodes.wait_healthy()
+
+
+def test_another_nodes_data_is_refused(nodes, tmp_path):
+    shutil.copy(nodes.data(0) / "owner.json", tmp_path)
+    nodes.stop(2)
+    stranger = layout.init_cluster(tmp_path / "other", [f"127.0.0.1:{nodes.configs[2].me.port}"])[0]
+    assert "holds the data of n1:" in efface("node", nodes.configs[2].folder, "--data", tmp_path).stderr
+    assert "n1 of another cluster" in efface("node", stranger.folder, "--data", tmp_path).stderr
+    nodes.start(2)
+    nodes.wait_healthy()
+
+
+def test_upgraded_files_that_differ_give_the_safer_value_and_a_new_node_gives_none():
+    settings, day_one = SharedSettings(), {"builtin_workers": True, "snapshot_keep": 7}
+    settings.seed(c.SeedSettings("n4", day_one), 1, ["n1", "n4"])
+    settings.seed(c.SeedSettings("n1", {"builtin_workers": False, "snapshot_keep": 30}), 2, ["n1", "n4"])
+    settings.seed(c.SeedSettings("n5", day_one | {"snapshot_keep": 99}), 3, ["n1", "n4", "n5"])
+    assert settings.values == {"builtin_workers": False, "snapshot_keep": 30}
