@@ -123,6 +123,8 @@ class Ledger:
                 receipt = command.receipt
                 listed = Custodian(CUSTODIAN, receipt.kind, "verified", receipt.shards, [receipt], None, [])
                 tally.departures.append(Departure(receipt.position, listed))
+            case c.AbandonArchive() | c.MoveArchive() | c.AdvanceArchiveMove():
+                pass  # the archive may have stopped being a custodian
             case c.Restored():
                 if entry.format > 1:
                     lost = [name for name, node in self.state.nodes.items() if node.revoked_at == entry.position]
@@ -216,4 +218,6 @@ class Ledger:
                 custodian.receipts.append(receipt)
         departed = [d.custodian for d in self.tally.departures if d.through >= batch.position]
         departed += [replace(one, shards=[s for s in shards if s in one.shards]) for one in self.tally.abandoned]
+        if lost := self.state.snapshots.abandoned:
+            departed.append(Custodian(CUSTODIAN, "snapshots", "abandoned", list(shards), [], max(lost.values()), []))
         return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards))]

@@ -284,6 +284,18 @@ class RemoveToken(Base):
 
 # Snapshots
 
+MoveStage = Literal["copying", "frozen", "clearing", "ended"]
+
+
+class Loss(Struct, array_like=True, frozen=True):
+    """An object of the archive is damaged or missing, and the snapshots numbered `first` to `last` lack its items."""
+
+    name: str
+    tenant: bytes  # empty if it may have held any
+    items: int  # 0 if that is unknown
+    first: int
+    last: int
+
 
 class TakeSnapshot(Base):
     id: str
@@ -305,6 +317,7 @@ class OpenArchive(Base):
     """The snapshots become a custodian of every shard."""
 
     marker: str
+    found: list[str] = []  # the markers of abandoned archives that are back in these places, and have been emptied
 
 
 class CloseArchive(Base):
@@ -312,6 +325,49 @@ class CloseArchive(Base):
 
     receipt: Receipt
     taken: int
+
+
+class AbandonArchive(Base):
+    """The operator has deleted every snapshot of an archive that no node finds. Nobody has inspected it."""
+
+    marker: str
+    taken: int
+    at_ms: int
+
+
+class ArchiveCommitted(Base):
+    """The bundle's head has had this version, so a head with a lower one is an old copy."""
+
+    archive: str
+    version: tuple[int, int]
+
+
+class ArchiveOutdated(Base):
+    """The head is lost or an old copy. No snapshot up to this number is whole, or purged for certain."""
+
+    through: int
+
+
+class SnapshotsDamaged(Base):
+    losses: list[Loss]
+
+
+class MoveArchive(Base):
+    """Begins to move the snapshots, the bundle or both."""
+
+    id: str
+    places: dict[str, str]  # by the setting's name
+    abandon: bool  # the operator's word that the places which are left are destroyed
+    at_ms: int
+    by: str
+
+
+class AdvanceArchiveMove(Base):
+    """The move has finished this stage, or failed in it."""
+
+    id: str
+    stage: MoveStage
+    failure: str = ""
 
 
 class ArchiveTrouble(Base):
@@ -362,6 +418,12 @@ SnapshotCommand = (
     | DeleteSnapshot
     | OpenArchive
     | CloseArchive
+    | AbandonArchive
+    | ArchiveCommitted
+    | ArchiveOutdated
+    | SnapshotsDamaged
+    | MoveArchive
+    | AdvanceArchiveMove
     | ArchiveTrouble
     | StartRebuild
     | RebuiltShard

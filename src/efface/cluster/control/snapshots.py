@@ -1,5 +1,6 @@
-"""What the cluster state knows of snapshots: which exist, whether their archive is a custodian, and rebuilds."""
+"""What the cluster state knows of snapshots: which exist, whether their archive is a custodian, rebuilds, moves."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
@@ -8,6 +9,9 @@ from efface.cluster.control import commands as c
 
 CUSTODIAN = "snapshots"
 REBUILDS_KEPT = 100
+MOVES_KEPT = 10
+LOSSES_KEPT = 100  # of each snapshot
+OUTDATED = "head"  # the name of the loss that an old or lost head is
 
 
 class Snapshot(Struct):
@@ -17,6 +21,11 @@ class Snapshot(Struct):
     state: Literal["running", "ready", "failed"] = "running"
     detail: str = ""
     ranges: dict[bytes, tuple[tuple[int, ...], tuple[int, ...]]] = {}  # starts and owners of tenants moved since
+    damage: dict[str, c.Loss] = {}  # by object. The rest of the snapshot is kept, and can be restored
+
+    @property
+    def is_whole(self) -> bool:
+        return self.state == "ready" and not self.damage
 
 
 class Rebuild(Struct):
@@ -24,6 +33,22 @@ class Rebuild(Struct):
     state: Literal["running", "done", "failed"] = "running"
     detail: str = ""
     shards_done: list[int] = []
+
+
+class ArchiveMove(Struct):
+    """While it is `frozen` or `clearing` two places may hold keys, so the archive then signs for no erasure."""
+
+    source: dict[str, str]  # the places that change, by the setting's name
+    target: dict[str, str]
+    abandon: bool
+    at_ms: int
+    stage: c.MoveStage = "copying"
+    failure: str = ""
+
+    @property
+    def left(self) -> dict[str, str]:
+        """The places that are to be cleared."""
+        return self.target if self.failure else self.source
 
 
 class Snapshots(Struct):
@@ -35,6 +60,11 @@ class Snapshots(Struct):
     rebuilds: dict[str, Rebuild] = {}
     restored_at: int = 0  # the position of the latest restore
     restoring: str = ""  # the snapshot that a restored cluster is loading
+    archive: str = ""  # the folder of its content
+    version: tuple[int, int] = (0, 0)  # that the bundle's head is known to have reached
+    outdated_through: int = 0  # the snapshots up to this number may hold erased items again
+    abandoned: dict[str, int] = {}  # when each archive was given up uninspected, by its marker
+    moves: dict[str, ArchiveMove] = {}  # oldest first
 
     @property
     def kept(self) -> list[int]:
@@ -48,6 +78,22 @@ class Snapshots(Struct):
     @property
     def rebuilding(self) -> str | None:
         return next((name for name, rebuild in self.rebuilds.items() if rebuild.state == "running"), None)
+
+    @property
+    def moving(self) -> str | None:
+        return next((name for name, move in self.moves.items() if move.stage != "ended"), None)
+
+    @property
+    def is_frozen(self) -> bool:
+        return any(move.stage in ("frozen", "clearing") for move in self.moves.values())
+
+    @property
+    def newest_whole(self) -> int:
+        return max((snapshot.number for snapshot in self.by_id.values() if snapshot.is_whole), default=0)
+
+    @property
+    def has_outdated(self) -> bool:
+        return any(number <= self.outdated_through for number in self.kept)
 
     def is_ready(self, snapshot: str) -> bool:
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
@@ -70,10 +116,22 @@ class Snapshots(Struct):
             case c.EndSnapshot() if command.id == self.taking:
                 snapshot = self.by_id[command.id]
                 snapshot.state, snapshot.detail = "failed" if command.failure else "ready", command.failure
+                if snapshot.is_whole:
+                    self._fail_through(self.outdated_through, "the bundle was lost, or went back to an old copy")
+            case c.SnapshotsDamaged():
+                self._mark(command.losses)
+            case c.ArchiveOutdated():
+                self.outdated_through = max(self.outdated_through, command.through)
+                self._mark([c.Loss(OUTDATED, b"", 0, 0, command.through)])
+            case c.ArchiveCommitted() if self.marker and command.version > self.version:
+                self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not self.in_use(command.id):
                 self.by_id.pop(command.id, None)
             case c.OpenArchive() if not self.marker:
-                self.marker = command.marker
+                self.marker, self.version = command.marker, (0, 0)
+                self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
+            case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
+                self._abandon(command.at_ms)
             case c.CloseArchive() if command.taken == self.taken and not self.kept:
                 self.marker = ""
             case c.ArchiveTrouble():
@@ -90,8 +148,63 @@ class Snapshots(Struct):
                 rebuild.state, rebuild.detail = "failed" if command.failure else "done", command.failure
             case c.RestoreLoaded():
                 self.restoring = ""
-        if not self.marker and not self.taking:  # nobody keeps the archive then, so nobody would take a report back
+        if not (self.marker or self.taking or self.moving):  # nobody leads then, so nobody would take a report back
             self.trouble = ""
+
+    def steer_move(
+        self, command: c.MoveArchive | c.AdvanceArchiveMove, settings: Mapping[str, object]
+    ) -> dict[str, str] | None:
+        """Returns the new places, if this command puts them in force."""
+        move = self.moves[name] if (name := self.moving) else None
+        if isinstance(command, c.AdvanceArchiveMove):
+            return (
+                self._advance(move, command.failure)
+                if move and (name, move.stage) == (command.id, command.stage)
+                else None
+            )
+        if command.id in self.moves or self.restoring:
+            return None
+        if name and move and command.abandon and move.stage == "clearing":
+            self.abandoned[name], move.stage, move.abandon = command.at_ms, "ended", True
+            self.moves[command.id] = move
+        elif not move:
+            source = {setting: str(settings.get(setting, "")) for setting in command.places}
+            self.moves[command.id] = ArchiveMove(source, command.places, command.abandon, command.at_ms)
+        self.moves = dict(list(self.moves.items())[-MOVES_KEPT:])
+        return None
+
+    def _advance(self, move: ArchiveMove, failure: str) -> dict[str, str] | None:
+        if move.stage == "clearing" or (failure and move.stage == "copying"):
+            move.stage, move.failure, self.trouble = "ended", move.failure or failure, ""
+        elif move.abandon:
+            self._fail_through(self.taken, "its place was abandoned")
+            self._abandon(move.at_ms)
+            move.stage = "ended"
+            return move.target
+        elif move.stage == "copying":
+            move.stage = "frozen"
+        else:
+            move.stage, move.failure = "clearing", failure
+            return None if failure else move.target
+        return None
+
+    def _abandon(self, at_ms: int) -> None:
+        if self.marker:
+            self.abandoned[self.marker], self.marker, self.trouble = at_ms, "", ""
+
+    def _mark(self, losses: list[c.Loss]) -> None:
+        for snapshot in self.by_id.values():
+            for loss in losses if snapshot.state != "failed" else ():
+                has_room = loss.name in snapshot.damage or len(snapshot.damage) < LOSSES_KEPT
+                if loss.first <= snapshot.number <= loss.last and has_room:
+                    snapshot.damage[loss.name] = loss
+
+    def _fail_through(self, number: int, reason: str) -> None:
+        for name, snapshot in self.by_id.items():
+            if snapshot.number <= number and snapshot.state != "failed":
+                snapshot.state, snapshot.detail, snapshot.damage = "failed", reason, {}
+                if (operation := self.rebuilding) and self.in_use(name):
+                    self.apply(c.EndRebuild(operation, reason))
 
     def restore(self, command: c.Restored, position: int) -> None:
         self.by_id = {name: snapshot for name, snapshot in self.by_id.items() if name in command.whole}
@@ -99,5 +212,9 @@ class Snapshots(Struct):
             snapshot.state = "ready"
         if operation := self.rebuilding:
             self.apply(c.EndRebuild(operation, "the cluster was lost"))
+        if (name := self.moving) and (move := self.moves[name]):
+            if self.is_frozen:
+                self.abandoned[name] = move.at_ms
+            move.stage, move.failure = "ended", "the cluster was lost"
         self.marker, self.trouble = command.marker, ""
         self.restored_at, self.restoring = position, command.snapshot
