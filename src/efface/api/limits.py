@@ -39,6 +39,9 @@ HITS = 1000  # k and candidates
 QUERY_TEXT_BYTES = 8 * KIB
 LABELS = 100  # kinds in a search, recipes in a lease
 FILTER_FIELDS = 64
+FILTER_RANGES = 8
+BOUND_BYTES = 40  # of a range over text; a UUID or a time to the nanosecond fits
+LEFT_LISTED = 1000  # near ids, mentions and named artifacts of one target
 PAGE = 10_000
 CURSOR_BYTES = 2 * KIB
 

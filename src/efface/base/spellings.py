@@ -55,6 +55,8 @@ def holds_address(text: str) -> bool:
 
 def near_forms(subject: str) -> set[str]:
     """Two ids are near if they share one of these. A list of people is near each address in it."""
+    if subject.isascii() and subject.isalnum():
+        return {subject.lower()}
     if names_several(subject):
         return set(map(caseless, _addresses(visible(subject))))
     bare = _ZERO_DECIMALS.sub("", caseless(subject).strip())

@@ -12,6 +12,8 @@ _INVISIBLE = re.compile(
 )
 # Marks that a change of case adds or drops: the dot of Turkish and Lithuanian i, and all accents in Greek.
 _CASE_MARKS = re.compile("(?<=[ij])\u0307|(?<=i\u0328)\u0307|(?<=[\u0370-\u03ff])[\u0300-\u036f]+")
+# Scripts written without spaces (Thai, Lao, Myanmar, Khmer, kana, Han), and Hangul, whose words carry their particles.
+UNSPACED = "[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3005\u3040-\u30ff\u3400-\u9fff\uac00-\ud7af\U00020000-\U000323af]"
 
 
 def visible(text: str) -> str:

@@ -4,13 +4,14 @@ from bisect import bisect_left, bisect_right, insort
 from collections.abc import Sequence
 
 from efface.api.limits import PHRASE_BYTES
+from efface.base.text import caseless
 
 _BLOCK = 512
 _LAST = "\U0010ffff" * PHRASE_BYTES  # sorts after any phrase
 
 
 class Phrases:
-    """Phrases in case-folded order, in blocks that each know a bound on their counts, so that a short prefix of a
+    """Phrases in caseless order, in blocks that each know a bound on their counts, so that a short prefix of a
     long list opens only the few blocks that can hold its best."""
 
     def __init__(self) -> None:
@@ -24,7 +25,7 @@ class Phrases:
         self.by_record[record] = tuple(dict.fromkeys(phrases))
         for phrase in self.by_record[record]:
             count = self.counts[phrase] = self.counts.get(phrase, 0) + 1
-            entry = (phrase.casefold(), phrase)
+            entry = (caseless(phrase), phrase)
             at = bisect_right(self._splits, entry)
             self._bounds[at] = max(self._bounds[at], count)
             if count == 1:
@@ -43,7 +44,7 @@ class Phrases:
             self.counts[phrase] -= 1
             if not self.counts[phrase]:
                 del self.counts[phrase]
-                entry = (phrase.casefold(), phrase)
+                entry = (caseless(phrase), phrase)
                 at = bisect_right(self._splits, entry)
                 block = self._blocks[at]
                 del block[bisect_left(block, entry)]
@@ -55,7 +56,7 @@ class Phrases:
 
     def top(self, prefix: str, count: int) -> list[tuple[str, int]]:
         """The most supported phrases with this prefix, whatever its case; among equals, in order."""
-        low, high = (prefix.casefold(), ""), (prefix.casefold() + _LAST, _LAST)
+        low, high = (caseless(prefix), ""), (caseless(prefix) + _LAST, _LAST)
         span = range(bisect_right(self._splits, low), bisect_right(self._splits, high) + 1)
         best: list[tuple[int, tuple[str, str]]] = []
         for at in sorted(span, key=lambda at: -self._bounds[at]):

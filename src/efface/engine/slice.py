@@ -22,6 +22,7 @@ from efface.engine.lineage.encoding import decode
 from efface.engine.phrases import Phrases
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.traces import Traces
 
 # How much is done between turns of the event loop, which tombstones wait for.
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
@@ -69,7 +70,8 @@ class Slice:
         self.folder = f"{context.folder}/{shard}/{tenant.hex()}"
         self.catalog = Catalog()
         self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads)
-        self.index = context.heap.open(shard, tenant, self.folder)
+        self.traces = Traces(context.env.digests, tenant)
+        self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
         self.phrases = Phrases()
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
@@ -123,8 +125,7 @@ class Slice:
                 died.append(head.number)
             catalog.enter(entry[0])
             if body and key not in refused:
-                if body.chunks:
-                    searchable[key] = entry
+                searchable[key] = entry
                 if head.kind is Kind.RECORD:
                     detail = record_detail(body.detail)
                     if detail.suggest:

@@ -1,6 +1,6 @@
 """Flattens items into the arrays that the kernel takes, so that a whole batch costs one call."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -8,15 +8,17 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Head, Kind, record_detail
 from efface.engine.index.hits import encode_hit_lines, make_hit
 from efface.engine.index.kernel import lib
-from efface.engine.index.terms import label_tag, meta_tags, words
+from efface.engine.index.tags import label_tag, meta_tags
+from efface.engine.index.terms import words
 
 Entry = tuple[Head, Body, Sequence[int]]
+MoreTags = Callable[[Head, Body], list[bytes]]
 
 
 class Batch:
     """Items that have chunks, with distinct keys. If `resident`, their text and fine vectors stay in memory."""
 
-    def __init__(self, entries: Sequence[Entry], dim: int, resident: bool) -> None:
+    def __init__(self, entries: Sequence[Entry], dim: int, resident: bool, more_tags: MoreTags) -> None:
         self.keys = keys = b"".join([head.key for head, _, _ in entries])
         chunks = [chunk for _, body, _ in entries for chunk in body.chunks]
         locators = [locator for _, _, some in entries for locator in some]
@@ -28,7 +30,7 @@ class Batch:
         if len(locators) != self.rows or len(keys) != DIGEST_BYTES * len(entries):
             raise ValueError("every item needs a digest as its key, and a locator for each chunk")
 
-        tags = _tags(entries)
+        tags = _tags(entries, more_tags)
         text = b"\xff".join([*[words(chunk.text) for chunk in chunks], b""])
         hits = _hit_lines(entries) if resident else b""
         self.arguments = (  # as `ix_add` takes them
@@ -51,15 +53,16 @@ def _hit_lines(entries: Sequence[Entry]) -> bytes:
     )
 
 
-def _tags(entries: Sequence[Entry]) -> list[bytes]:
+def _tags(entries: Sequence[Entry], more_tags: MoreTags) -> list[bytes]:
     by_meta = {b"{}": b"", b"": b""}
     tags = []
     for head, body, _ in entries:
+        more = b"".join(more_tags(head, body))
         if head.kind != Kind.RECORD:
-            tags.append(label_tag(body.label))
+            tags.append(label_tag(body.label) + more)
             continue
         meta = record_detail(body.detail).meta
         if meta not in by_meta:
             by_meta[meta] = meta_tags(msgspec.json.decode(meta))
-        tags.append(head.subjects + by_meta[meta])
+        tags.append(head.subjects + by_meta[meta] + more)
     return tags

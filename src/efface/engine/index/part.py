@@ -76,6 +76,14 @@ class Part:
     def holds_any(self, keys: bytes) -> bool:
         return bool(lib.ix_holds_any(self._writer, self.shared, keys, len(keys) // DIGEST_BYTES))
 
+    def tagged(self, tag: bytes) -> bytes:
+        """The keys of the live items that carry the tag."""
+        count = lib.ix_tagged(self._writer, self.shared, tag, ffi.NULL)
+        keys = ffi.new("char[]", count * DIGEST_BYTES)
+        if count:
+            lib.ix_tagged(self._writer, self.shared, tag, keys)
+        return bytes(ffi.buffer(keys))
+
     def hide(self, keys: bytes) -> None:
         firsts = ffi.new("uint32_t[]", len(keys) // DIGEST_BYTES)
         self.hidden += ffi.unpack(firsts, lib.ix_hide(self._writer, self.shared, keys, len(firsts), firsts))

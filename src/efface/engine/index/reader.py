@@ -18,7 +18,8 @@ from efface.engine.index.hits import RECORD_LABEL, encode_hit, make_hit
 from efface.engine.index.kernel import Pointer, ffi, lib
 from efface.engine.index.merging import Ranking, best_first, depth, final_reply, merge
 from efface.engine.index.query import Gathered, Matches, Query
-from efface.engine.index.terms import label_tag, meta_tags, words
+from efface.engine.index.tags import filter_tags, label_tag
+from efface.engine.index.terms import words
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
@@ -137,7 +138,7 @@ class IndexReader:
             tags, required, labels = _NULL, 0, 0
             flags |= _EVERYTHING
         else:
-            tags = (query.subject or b"") + meta_tags(query.meta or {})
+            tags = filter_tags(query.subject, query.meta)
             required = len(tags) // DIGEST_BYTES
             kinds = [RECORD_LABEL] if query.kinds is None else query.kinds
             flags |= lib.SEARCH_RECORDS if RECORD_LABEL in kinds else 0

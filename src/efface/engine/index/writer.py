@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
 from efface.engine.index.arena import map_arena
-from efface.engine.index.batch import Batch, Entry
+from efface.engine.index.batch import Batch, Entry, MoreTags
 from efface.engine.index.inspection import Findings, Proven, inspect_part
 from efface.engine.index.kernel import Pointer, ffi, last_error, lib
 from efface.engine.index.part import STEP_BYTES, STEP_ITEMS, Part, Run
@@ -42,11 +42,14 @@ class IndexHeap:
     def used_bytes(self) -> int:
         return int(lib.ix_used_bytes(self._arena))
 
-    def open(self, shard: int, tenant: bytes, folder: str) -> "SliceIndex":
+    def open(self, shard: int, tenant: bytes, folder: str, more_tags: MoreTags = lambda *_: []) -> "SliceIndex":
+        """`more_tags` gives an item's tags for `SliceIndex.tagged`."""
         name = shard, tenant
         if len(tenant) != DIGEST_BYTES or name in self._open:
             raise ValueError("a slice is named by a tenant's digest, and can be open only once")
-        self._open[name] = SliceIndex(self._arena, shard, tenant, folder, self._run, lambda: self._open.pop(name))
+        self._open[name] = SliceIndex(
+            self._arena, shard, tenant, folder, self._run, lambda: self._open.pop(name), more_tags
+        )
         return self._open[name]
 
     def close(self) -> None:
@@ -55,13 +58,41 @@ class IndexHeap:
             index.unpublish()
 
 
+class _Rowless:
+    """The tags of items with no chunks, such as artifacts that wait to be built. The kernel knows only rows."""
+
+    def __init__(self) -> None:
+        self.tags: dict[bytes, set[bytes]] = {}
+        self.keys: dict[bytes, dict[bytes, None]] = {}
+
+    def add(self, key: bytes, tags: list[bytes]) -> None:
+        for tag in tags:
+            self.tags.setdefault(key, set()).add(tag)
+            self.keys.setdefault(tag, {})[key] = None
+
+    def remove(self, keys: Iterable[bytes]) -> None:
+        for key in filter(self.tags.__contains__, keys) if self.tags else ():
+            for tag in self.tags.pop(key):
+                del self.keys[tag][key]
+                if not self.keys[tag]:
+                    del self.keys[tag]
+
+
 class SliceIndex:
     def __init__(
-        self, arena: Pointer, shard: int, tenant: bytes, folder: str, run: Run, forget: Callable[[], object]
+        self,
+        arena: Pointer,
+        shard: int,
+        tenant: bytes,
+        folder: str,
+        run: Run,
+        forget: Callable[[], object],
+        more_tags: MoreTags,
     ) -> None:
         self._arena, self._run, self._forget = arena, run, forget
         self._writer = ffi.gc(lib.ix_open(arena, shard, tenant, folder.encode()), lib.ix_close_writer)
         self._parts: list[Part] = []
+        self._more_tags, self._rowless = more_tags, _Rowless()
         self._dim = 0
         self._published = True
         self._closed = False
@@ -69,15 +100,19 @@ class SliceIndex:
         self._latest: asyncio.Task[Any] | None = None
 
     def add(self, entries: Sequence[tuple[Item, Sequence[int]]]) -> None:
-        """Replaces by key. An item with no body or no chunks only hides what its key had."""
+        """Replaces by key. An item with no body or no chunks has no rows, and hides those that its key had."""
         if not self._published:
             return
         latest = {item.head.key: (item.head, item.body, locators) for item, locators in entries}
         filled = [(head, body, locators) for head, body, locators in latest.values() if body and body.chunks]
+        self._rowless.remove(latest)
         for some in _batches(filled):
-            self._add(Batch(some, self._dim, resident=lib.ix_spare_bytes(self._arena) > 0))
+            self._add(Batch(some, self._dim, resident=lib.ix_spare_bytes(self._arena) > 0, more_tags=self._more_tags))
         if len(filled) < len(latest):
             self.hide(latest.keys() - {head.key for head, _, _ in filled})
+            for head, body, _ in latest.values():
+                if body and not body.chunks:
+                    self._rowless.add(head.key, self._more_tags(head, body))
         self._reclaim_some()
 
     def _add(self, batch: Batch) -> None:
@@ -101,8 +136,15 @@ class SliceIndex:
         if self._published:
             keys = sorted(keys) if isinstance(keys, set | frozenset) else keys  # Sets have no repeatable order.
             packed = b"".join(keys)
+            self._rowless.remove(unpack(packed))
             for part in self._parts if packed else ():
                 part.hide(packed)
+
+    def tagged(self, tag: bytes) -> list[bytes]:
+        """The keys of the items that carry the tag and are not hidden."""
+        if not self._published:
+            return []
+        return [*unpack(b"".join([part.tagged(tag) for part in self._parts])), *self._rowless.keys.get(tag, ())]
 
     async def purge(self) -> None:
         await self._in_turn(self._purge)
@@ -144,12 +186,13 @@ class SliceIndex:
                 self._inspecting = False
 
         await self._in_turn(walk)
+        findings.keys += not_live(b"".join(self._rowless.tags))
         findings.keys = list(dict.fromkeys(findings.keys))
         return findings
 
     def unpublish(self) -> None:
         if self._published:
-            self._published = False
+            self._published, self._rowless = False, _Rowless()
             lib.ix_unpublish(self._writer)
             self._forget()
 

@@ -106,6 +106,9 @@ void ix_retire_rows(Writer *writer, Part *part);
 /* keys.c */
 int ix_holds_any(Writer *writer, Part *part, const char *keys, uint32_t count);
 
+/* filters.c */
+uint32_t ix_tagged(Writer *writer, Part *part, const char *tag, char *keys);
+
 /* lists.c */
 uint32_t ix_sweep_lists(Writer *writer, Part *part, uint32_t from, uint64_t limit_bytes);
 uint32_t ix_transfer(Writer *writer, Part *part, Offset table, uint32_t *done);

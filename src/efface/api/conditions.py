@@ -1,0 +1,75 @@
+"""The conditions of `filter.meta`. What is not one of these forms is refused, since a guess could widen a result."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from efface.api import limits
+
+LOWER, UPPER = ("$gt", "$gte"), ("$lt", "$lte")
+OPERATORS = ("$in", *LOWER, *UPPER)
+
+
+def is_operation(condition: object) -> bool:
+    """Otherwise the condition is a value to be equal to."""
+    return isinstance(condition, dict) and any(key in OPERATORS for key in condition)
+
+
+def check_conditions(meta: Mapping[str, Any]) -> None:
+    """Raises ValueError, with the cause."""
+    if not meta:
+        raise ValueError("the filter's `meta` is empty; leave it out to match every record")
+    ranges = 0
+    for name, condition in meta.items():
+        _check_key(name)
+        if not is_operation(condition):
+            _check_value(name, condition)
+            continue
+        if unknown := [key for key in condition if key not in OPERATORS]:
+            raise ValueError(f"`{unknown[0]}` in the filter on `{name}` is none of {', '.join(OPERATORS)}")
+        if "$in" in condition:
+            _check_choice(name, condition)
+        else:
+            _check_range(name, condition)
+            ranges += 1
+    if ranges > limits.FILTER_RANGES:
+        raise ValueError(f"a filter may have at most {limits.FILTER_RANGES} ranges")
+
+
+def _check_key(key: str) -> None:
+    if key.startswith("$"):
+        raise ValueError(f"`{key}` is not understood here; a field's condition may be {', '.join(OPERATORS)}")
+
+
+def _check_value(name: str, value: object) -> None:
+    if value is None:
+        raise ValueError(f"the filter on `{name}` is null")
+    if isinstance(value, list):
+        raise ValueError(f'the filter on `{name}` is a list; {{"$in": [...]}} matches any of its values')
+    _check_keys_in(value)
+
+
+def _check_keys_in(value: object) -> None:
+    if isinstance(value, dict):
+        for key, inner in value.items():
+            _check_key(key)
+            _check_keys_in(inner)
+    elif isinstance(value, list):
+        for inner in value:
+            _check_keys_in(inner)
+
+
+def _check_choice(name: str, condition: dict[str, Any]) -> None:
+    if len(condition) > 1 or not isinstance(condition["$in"], list):
+        raise ValueError(f"`$in` on `{name}` takes a list, and no other operator beside it")
+    for value in condition["$in"]:
+        _check_value(name, value)
+
+
+def _check_range(name: str, condition: dict[str, Any]) -> None:
+    kinds = set(map(type, condition.values()))
+    if not (kinds <= {int, float} or kinds == {str}):
+        raise ValueError(f"the bounds on `{name}` must be all numbers or all text")
+    if any(first in condition and second in condition for first, second in (LOWER, UPPER)):
+        raise ValueError(f"the range on `{name}` has two bounds on one side")
+    if kinds == {str} and not all(0 < len(bound.encode()) <= limits.BOUND_BYTES for bound in condition.values()):
+        raise ValueError(f"a bound on `{name}` must be 1 to {limits.BOUND_BYTES} bytes of text")

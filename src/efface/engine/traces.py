@@ -1,0 +1,73 @@
+"""Tags by which the index finds what an erasure would leave: other spellings of an id, and mentions of an address.
+
+A mention's tag is made from the address's digest, so a report can ask for it by the erasure's id alone, when the
+cluster no longer knows the address (journal/spellings.md).
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from efface.base.digests import Digests
+from efface.base.items import Body, Head, Kind, record_detail
+from efface.base.mentions import addresses_in, count_marks
+from efface.base.spellings import lower_case, near_forms
+from efface.engine.index.tags import tag
+
+MOST_MARKS = 256  # a record with more is not parsed as it is stored, which would hold up the loop, but at each look
+UNPARSED = tag(b"unparsed", b"")
+
+
+def near_tag(form: str) -> bytes:
+    """Only a subject that differs from its near form carries it. The others are found by their digests."""
+    return tag(b"near", form.encode())
+
+
+def mention_tag(address: bytes) -> bytes:
+    return tag(b"mention", address)
+
+
+def name_tag(address: bytes) -> bytes:
+    return tag(b"named", address)
+
+
+def texts_of(body: Body) -> list[str]:
+    """All of a record that may mention somebody."""
+    detail = record_detail(body.detail)
+    texts = [chunk.text for chunk in body.chunks] + detail.suggest
+    if detail.meta != b"{}" and count_marks(detail.meta.decode()):
+        texts += _strings_in(msgspec.json.decode(detail.meta))
+    return texts
+
+
+def _strings_in(value: object) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, dict | list):
+        for inner in [*value, *value.values()] if isinstance(value, dict) else value:
+            yield from _strings_in(inner)
+
+
+class Traces:
+    def __init__(self, digests: Digests, tenant: bytes) -> None:
+        self._digests, self._tenant = digests, tenant
+
+    def tags(self, head: Head, body: Body) -> list[bytes]:
+        if head.kind is Kind.ARTIFACT:
+            return list(map(name_tag, self.addresses(body.id, is_id=True))) if count_marks(body.id) else []
+        if head.kind is not Kind.RECORD:
+            return []
+        subjects = record_detail(body.detail).subjects
+        tags = [near_tag(form) for subject in subjects for form in near_forms(subject) if form != subject]
+        text = "\n".join(texts_of(body))
+        if marks := count_marks(text):
+            tags += [UNPARSED] if marks > MOST_MARKS else map(mention_tag, self.addresses(text))
+        return tags
+
+    def addresses(self, text: str, *, is_id: bool = False) -> dict[bytes, str]:
+        """How the text spells each address, by the digest that it has as a subject: folded, or in an `exact` tenant."""
+        return {
+            self._digests.of(self._tenant, "subject", spelling): written
+            for written in sorted(addresses_in(text, is_id=is_id))
+            for spelling in (written, lower_case(written))
+        }

@@ -1,0 +1,45 @@
+import pytest
+
+from efface.base.mentions import addresses_in, count_marks
+
+ADA = "ada@example.com"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{ADA} wrote:",
+        f"Write to {ADA}.",
+        f"Ada <{ADA}>, bob@example.com",
+        f"'{ADA}'",
+        f"see...{ADA}...then",
+        f"mailto:{ADA}?subject=x",
+        f"https://x.org/?a=1&to={ADA}&b=2",
+        "https://x.org/u/ada%40example.com/",
+        f"**{ADA}**",
+        f"_{ADA}_",
+        f"\u201c{ADA}\u201d",
+        f"bob@example.com/{ADA}",
+        f"\u8bf7\u8054\u7cfb\u6211\u4eec\u7684\u5ba2\u670d{ADA}\u8c22\u8c22\u4f60\u7684\u6765\u4fe1",
+        "a\u200bda\uff20example.com",
+    ],
+)
+def test_an_address_is_found_in_prose(text: str) -> None:
+    assert ADA in addresses_in(text)
+    assert count_marks(text)
+
+
+@pytest.mark.parametrize(
+    "text", [f"nev{ADA}", f"john.{ADA}", f"x+{ADA}", f"x_{ADA}", f"{ADA}.au", f"{ADA}munity", "ada at example.com"]
+)
+def test_a_longer_address_is_somebody_elses(text: str) -> None:
+    assert ADA not in addresses_in(text)
+
+
+@pytest.mark.parametrize("name", [f"profile/{ADA}", f"profile-{ADA}-2026", f"a:b.{ADA}.json", f"x_{ADA}_y"])
+def test_an_id_may_join_an_address_to_anything(name: str) -> None:
+    assert ADA in addresses_in(name, is_id=True)
+
+
+def test_an_id_may_hold_an_address_of_many_parts() -> None:
+    assert "a.b.c.d.e@mail.x-y.co.uk" in addresses_in("profile/a.b.c.d.e@mail.x-y.co.uk.json", is_id=True)

@@ -1,0 +1,112 @@
+"""Conditions on `meta`, against a plain reading of what they mean."""
+
+import operator
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from efface.api.conditions import check_conditions
+from efface.base.digests import unpack
+from efface.engine.index.tags import filter_tags, meta_tags
+from tests.index.harness import TENANT, clustered, digest, record
+
+COMPARE = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
+
+numbers = (
+    st.integers(-3, 3)
+    | st.sampled_from([2**53, 2**63, -(2**62)]).flatmap(lambda n: st.integers(n - 2, n + 2))
+    | st.floats(allow_nan=False, allow_infinity=False)
+    | st.sampled_from([-0.0, 1.0, 2.0**53, 2.0**63])
+)
+bounds = st.text("\0ab\u00e9", min_size=1, max_size=3) | st.text("ab", max_size=2).map(lambda end: "a" * 38 + end)
+scalars = numbers | bounds | bounds.map(lambda text: text + "\0a") | st.booleans() | st.just("")
+
+
+@st.composite
+def ranges(draw):
+    values = draw(st.sampled_from([numbers, bounds]))
+    operators = draw(
+        st.tuples(st.sampled_from(["$gt", "$gte", None]), st.sampled_from(["$lt", "$lte", None])).filter(any)
+    )
+    return {each: draw(values) for each in operators if each}
+
+
+def kind(value):
+    return float if type(value) is int else type(value)
+
+
+def meets(value, condition):
+    if not isinstance(condition, dict):
+        return kind(value) is kind(condition) and value == condition
+    if "$in" in condition:
+        return any(meets(value, each) for each in condition["$in"])
+    return all(kind(value) is kind(bound) and COMPARE[name](value, bound) for name, bound in condition.items())
+
+
+@settings(deadline=None, max_examples=400)
+@given(
+    st.lists(scalars | st.lists(scalars, max_size=3), min_size=10),
+    ranges() | scalars | st.fixed_dictionaries({"$in": st.lists(scalars, max_size=4)}),
+)
+def test_tags_match_exactly_what_meets_the_condition(stored, condition):
+    check_conditions({"f": condition})
+    asked = set(unpack(filter_tags(None, {"f": condition})))
+    for value in stored + (list(condition.values()) if isinstance(condition, dict) else []):
+        expected = any(meets(each, condition) for each in (value if isinstance(value, list) else [value]))
+        assert asked.isdisjoint(unpack(meta_tags({"f": value}))) is not expected, value
+        assert asked.isdisjoint(unpack(meta_tags({"g": value})))
+
+
+async def test_a_range_keeps_its_recall_however_little_it_matches(node, rng):
+    vectors, queries, rows = clustered(rng, 12_000, 64), clustered(rng, 30, 64), np.arange(12_000)
+    metas = [
+        {"n": n, "day": f"2026-{1 + n % 12:02}-{1 + n % 28:02}", "tags": [f"t{n % 5}", "all"]} for n in range(12_000)
+    ]
+    await node.load([record(str(n), ("common", vectors[n]), meta=meta) for n, meta in enumerate(metas)])
+    assert node.recall(vectors, queries, (rows > 700) & (rows <= 712), meta={"n": {"$gt": 700, "$lte": 712.5}}) == 1
+    assert node.recall(vectors, queries, rows % 12 >= 6, meta={"day": {"$gte": "2026-07"}}) >= 0.95
+    both = {"tags": {"$in": ["t1", "t2"]}, "n": {"$lt": 1000}}
+    matching = np.isin(rows % 5, (1, 2)) & (rows < 1000)
+    assert node.recall(vectors, queries, matching, meta=both) >= 0.99
+    assert sorted(map(int, node.ids(text="common", meta=both, k=1000))) == rows[matching].tolist()
+    assert node.ids(text="common", meta={"tags": {"$in": []}}) == []
+
+
+@pytest.mark.parametrize(
+    ("meta", "cause"),
+    [
+        ({}, "empty"),
+        ({"f": None}, "null"),
+        ({"f": {"$in": [None]}}, "null"),
+        ({"f": ["open", "pending"]}, r"\$in"),
+        ({"$or": {"f": 1}}, r"\$or"),
+        ({"f": {"$ne": 1}}, r"\$ne"),
+        ({"f": {"g": {"$gt": 1}}}, r"\$gt"),
+        ({"f": {"$gt": 1, "lt": 5}}, "`lt`"),
+        ({"f": {"$in": "open"}}, "takes a list"),
+        ({"f": {"$in": [1], "$gt": 0}}, "no other operator"),
+        ({"f": {"$gt": 1, "$lt": "5"}}, "all numbers or all text"),
+        ({"f": {"$gt": None}}, "all numbers or all text"),
+        ({"f": {"$gt": True}}, "all numbers or all text"),
+        ({"f": {"$gt": 1, "$gte": 2}}, "one side"),
+        ({"f": {"$gte": ""}}, "1 to 40 bytes"),
+        ({"f": {"$gte": "a" * 41}}, "1 to 40 bytes"),
+        ({f"f{n}": {"$gt": 1} for n in range(9)}, "at most 8"),
+    ],
+)
+def test_what_is_not_understood_is_refused(meta, cause):
+    with pytest.raises(ValueError, match=cause):
+        check_conditions(meta)
+
+
+def test_tagged_items_are_listed_until_they_are_hidden_or_replaced(node):
+    wanted = digest("wanted")
+    index = node.heap.open(1, TENANT, "1/tenant", lambda _, body: [wanted] * (body.id != "other"))
+    node.add([record("rows", ("a", None), ("b", None)), record("bare"), record("other", ("c", None))], index)
+    assert sorted(index.tagged(wanted)) == sorted([digest("rows"), digest("bare")])
+    node.add([record("rows"), record("bare", ("d", None))], index)
+    assert sorted(index.tagged(wanted)) == sorted([digest("rows"), digest("bare")])
+    index.hide([digest("rows"), digest("bare")])
+    assert index.tagged(wanted) == []
