@@ -48,7 +48,7 @@ def test_importing_again_changes_nothing_and_leaves_the_erased_out(efface, clien
     version = client.get_record(tenant, "T-1002").version
     client.erase(tenant, "ada@example.com")
     tally = efface("import", tenant, EXAMPLES / "tickets.jsonl", "--meta-column", "status", "--json")
-    assert tally == {"stored": 5, "erased": 3, "bad_rows": []}
+    assert tally == {"stored": 5, "erased": 3, "has_erased_subject": [], "bad_rows": []}
     assert client.get_record(tenant, "T-1002").version == version
 
 
@@ -60,6 +60,30 @@ def test_import_reports_bad_rows_by_line_and_stores_the_rest(efface, client):
     tally = efface("import", tenant, "in.csv", "--vector-column", "v", "--json", code=Exit.BAD_ROWS)
     assert (tally["stored"], sorted(row["line"] for row in tally["bad_rows"])) == (2, [3, 4, 5])
     assert client.get_record(tenant, "a").chunks[0].text == "x"
+
+
+def test_a_dry_run_and_a_mistyped_field_store_nothing(efface, client):
+    tenant = uuid.uuid4().hex
+    Path("in.jsonl").write_text('{"id": "T-1", "author": {"id": "p1"}, "followers": [{"id": "p2"}], "text": "Hello"}')
+    options = ["--subject-column", "author.id", "--subject-column"]
+    seen = efface("import", tenant, "in.jsonl", *options, "followers.id", "--dry-run", "--json")
+    assert (seen["records"], seen["people"], seen["sample"][0]["subjects"]) == (1, 2, ["p1", "p2"])
+    assert "1 record of 2 people" in efface("import", tenant, "in.jsonl", *options, "followers.id", "--dry-run")
+    assert "'folowers.id'" in efface("import", tenant, "in.jsonl", *options, "folowers.id", code=Exit.BAD_INPUT)
+    assert client.get_record(tenant, "T-1") is None
+
+
+def test_a_merge_that_comes_after_the_erasure_is_named_and_then_erases(efface, client):
+    tenant = uuid.uuid4().hex
+    Path("before.csv").write_text("id,subjects,text\nT-1,pia.old@example.com,Larch Lane\nT-2,pia@example.com,Late\n")
+    Path("after.csv").write_text(Path("before.csv").read_text().replace("pia.old", "pia"))
+    efface("import", tenant, "before.csv")
+    client.erase(tenant, "pia@example.com")
+    refused = efface("import", tenant, "after.csv", code=Exit.FAILED)
+    assert ("line 2:" in refused, "--merge" in refused) == (True, True)
+    assert client.get_record(tenant, "T-1").subjects == ["pia.old@example.com"]
+    assert efface("import", tenant, "after.csv", "--merge", "--json")["erased"] == 2
+    assert client.get_record(tenant, "T-1") is None
 
 
 def test_another_encoding_must_be_named(efface, client, tenant):

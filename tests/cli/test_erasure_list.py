@@ -41,7 +41,7 @@ def test_the_same_people_in_any_dress(text):
 
 
 def test_ids_are_text():
-    assert read('subject\n007\n1e5\nNULL\n"Doe, Jo"\n') == ["007", "1e5", "NULL", "Doe, Jo"]
+    assert read('subject\n007\n1e5\n"Doe, Jo"\nJo <jo@x.org>\n') == ["007", "1e5", "Doe, Jo", "Jo <jo@x.org>"]
 
 
 def test_a_file_with_no_header_keeps_its_first_line():
@@ -63,10 +63,11 @@ def test_a_file_with_no_header_keeps_its_first_line():
         ("subject\nada;ben\n", "line 2: 'ada;ben' matches nothing and does not look like one id"),
         ("subject\nada\nTotal: 1 row\n", "line 3: .* does not look like one id"),
         ("subject\nad\u200ba\n", "line 2: .* does not look like one id"),
-        ("subject\n12.0\n", "line 2: '12.0' matches nothing"),
+        ("subject\n12.0\n", "line 2: '12.0' is a whole number that has gained"),
         ("subject\n1.23457E+11\n", "line 2: .* format the column as text"),
+        ("subject\na@x.org b@x.org\n", "line 2: .* may name several people"),
         ("subject\n#N/A\n", "line 2: .* spreadsheet"),
-        ("subject\n" + "x" * 513, "line 2: its id is longer"),
+        ("subject\n" + "x" * 513, "line 2: an id is longer"),
         ('subject,note\nada,"oops\nben,fine\n', "line 2 has a stray or unclosed quote"),
         ('subject,note\nada,"oops\nben,fine"\n', "line 2: a quoted cell runs on over a row for 'ben'"),
         ("ada\nsubject\nben\n", "line 1: 'ada' is a known id, but above the header"),

@@ -6,8 +6,8 @@ import sys
 
 import pytest
 
-from efface import Client, Refused
 from efface.base.config import layout
+from efface.client import Client, Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.settings import SharedSettings
 from efface.node.local import LocalCluster

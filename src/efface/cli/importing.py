@@ -11,15 +11,17 @@ from pathlib import Path
 from typing import TextIO
 
 import click
+from msgspec.structs import replace
 
 from efface.api import limits
 from efface.api.schemas import Record
+from efface.base import spellings
 from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
-from efface.cli.output import counted, print_json, progress_bar, remark, say
-from efface.client import Client
+from efface.cli.output import counted, print_json, progress_bar, remark, say, table
+from efface.client import Client, HasErasedSubject
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
 
@@ -28,6 +30,7 @@ FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", 
 HOPELESS_AFTER = 100
 # Refusals that one record can cause, such as a vector of the wrong size.
 ROW_STATUSES = (400, 409, 413, 422)
+SAMPLE_ROWS = 5
 
 Batch = list[tuple[int, Record]]
 
@@ -36,6 +39,7 @@ Batch = list[tuple[int, Record]]
 class Tally:
     stored: int = 0
     erased: int = 0
+    has_erased_subject: list[int] = field(default_factory=list)  # lines
     bad_rows: list[dict[str, int | str]] = field(default_factory=list)
 
     def add(self, line: int, outcome: str) -> None:
@@ -43,6 +47,9 @@ class Tally:
             self.stored += 1
         elif outcome == "erased":
             self.erased += 1
+        elif outcome == "has_erased_subject":
+            self.has_erased_subject.append(line)
+            remark(f"line {line}: it would add an erased person to a stored record, which was left as it is")
         else:
             self.bad_rows.append({"line": line, "problem": outcome})
             remark(f"line {line}: {outcome}")
@@ -78,6 +85,9 @@ class Tally:
     show_default=True,
     help="Cut longer text into chunks.",
 )
+@click.option("--literal-ids", is_flag=True, help="Take ids such as NULL or 8052.0 as meant, not as damaged.")
+@click.option("--merge", is_flag=True, help="Erase a stored record whose row adds an erased person: it is theirs.")
+@click.option("--dry-run", is_flag=True, help="Read the whole file and show how it is understood. Stores nothing.")
 @click.option("--parallel", type=click.IntRange(1, 64), default=4, show_default=True, help="Batches in flight.")
 @json_option
 @with_client
@@ -95,6 +105,9 @@ def import_file(
     meta_column: tuple[str, ...],
     vector_column: str | None,
     chunk_chars: int,
+    literal_ids: bool,
+    merge: bool,
+    dry_run: bool,
     parallel: int,
     as_json: bool,
 ) -> None:
@@ -111,13 +124,21 @@ def import_file(
         vector_column,
         subject_separator,
         chunk_chars,
+        literal_ids,
     )
     tally = Tally()
+    if dry_run:
+        with open_text(path, encoding) as file:
+            rows = _rehearse(_batches(_read(file, file_format, layout), tally), tally, as_json)
+        _conclude(tally, rows, path)
+        return
     try:
         with open_text(path, encoding) as file:
             seekable = file.seekable()
             with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
                 batches = _batches(_read(file, file_format, layout), tally)
+                if merge:
+                    batches = ([(line, replace(record, merge=True)) for line, record in batch] for batch in batches)
                 _upload(client, tenant, batches, parallel, tally, lambda: seekable and advance(file.buffer.tell()))
     finally:
         if as_json:
@@ -125,15 +146,42 @@ def import_file(
         elif tally.stored or tally.erased:
             refused = f" Left out {tally.erased:,} that an erasure covers." if tally.erased else ""
             say(f"Stored {counted(tally.stored, 'record')}.{refused}")
+    _conclude(tally, tally.stored + tally.erased, path)
+
+
+def _rehearse(batches: Iterable[Batch], tally: Tally, as_json: bool) -> int:
+    count, people, sample = 0, set[str](), list[dict[str, object]]()
+    for batch in batches:
+        count += len(batch)
+        people.update(spellings.fold(subject) for _, record in batch for subject in record.subjects)
+        for line, record in batch[: SAMPLE_ROWS - len(sample)]:
+            sample.append({"line": line, "id": record.id, "subjects": record.subjects, "chunks": len(record.chunks)})
+    if as_json:
+        print_json({"records": count, "people": len(people), "sample": sample, "bad_rows": tally.bad_rows})
+    elif count:
+        rows = [[repr(value) if isinstance(value, list) else value for value in row.values()] for row in sample]
+        click.echo(table(["LINE", "ID", "SUBJECTS", "CHUNKS"], rows))
+        say(f"Read {counted(count, 'record')} of {counted(len(people), 'person', 'people')}. Nothing was stored.")
+    return count
+
+
+def _conclude(tally: Tally, good_rows: int, path: Path) -> None:
+    if tally.has_erased_subject:
+        raise Stop(
+            Exit.FAILED,
+            f"{counted(len(tally.has_erased_subject), 'row')} would add an erased person to a stored record.",
+            "If those records are that person's, import just these rows again with --merge, which erases them.",
+            "If the person has only come back, give them a new id.",
+        )
     if tally.bad_rows:
         raise Stop(Exit.BAD_ROWS, f"could not import {counted(len(tally.bad_rows), 'row')}; correct and import again")
-    if not tally.stored and not tally.erased:
+    if not good_rows:
         raise Stop(Exit.BAD_INPUT, f"{path} has no rows")
 
 
 def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:
     if file_format == "records":
-        return read_records(file)
+        return read_records(file, layout)
     return read_csv(file, layout) if file_format == "csv" else read_json_lines(file, layout)
 
 
@@ -190,6 +238,8 @@ def _upload(
 def _write(client: Client, tenant: str, batch: Batch) -> list[tuple[int, str]]:
     try:
         results = client.put_records(tenant, [record for _, record in batch])
+    except HasErasedSubject as refusal:
+        results = refusal.results
     except Refused as refusal:
         if refusal.status not in ROW_STATUSES:
             raise

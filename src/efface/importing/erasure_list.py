@@ -11,11 +11,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from efface.api import limits
-from efface.importing.sheet import BadFile, MissingHeading, Row, Sheet, heading, ruined_id
+from efface.base import spellings
+from efface.importing import ids
+from efface.importing.sheet import BadFile, MissingHeading, Row, Sheet, heading
 
 PROBLEMS_SHOWN = 20
-# Two ids in a cell, a sentence, a formula, or a number with decimals.
-_ODD = re.compile(r"""[\s,;|"]|^['=]|^\d+\.0+$""")
+_ODD = re.compile(r"""[\s"]|^['=]""")  # a sentence, or a formula
 
 
 class Entry(NamedTuple):
@@ -39,7 +40,7 @@ class ErasureList:
 
     def settle(self, known: Callable[[Sequence[str]], Sequence[bool]]) -> None:
         """`known` tells, for each id, whether the cluster holds or has erased something under it."""
-        odd = [entry for entry in self.entries if _ODD.search(entry.id) or not entry.id.isprintable()]
+        odd = [entry for entry in self.entries if _is_odd(entry.id)]
         doubts = [doubt for doubt in self.doubts if 0 < len(doubt.id.encode()) <= limits.ID_BYTES]
         problems = [
             (doubt.line, doubt.reason)
@@ -88,6 +89,12 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureL
     return found
 
 
+def _is_odd(name: str) -> bool:
+    return not spellings.address_of(name) and bool(
+        _ODD.search(name) or ids.may_be_a_list(name) or not name.isprintable()
+    )
+
+
 def _other_tenant(row: Row, columns: list[int], tenant: str) -> str | None:
     for other in (row.cells[index].strip() for index in columns):
         if other != tenant:
@@ -104,9 +111,9 @@ def _is_header(row: Row, header: Row, index: int) -> bool:
 def _bad_id(name: str) -> str | None:
     if not name:
         return "its id is empty; fill it in or delete the row"
-    if len(name.encode()) > limits.ID_BYTES:
-        return f"its id is longer than {limits.ID_BYTES} bytes; check the quotes and the column"
-    return ruined_id(name)
+    if spellings.names_several(name):
+        return f"{name!r} {spellings.SEVERAL}"
+    return ids.damage(name)
 
 
 def _doubts(row: Row, index: int, separator: str) -> Iterable[Doubt]:

@@ -6,7 +6,6 @@ separator is the one that makes it so.
 
 import csv
 import itertools
-import re
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -14,8 +13,6 @@ from efface.api import limits
 
 SEPARATORS = ",;\t|"
 HEADER_WITHIN_LINES = 100
-# What a spreadsheet leaves of an id that it took for a long number, or that a formula failed to find.
-_RUINED = re.compile(r"\d([.,]\d+)?E\+\d+|#(N/A|REF!|VALUE!|NAME\?|DIV/0!|NUM!|NULL!|#+)")
 
 
 class BadFile(Exception):
@@ -25,13 +22,6 @@ class BadFile(Exception):
 class Row(NamedTuple):
     line: int
     cells: list[str]
-
-
-def ruined_id(text: str) -> str | None:
-    """Says what is wrong, if a spreadsheet has replaced an id with something that many ids share."""
-    if _RUINED.fullmatch(text):
-        return f"{text!r} is what a spreadsheet made of an id; format the column as text and fill it in again"
-    return None
 
 
 def heading(text: str) -> str:
@@ -58,11 +48,15 @@ class Sheet:
     def columns(self, name: str) -> list[int]:
         return [index for index, found in enumerate(self._headings) if found == heading(name)]
 
+    def some_columns(self, name: str) -> list[int]:
+        if not (found := self.columns(name)):
+            raise MissingHeading(
+                f"line {self.header.line} has no heading {name!r}; it has {_listed(self.header.cells)}"
+            )
+        return found
+
     def column(self, name: str) -> int:
-        found = self.columns(name)
-        if not found:
-            raise BadFile(f"line {self.header.line} has no heading {name!r}; it has {_listed(self.header.cells)}")
-        if len(found) > 1:
+        if len(found := self.some_columns(name)) > 1:
             raise BadFile(f"line {self.header.line} has the heading {name!r} {len(found)} times; keep one")
         return found[0]
 

@@ -4,26 +4,31 @@ A subject that is misread would put a record beyond the reach of that person's e
 cell that may hold several people, or a number that may have been rounded, is a bad row.
 """
 
-import re
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TextIO, TypeVar
 
 import msgspec
 
 from efface.api.schemas import Record
-from efface.importing.sheet import BadFile, MissingHeading, Sheet, ruined_id
+from efface.base import spellings
+from efface.base.strict_json import repeated_key
+from efface.importing import ids
+from efface.importing.sheet import BadFile, MissingHeading, Sheet
 
-_SEVERAL = re.compile(r"[,;|\n]|^\[")
+_NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
 _MISSING = object()
+_decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
+T = TypeVar("T")
 Parsed = tuple[int, Record | str]
 
 
 @dataclass(frozen=True)
 class Layout:
-    """Which columns hold what. In JSON Lines, `a.b` names the field `b` of the object `a`."""
+    """Which columns hold what. In JSON Lines, `a.b` names the field `b` of the object or objects `a`."""
 
     id: str
     subjects: tuple[str, ...]
@@ -33,6 +38,7 @@ class Layout:
     vector: str | None
     subject_separator: str | None
     chunk_chars: int
+    literal_ids: bool = False
 
     @property
     def columns(self) -> list[str]:
@@ -56,60 +62,84 @@ def split_text(text: str, most_chars: int) -> list[str]:
 
 
 def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
-    fix = "Name the columns with --id-column, --subject-column and --text-column."
+    """An option that is repeatable reads every column under its heading."""
     try:
         sheet = Sheet(lines, layout.id)
+        indexes = {name: sheet.some_columns(name) for name in layout.columns}
+        indexes |= {name: [sheet.column(name)] for name in (layout.id, layout.vector) if name}
     except MissingHeading as error:
-        raise BadFile(*error.args, fix) from error
-    try:
-        indexes = {name: sheet.column(name) for name in layout.columns}
-    except BadFile as error:
-        raise BadFile(*error.args, fix) from error
-    last = max(indexes.values())
+        raise BadFile(*error.args, _NAME_THEM) from error
+    last = max(map(max, indexes.values()))
 
     def parse(cells: list[str]) -> Record:
-        values: dict[str, Any] = {name: cells[index].strip() for name, index in indexes.items()}
-        for name in (layout.id, *layout.subjects):
-            if problem := ruined_id(values[name]):
-                raise ValueError(problem)
+        values: dict[str, Any] = {}
+        for name, (first, *more) in indexes.items():
+            values[name] = cells[first].strip()
+            if more:
+                values[name] = [cell for index in (first, *more) if (cell := cells[index].strip())]
         if layout.vector and values[layout.vector].startswith("["):
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
-        return _record(values, layout, is_cell=True)
+        return _record(values, layout)
 
     for row in sheet.title:
-        if len(row.cells) == len(sheet.header.cells) and all(row.cells[index].strip() for index in indexes.values()):
+        if len(row.cells) == len(sheet.header.cells) and all(row.cells[at[0]].strip() for at in indexes.values()):
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
     for row in sheet.rows():
         yield row.line, sheet.misfit(row, last) or _attempt(parse, row.cells)
 
 
-def read_json_lines(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
-    decode = msgspec.json.Decoder(dict[str, Any]).decode
-    columns = layout.columns
-    unseen = set(columns)
+def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
+    columns, people = layout.columns, set(layout.subjects)
 
     def parse(line: str) -> Record:
-        fields = decode(line)
-        values = {name: value for name in columns if (value := _field(fields, name)) is not _MISSING}
-        unseen.difference_update(values)
+        fields = _decode_object(line)
+        _refuse_repeats(line)
+        values = {name: value for name in columns if (value := _field(fields, name, name in people)) is not _MISSING}
         if values.keys().isdisjoint(layout.text):
             raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
-        return _record(values, layout, is_cell=False)
+        return _record(values, layout)
 
-    read_any = False
-    for parsed in _read_lines(lines, parse):
-        read_any = read_any or isinstance(parsed[1], Record)
-        yield parsed
-    if read_any and unseen:
-        raise BadFile(f"no line has the field {_either(sorted(unseen))}; correct the name and import again")
+    # A mistyped field must be known before any ticket is stored without it. A pipe is read ahead into memory.
+    ahead, lines = (file, file) if file.seekable() else itertools.tee(file)
+    _find_fields(ahead, columns)
+    del ahead
+    if file.seekable():
+        file.seek(0)
+    return _read_lines(lines, parse)
 
 
-def read_records(lines: Iterable[str]) -> Iterator[Parsed]:
+def _find_fields(lines: Iterable[str], names: list[str]) -> None:
+    unseen, has_objects = set(names), False
+    for _, fields in _read_lines(lines, _decode_object):
+        if isinstance(fields, dict):
+            has_objects = True
+            unseen -= {name for name in unseen if _field(fields, name, False) is not _MISSING}
+        if not unseen:
+            return
+    if has_objects:
+        raise BadFile(f"no line has the field {_either(sorted(unseen))}, so nothing was imported", _NAME_THEM)
+
+
+def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     """Lines that are records already, as the HTTP API takes them."""
-    return _read_lines(lines, msgspec.json.Decoder(Record).decode)
+    decode = msgspec.json.Decoder(Record).decode
+
+    def parse(line: str) -> Record:
+        record = decode(line)
+        _refuse_repeats(line)
+        _check_ids([record.id], layout)
+        record.subjects = _people(record.subjects, layout)
+        return record
+
+    return _read_lines(lines, parse)
 
 
-def _read_lines(lines: Iterable[str], parse: Callable[[str], Record]) -> Iterator[Parsed]:
+def _refuse_repeats(line: str) -> None:
+    if (key := repeated_key(line)) is not None:
+        raise ValueError(f"it gives the key {key!r} twice; put the values in one list")
+
+
+def _read_lines(lines: Iterable[str], parse: Callable[[str], T]) -> Iterator[tuple[int, T | str]]:
     for number, line in enumerate(lines, 1):
         if number == 1 and line.lstrip().startswith("["):
             raise BadFile("it is one JSON array, not JSON Lines; convert it with: jq -c '.[]'")
@@ -117,7 +147,7 @@ def _read_lines(lines: Iterable[str], parse: Callable[[str], Record]) -> Iterato
             yield number, _attempt(parse, line)
 
 
-def _attempt(parse: Callable[[Any], Record], row: object) -> Record | str:
+def _attempt(parse: Callable[[Any], T], row: object) -> T | str:
     try:
         return parse(row)
     except msgspec.ValidationError as error:
@@ -130,22 +160,29 @@ def _attempt(parse: Callable[[Any], Record], row: object) -> Record | str:
         return "its JSON is nested too deeply"
 
 
-def _field(fields: dict[str, Any], name: str) -> Any:
-    if name in fields:
-        return fields[name]
-    value: Any = fields
-    for part in name.split("."):
-        if not isinstance(value, dict) or part not in value:
-            return _MISSING
-        value = value[part]
-    return value
+def _field(fields: dict[str, Any], path: str, names_people: bool) -> Any:
+    """Through a list, it gives a list. A person's object must have the field, or that person would be lost."""
+    if path in fields:
+        return fields[path]
+    first, _, rest = path.partition(".")
+    inner, found = fields.get(first), []
+    for one in inner if isinstance(inner, list) else [inner]:
+        value = _field(one, rest, names_people) if isinstance(one, dict) else _MISSING
+        if names_people and one and "." not in rest and value in (_MISSING, None, ""):
+            raise ValueError(f"someone in {first!r} has no {rest!r}")
+        if value is not _MISSING:
+            found.append(value)
+    if found and isinstance(inner, list):
+        return [item for value in found for item in (value if isinstance(value, list) else [value])]
+    return found[0] if found else _MISSING
 
 
-def _record(values: dict[str, Any], layout: Layout, is_cell: bool) -> Record:
-    ids = _texts(values, (layout.id,))
-    if len(ids) != 1:
+def _record(values: dict[str, Any], layout: Layout) -> Record:
+    names = _texts(values, (layout.id,))
+    if len(names) != 1:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
-    subjects = [name for value in _texts(values, layout.subjects) for name in _people(value, layout, is_cell)]
+    _check_ids(names, layout)
+    subjects = _people(_texts(values, layout.subjects), layout)
     if not subjects:
         raise ValueError(f"{_either(layout.subjects)} must name at least one person (--subject-column)")
     text = "\n\n".join(_texts(values, layout.text))
@@ -154,11 +191,11 @@ def _record(values: dict[str, Any], layout: Layout, is_cell: bool) -> Record:
     else:
         chunks = [{"text": piece} for piece in split_text(text, layout.chunk_chars)]
     fields = {
-        "id": ids[0],
-        "subjects": list(dict.fromkeys(subjects)),
+        "id": names[0],
+        "subjects": subjects,
         "chunks": chunks,
         "suggest": _texts(values, layout.suggest),
-        "meta": {name: values[name] for name in layout.meta if values.get(name) not in (None, "")},
+        "meta": {name: values[name] for name in layout.meta if values.get(name) not in (None, "", [])},
     }
     return msgspec.convert(fields, Record)
 
@@ -171,19 +208,29 @@ def _texts(values: dict[str, Any], columns: tuple[str, ...]) -> list[str]:
             if type(item) is int:
                 texts.append(str(item))
             elif item is not None and type(item) is not str:
-                raise ValueError(f"{name!r} holds a {type(item).__name__}, not text or a whole number")
+                hint = f"; name a field of it, such as {name}.id" if type(item) is dict else ""
+                raise ValueError(f"{name!r} holds a {type(item).__name__}, not text or a whole number{hint}")
             elif item:
                 texts.append(item)
     return texts
 
 
-def _people(value: str, layout: Layout, is_cell: bool) -> list[str]:
-    if layout.subject_separator == "" or (layout.subject_separator is None and not is_cell):
-        return [value]
-    names = [name.strip() for name in value.split(layout.subject_separator)] if layout.subject_separator else [value]
-    if any(map(_SEVERAL.search, names)):
-        raise ValueError(f"{value!r} may name several people; pass --subject-separator with what parts them, or ''")
-    return [name for name in names if name]
+def _people(values: list[str], layout: Layout) -> list[str]:
+    separator = layout.subject_separator
+    names = [
+        name for value in values for name in (ids.split(value, separator) if separator else [value]) if name.strip()
+    ]
+    for name in names:
+        if ids.may_be_a_list(name) if separator != "" else spellings.names_several(name):
+            raise ValueError(f"{name!r} may name several people; pass --subject-separator with what parts them, or ''")
+    _check_ids(names, layout)
+    return list(dict.fromkeys(names))
+
+
+def _check_ids(names: list[str], layout: Layout) -> None:
+    for name in () if layout.literal_ids else names:
+        if problem := ids.damage(name):
+            raise ValueError(problem)
 
 
 def _either(names: Iterable[str]) -> str:
