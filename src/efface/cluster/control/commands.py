@@ -165,6 +165,7 @@ class Restarted(Base):
     boot: int
     old_disk: bool
     stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
+    speaks: int = 1  # the newest version that it runs
 
 
 class Stopping(Base):
@@ -230,8 +231,41 @@ class SettleControl(Base):
 # Keys
 
 
+class OpenDealing(Base):
+    """Shares are about to be sent. It gives up any open dealing, and does nothing unless `follows` is the latest."""
+
+    secret: str
+    follows: int  # a position, or 0
+    is_new: bool  # the dealer has just made the secret, so it does nothing if there is one of that name
+    keepers: tuple[str, ...]
+    threshold: int
+    share_hashes: tuple[bytes, ...]
+
+
+class ConfirmDealing(Base):
+    """Every keeper has synced its share of the dealing that was opened at this position."""
+
+    secret: str
+    position: int
+
+
+class SharesLost(Base):
+    """The keeper lacks a share of some dealing before this position."""
+
+    keeper: str
+    position: int
+
+
+class RotateKey(Base):
+    """The node is to be revoked as soon as the cluster can spare it, and so come back with a new data key."""
+
+    node: str
+    incarnation: int
+    by: str
+
+
 class Deal(Base):
-    """Every keeper holds its share of a new dealing, which replaces the one at position `replaces`."""
+    """Only in version 1. Every keeper holds its share of a dealing, which replaces the one at position `replaces`."""
 
     secret: str
     replaces: int
@@ -412,6 +446,8 @@ class RestoreLoaded(Base):
     pass
 
 
+KeyCommand = OpenDealing | ConfirmDealing | SharesLost | Swept | Deal
+
 SnapshotCommand = (
     TakeSnapshot
     | EndSnapshot
@@ -458,8 +494,8 @@ Command = (
     | Rejoin
     | ChangeControl
     | SettleControl
-    | Deal
-    | Swept
+    | RotateKey
+    | KeyCommand
     | SeedSettings
     | ChangeSettings
     | AddToken

@@ -13,6 +13,12 @@ class Membership(Struct):
     control: tuple[str, ...] = ()
     former_control: tuple[str, ...] = ()  # until a majority of them has heard of the change
     control_changed_at: int = 0
+    version: int = 1  # what all nodes speak. It never falls.
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        """All nodes, in "a majority of all nodes". One that is away or revoked counts until it is removed."""
+        return tuple(name for name, node in self.nodes.items() if node.started and not node.leaving)
 
     @property
     def min_disks(self) -> int:
@@ -25,6 +31,17 @@ class Membership(Struct):
 
     def usable(self, name: str) -> bool:
         return name in self.nodes and not self.nodes[name].revoked_at
+
+    def count_members(self) -> None:
+        self.size = len(self.members)
+        spoken = [node.speaks for node in self.nodes.values() if node.started and node.state != "removed"] or [1]
+        # Every node stops for the upgrade to version 2, so the first to start again speaks for all.
+        self.version = max(self.version, min(spoken), min(max(spoken), 2))
+
+    def rotate_key(self, command: c.RotateKey) -> None:
+        """One node at a time, since each does without its replicas for a while."""
+        if not any(self.nodes[name].is_rotating for name in self.members) and command.node in self.members:
+            self.nodes[command.node].worn_incarnation = command.incarnation
 
     def change_control(self, command: c.ChangeControl) -> None:
         if self.control == command.before and not self.former_control and all(n in self.nodes for n in command.after):

@@ -33,6 +33,12 @@ class Node(Struct):
     stopping: bool = False  # it has handed over its shards, until its next start
     replaced_at: int = 0  # the position at which it last came back with an empty or an old disk
     stray_key: bool = False  # its key also opens the disk before that, so its word counts for nothing until revoked
+    speaks: int = 1  # the newest version that it ran at its latest start
+    worn_incarnation: int = 0  # the latest whose key the operator has asked to be rotated
+
+    @property
+    def is_rotating(self) -> bool:
+        return self.worn_incarnation == self.incarnation
 
     @property
     def state(self) -> Literal["active", "leaving", "revoked", "removed"]:

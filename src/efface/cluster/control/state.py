@@ -94,7 +94,9 @@ class ClusterState(Keyring, Struct):
                 self.change_control(command)
             case c.SettleControl() if command.position == self.control_changed_at:
                 self.former_control = ()
-            case c.Deal() | c.Swept():
+            case c.RotateKey():
+                self.rotate_key(command)
+            case _ if isinstance(command, c.KeyCommand):
                 self.apply_to_keys(command)
                 revocation.release_destroyed(self)
             case c.AddToken() if command.id not in self.removed_tokens:
@@ -128,7 +130,7 @@ class ClusterState(Keyring, Struct):
         if isinstance(command, CHANGES):
             self.admissions.apply(command, self.nodes)
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
-            self.size = sum(node.started and not node.leaving for node in self.nodes.values())
+            self.count_members()
 
     def _found(self, command: c.Found) -> None:
         self.nodes = {member.name: Node(member) for member in command.members}
@@ -278,7 +280,7 @@ class ClusterState(Keyring, Struct):
                 node.replaced_at, node.stray_key = self.position, not node.revoked_at
         if not node.started and not node.leaving and node.replaces in self.nodes:
             self.nodes[node.replaces].leaving = True
-        node.boot, node.started, node.stopping = command.boot, True, False
+        node.boot, node.started, node.stopping, node.speaks = command.boot, True, False, command.speaks
 
     def _stopping(self, name: str) -> None:
         """What a failover would do after some seconds of silence."""
