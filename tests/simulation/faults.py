@@ -37,6 +37,7 @@ class Faults:
             *(self.flaky_network, self.flaky_etcd, self.skew_clock, self.strike_at_a_step, self.delay_a_step),
             *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
             *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
+            *(self.stick_a_process, self.refuse_dials, self.flap),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
@@ -140,6 +141,15 @@ class Faults:
             await self._a_while()
             self._world.loop.resume(process)
 
+    async def stick_a_process(self, machine: Machine) -> None:
+        """For long enough that its node is found sick, and is revoked where that is quick."""
+        if machine.ends:
+            process = self._random.choice(list(machine.ends.values())).process
+            self._world.note(f"{process.name} is stuck")
+            process.pauses += 1
+            await asyncio.sleep(self._random.uniform(7, 20))
+            self._world.loop.resume(process)
+
     async def skew_clock(self, machine: Machine) -> None:
         machine.skew_ms = self._random.randint(-30, 30) * 3_600_000
 
@@ -167,6 +177,25 @@ class Faults:
         self._world.note(f"cut: {machine.name}'s {role}")
         with self.cut(lambda sender, to: (machine.name, role) in (sender[:2], to[:2])):
             await self._a_while()
+
+    async def refuse_dials(self, machine: Machine) -> None:
+        """Calls get through in one direction only, replies included, as with a wrong rule in a firewall."""
+        others = self._random.choice((list(self._world.machines), [self._victim().name]))
+        callers, called = self._random.choice(((others, [machine.name]),) * 2 + (([machine.name], others),))
+        self._world.note(f"{callers} cannot dial {called}")
+
+        def tap(sender: Address, to: Address, _: Call[Any]) -> float | None:
+            return 1e6 if sender.node != to.node and sender.node in callers and to.node in called else None
+
+        self._wires.taps.append(tap)
+        await asyncio.sleep(self._random.uniform(3, 20))
+        self._wires.taps.remove(tap)
+
+    async def flap(self, machine: Machine) -> None:
+        for _ in range(3):
+            with self.cut(lambda sender, to: machine.name in (sender.node, to.node)):
+                await asyncio.sleep(3)
+            await asyncio.sleep(self._random.uniform(1, 4))
 
     async def flaky_network(self, _: Machine) -> None:
         self._wires.loss, self._wires.lateness = self._random.choice(((0.1, 0.0), (0.0, 0.1), (0.02, 0.02)))

@@ -1,12 +1,18 @@
-"""What a process has to tell the operator. Its node's steward collects it, and the heartbeats carry it."""
+"""What a process has to tell the operator, and what it is told of the other nodes. Its steward asks for the one and
+brings the other, and the heartbeats carry both."""
 
 import logging
+import math
 
 from msgspec import Struct
 
 from efface.base.net.rpc import Call, Network
+from efface.base.tasks import now_s
 
 log = logging.getLogger(__name__)
+
+SICK = "sick"  # the name of the problem for which a node loses its roles
+BELIEVED_S = 4.0  # what a steward said before it got stuck
 
 
 class Notice(Struct, array_like=True, frozen=True, order=True):
@@ -16,7 +22,13 @@ class Notice(Struct, array_like=True, frozen=True, order=True):
 
 
 class Checkup(Call[list[Notice]]):
-    """Asks a process for its notices."""
+    """From a node's steward to each of its processes."""
+
+    unfit: tuple[str, ...]
+
+
+class Knock(Call[bool]):
+    """From another node, to see whether this process can be dialled."""
 
 
 class Notices:
@@ -24,7 +36,15 @@ class Notices:
 
     def __init__(self, net: Network) -> None:
         self._standing: dict[str, Notice] = {}
-        net.handle(Checkup, lambda _: list(self._standing.values()))
+        self._unfit: tuple[str, ...] = ()
+        self._told_s = -math.inf
+        net.handle(Checkup, self._checkup)
+        net.handle(Knock, lambda _: True)
+
+    @property
+    def unfit(self) -> tuple[str, ...]:
+        """The nodes that should hold no role while another can. It affects time, never safety."""
+        return self._unfit if self._unfit and now_s() < self._told_s + BELIEVED_S else ()
 
     def problem(self, name: str, text: str) -> None:
         self._post(Notice(name, text, True))
@@ -40,3 +60,7 @@ class Notices:
         if notice.name not in self._standing:
             log.warning("%s", notice.text)
         self._standing[notice.name] = notice
+
+    def _checkup(self, call: Checkup) -> list[Notice]:
+        self._unfit, self._told_s = call.unfit, now_s()
+        return list(self._standing.values())

@@ -8,8 +8,10 @@ from efface.base.config.settings import NodeConfig
 from efface.base.net.rpc import Address
 from efface.base.net.tcp import open_network
 from efface.base.notices import Notices
+from efface.base.tasks import together
 from efface.cluster.etcd.binary import NoEtcd
 from efface.cluster.etcd.member import EtcdMember
+from efface.cluster.etcd.vigil import Vigil
 from efface.node.calls import Usage
 from efface.node.usage import Meter
 
@@ -17,7 +19,7 @@ from efface.node.usage import Meter
 async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
     """Answers each message from `parent` with whether the disk is current, or sends the text of a fatal error."""
     network = await open_network(config, Address(config.me.name, "supervisor"))
-    Notices(network)
+    notices = Notices(network)
     meter = Meter(os.getppid(), config.data)
     network.handle(Usage, lambda _: asyncio.to_thread(meter.read))
 
@@ -29,7 +31,7 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
         member = EtcdMember(config, network)
         await member.check_disk(trust=trust_disk)
         asyncio.get_running_loop().add_reader(parent.fileno(), answer)
-        await member.run()
+        await together(member.run(), Vigil(config, notices, lambda: member.pid).run())
     except NoEtcd as error:
         parent.send(str(error))
     finally:

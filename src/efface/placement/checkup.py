@@ -1,25 +1,48 @@
-"""The steward's look at the processes of its own node."""
+"""The steward's look at its own node: what its processes have to tell, and whether it is sick.
+
+A sick node half works: a process is stuck, it cannot be dialled, or it gets no more of the log. Heartbeats would not
+show that, so it says so in them, and the others then treat it as if it were away.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable
 
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
-from efface.base.notices import Checkup, Notice
-from efface.base.tasks import attempt_all, every
+from efface.base.notices import SICK, Checkup, Notice
+from efface.base.probation import Probation
+from efface.base.tasks import attempt, every, together
+from efface.cluster.control.state import ClusterState
+from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
 
 CHECKUP_S = 1.0
+ANSWER_S = 30.0
+STARTING = Notice("starting", "it is starting", True)
 
 
 class Checkups:
-    def __init__(self, env: Environment) -> None:
-        self._env = env
-        self._told: dict[Address, list[Notice]] = {}
+    def __init__(self, env: Environment, state: ClusterState, unfit: Callable[[], tuple[str, ...]]) -> None:
+        self._env, self._state, self._unfit = env, state, unfit
+        processes = [Address(env.node, "supervisor"), *env.processes]
+        self._told = {process: [STARTING] for process in processes}
+        self._unanswered = dict.fromkeys(processes, 0)  # ticks; counting them keeps our own pause from blaming it
+        self._call_backs = CallBacks(env, state, unfit)
+        self._probation = Probation()
+        self._sickness = ""
 
     async def run(self) -> None:
-        await every(CHECKUP_S, self._ask)
+        asking = (self._keep_asking(process) for process in self._told)
+        await together(*asking, every(TICK_S, self._judge), self._call_backs.run())
 
     @property
     def notices(self) -> tuple[Notice, ...]:
         """One of each name, however many processes have posted it."""
-        return tuple(sorted({notice.name: notice for told in self._told.values() for notice in told}.values()))
+        found = {notice.name: notice for told in self._told.values() for notice in told if notice.name != SICK}
+        if self._probation.is_running:
+            found[SICK] = Notice(SICK, self._sickness, True)
+        if closed := self._closed_shards():
+            found["loading"] = Notice("loading", f"it is loading (shards {', '.join(map(str, closed))})", True)
+        return tuple(sorted(found.values()))
 
     def gauges(self) -> dict[str, float]:
         return {
@@ -27,8 +50,39 @@ class Checkups:
             for notice in self.notices
         }
 
-    async def _ask(self) -> None:
-        env = self._env
-        processes = [Address(env.node, "supervisor"), *env.processes]
-        answers = await attempt_all(env.net.call(process, Checkup(), CHECKUP_S) for process in processes)
-        self._told |= {process: told for process, told in zip(processes, answers, strict=True) if told is not None}
+    def _closed_shards(self) -> list[int]:
+        """Those for which the log counts on this node, and which cannot answer here."""
+        me, board = self._env.node, self._env.board
+        return [n for n, shard in enumerate(self._state.shards) if me in shard.trusted and not board.serving(n) & 1]
+
+    async def _keep_asking(self, process: Address) -> None:
+        while True:
+            self._unanswered[process] = self._unanswered[process] or 1
+            told = await attempt(self._env.net.call(process, Checkup(self._unfit()), ANSWER_S))
+            if told is not None:
+                self._told[process], self._unanswered[process] = told, 0
+            is_unsettled = any(notice.is_problem for notice in self._told[process])
+            await asyncio.sleep(CHECKUP_S / 4 if is_unsettled else CHECKUP_S)
+
+    async def _judge(self) -> None:
+        self._unanswered = {process: ticks and ticks + 1 for process, ticks in self._unanswered.items()}
+        if sickness := self._diagnose():
+            self._sickness = sickness
+            self._probation.lapse()
+        elif self._probation.is_running:
+            self._probation.note(is_well=True)
+            self._sickness = "it keeps falling sick, and must stay well for a while"
+
+    def _diagnose(self) -> str:
+        if stuck := [process for process, ticks in self._unanswered.items() if ticks > STUCK_TICKS]:
+            self._call_backs.unreached = []  # it explains that too
+            return f"its {_names(stuck)} process is stuck"
+        if posted := [notice.text for told in self._told.values() for notice in told if notice.name == SICK]:
+            return posted[0]
+        if unreached := self._call_backs.unreached:
+            return f"other nodes cannot dial it (its ports for {_names(unreached)})"
+        return "it gets no more of the control log" if self._call_backs.is_lagging else ""
+
+
+def _names(processes: Iterable[Address]) -> str:
+    return ", ".join(dict.fromkeys("warden" if process.role == "supervisor" else process.role for process in processes))

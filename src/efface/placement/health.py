@@ -1,13 +1,13 @@
-"""Who is away. Every node reports to the control nodes, and hears back what each of them sees."""
+"""Who is away or sick. Every node reports to the control nodes, and hears back what each of them sees."""
 
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 from msgspec import Struct
 
 from efface.base.net.rpc import Address, Call
-from efface.base.notices import Notice
+from efface.base.notices import SICK, Knock, Notice
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -17,7 +17,11 @@ from efface.placement.checkup import Checkups
 
 BEAT_S = 0.5
 AWAY_S = 3.0
+UNFIT_S = 6.0  # a busy node may be away for a moment, which is not worth a failover
+KNOCK_S = 2.0
 NODES_AT_FULL_PACE = 125
+MUTE = Notice("mute", "it is up, but its steward process is stuck or cannot dial out", True)
+UNHEARD = Notice("unheard", "it has yet to report", True)
 
 
 def slowdown(state: ClusterState) -> int:
@@ -52,28 +56,40 @@ class Health:
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
         self._ticks = 0
-        self.checkups = Checkups(mirror.env)
+        self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit)
+        self._mute: list[str] = []
+        self._sick_s: dict[str, float] = {}
+        self._said: dict[str, set[Notice]] = {}  # by or of each node, as of the last beat
         self._notices: dict[str, tuple[Notice, ...]] = {}  # as each node last told this one
         self._bulletin = Bulletin()
         self._bulletins: dict[str, Bulletin] = {}  # from the control nodes that answered the last beat
-        self.away_s: dict[str, float] = {}  # by a majority of the control nodes
+        self.away_s: dict[str, float] = {}  # by a majority of the control nodes, or sick by their own word
         self.in_touch = False
         self.balanced_at = 0  # the last position at which a leader found nothing to move
         self._env.net.handle(Heartbeat, self._heard)
         mirror.on_command.append(self._on_command)
 
     async def run(self) -> None:
-        await together(every(BEAT_S, self._count), every(BEAT_S, self._beat), self.checkups.run())
+        counting, beating = every(BEAT_S, self._count), every(BEAT_S, self._beat)
+        await together(counting, beating, every(KNOCK_S, self._knock), self.checkups.run())
 
     def notices(self, *, problems: bool) -> list[str]:
         """All nodes' problems, or their warnings, each once and after the names of the nodes that have it."""
-        told = [(node, some) for bulletin in self._bulletins.values() for node, some in bulletin.notices.items()]
-        me, nodes = self._env.node, defaultdict[str, set[str]](set)
-        for node, some in [(me, self.checkups.notices), *(other for other in told if other[0] != me)]:
+        nodes = defaultdict[str, set[str]](set)
+        for node, some in (self._said | {self._env.node: set(self.checkups.notices)}).items():
             for notice in some:
                 if notice.is_problem == problems:
                     nodes[notice.text].add(node)
         return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items())
+
+    @property
+    def unfit(self) -> tuple[str, ...]:
+        """The nodes that should hold no role. A node that is out of touch cannot tell."""
+        found = (node for node, s in self.away_s.items() if node in self._sick_s or s >= UNFIT_S)
+        return tuple(found) if self.in_touch else ()
+
+    def is_sick(self, node: str) -> bool:
+        return any(notice.name in (SICK, MUTE.name) for notice in self._said.get(node, ()))
 
     def is_away(self, node: str) -> bool:
         return node in self.away_s
@@ -98,6 +114,7 @@ class Health:
         if isinstance(command, c.Rejoin):  # or the absence that it was revoked for would revoke it again
             self._heard(Heartbeat(command.node))
             self.away_s.pop(command.node, None)
+            self._sick_s.pop(command.node, None)
 
     def _heard(self, call: Heartbeat) -> View:
         self._unheard_s[call.node] = 0
@@ -111,9 +128,21 @@ class Health:
         watched = [name for name, node in state.nodes.items() if node.state != "removed"] if self._controls else []
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
-        notices = {node: some for node in watched if node not in self._silent_s and (some := self._notices.get(node))}
+        notices = {node: some for node in watched if (some := self._notices_of(node))}
         if notices != self._bulletin.notices:
             self._bulletin = Bulletin(zlib.crc32(msgspec.msgpack.encode(notices)), notices)
+
+    def _notices_of(self, node: str) -> tuple[Notice, ...]:
+        """Silence vouches for nothing: after a power cut, no node is taken to be well before it has said so."""
+        if node in self._silent_s:
+            return (MUTE,) if node in self._mute else ()
+        is_expected = self._state.nodes[node].started and self._state.usable(node)
+        return self._notices.get(node, (UNHEARD,) if is_expected else ())
+
+    async def _knock(self) -> None:
+        silent = [node for node in self._silent_s if self._state.usable(node) and self._state.nodes[node].started]
+        answers = await attempt_all(self._env.net.call(Address(node, "log"), Knock(), KNOCK_S) for node in silent)
+        self._mute = [node for node, answer in zip(silent, answers, strict=True) if answer]
 
     @property
     def _controls(self) -> bool:
@@ -139,3 +168,21 @@ class Health:
             self.away_s = {node: s for node, s in agreed.items() if s}
         else:
             self.away_s = {node: AWAY_S for node, view in zip(control, answers, strict=True) if not view}
+        self._read_bulletins()
+
+    def _read_bulletins(self) -> None:
+        """What one control node says of a node that it does not hear may be its own fault, so more must agree."""
+        counts = Counter(
+            (node, notice) for one in self._bulletins.values() for node, some in one.notices.items() for notice in some
+        )
+        self._said = {}
+        for (node, notice), count in counts.items():
+            if notice not in (MUTE, UNHEARD) or count >= majority(len(self._bulletins)):
+                self._said.setdefault(node, set()).add(notice)
+        self._said[self._env.node] = set(self.checkups.notices)
+        sick = [node for node, some in sorted(self._said.items()) if any(notice.name == SICK for notice in some)]
+        if len(sick) >= majority(self._state.size) or not self.in_touch:
+            sick = []  # what ails most nodes, such as overload, is not mended by moving anything
+        beat_s = BEAT_S * (1 if self._controls else slowdown(self._state))
+        self._sick_s = {node: self._sick_s.get(node, 0) + beat_s for node in sick}
+        self.away_s = self._sick_s | self.away_s

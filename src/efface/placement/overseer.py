@@ -75,7 +75,7 @@ class Overseer:
         nodes = [
             s.Node(
                 name,
-                plan.shown_state(node, health.is_away(name)),
+                plan.shown_state(node, health.is_away(name), health.is_sick(name)),
                 node.member.url(tls),
                 node.member.zone,
                 name in state.control,
@@ -85,7 +85,8 @@ class Overseer:
             for name, node in state.nodes.items()
             if node.state != "removed" or not state.is_destroyed(node.secret)
         ]
-        problems = plan.problems(state, health.away_s) + health.notices(problems=True)
+        sick = list(filter(health.is_sick, state.nodes))
+        problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick)
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
         changes = plan.changes(state) or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
@@ -195,6 +196,8 @@ class Overseer:
         owing_s = {}
         for number, position in self._oldest_open().items():
             shard = self._state.shards[number]
+            if self._health.is_away(shard.primary):  # no purge begins without it, and that is not the others' fault
+                continue
             signed = {name: ledger.signed_through(name, number) for name in shard.holders}
             for name, through in signed.items():
                 if through < position <= max(signed.values()) and self._state.usable(name):

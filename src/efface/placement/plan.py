@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Node
+from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
 from efface.cluster.control.state import ClusterState
 from efface.placement.balance import node_loads
@@ -87,24 +87,32 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
     return []
 
 
-def shown_state(node: Node, is_away: bool) -> str:
+def shown_state(node: Node, is_away: bool, is_sick: bool) -> str:
     if node.revoked_at:
         return "leaving" if node.leaving else "revoked"
     if not node.started:
         return "added"
+    if is_sick:
+        return "sick"
     return "away" if is_away or node.stopping else node.state
 
 
-def problems(state: ClusterState, away: Collection[str]) -> list[str]:
-    """Why the cluster is not healthy, if it is not. A replica on its way to another node is no reason."""
+def problems(state: ClusterState, away: Collection[str], sick: Collection[str] = ()) -> list[str]:
+    """Why the cluster is not healthy, if it is not. A replica on its way to another node is no reason.
+
+    A sick node gives its own reason, and no replica is blamed for what its primary may have caused.
+    """
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         whole = sum(name not in away for name in shard.trusted) >= REPLICAS
-        for name in shard.wanted:
+        if all(name in away and name not in sick for name in shard.trusted or shard.in_sync):
+            found.setdefault("no replica in sync is up", []).append(number)
+        is_led = shard.primary not in away and shard.primary not in sick
+        for name in (name for name in shard.wanted if name not in sick):
             if name in away or state.nodes[name].stopping:
                 found.setdefault(f"{name} is away", []).append(number)
-            elif name not in shard.trusted and (not whole or name in shard.suspect):
-                found.setdefault(f"{name} is catching up", []).append(number)
+            elif name not in shard.trusted and (not whole or name in shard.suspect) and is_led:
+                found.setdefault(_lack(name, shard), []).append(number)
         if len(shard.wanted) < min(REPLICAS, state.size):
             found.setdefault("too few nodes are up for all replicas", []).append(number)
     stray = [
@@ -113,15 +121,26 @@ def problems(state: ClusterState, away: Collection[str]) -> list[str]:
     return _with_shards(found) + stray
 
 
+def _lack(name: str, shard: Shard) -> str:
+    if name not in shard.members:
+        return f"the primary {shard.primary} has lost touch with {name}, or waits until it stays well"
+    return f"{name} is catching up" + (f" with {shard.primary}" if name != shard.primary else "")
+
+
 def changes(state: ClusterState) -> list[str]:
     """What is under way, in words."""
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
-        for name in shard.wanted:
-            if name not in shard.trusted:
-                found.setdefault(f"copying to {name}", []).append(number)
-        for name in shard.holders:
-            if name not in shard.wanted:
+        lacking = [name for name in shard.wanted if name not in shard.trusted]
+        for name in lacking:
+            doing = "copying to" if name in shard.members else "waiting to copy to"
+            found.setdefault(f"{doing} {name}", []).append(number)
+        for name in (name for name in shard.holders if name not in shard.wanted):
+            if name in shard.joining:
+                found.setdefault(f"filling the spare {name}", []).append(number)
+            elif name in shard.members and lacking:
+                found.setdefault(f"{name} stands in for {', '.join(lacking)}", []).append(number)
+            else:
                 found.setdefault(f"taking off {name}", []).append(number)
     told = _with_shards(found)
     for name, node in state.nodes.items():

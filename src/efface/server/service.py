@@ -36,6 +36,10 @@ class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Configu
         async def probe() -> None:
             if not self._round_succeeded_within(READY_ROUND_S):
                 self.when_fresh(lambda _: None)
+            if self._round_succeeded_within(3 * READY_ROUND_S):
+                self.env.notices.clear("no_rounds")
+            else:
+                self.env.notices.problem("no_rounds", "it answers no read, since no freshness round succeeds")
             if not self.mirror.booted:
                 return
             self._caught_up = self._caught_up or self._has_caught_up()

@@ -7,7 +7,8 @@ from typing import Any, NoReturn, TypeVar
 
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
-from efface.base.tasks import Signal, attempt, together
+from efface.base.probation import Probation
+from efface.base.tasks import Signal, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
@@ -19,9 +20,9 @@ from efface.engine.storage.cipher import Cipher
 from efface.gate.witness import Announcer
 from efface.shard import calls, reads
 from efface.shard.replica import Replica
-from efface.shard.replication.follower import SILENT_S
-from efface.shard.replication.primary import TICK_S, WRITABLE_S, Primary
-from efface.shard.replication.steering import heirs, steer
+from efface.shard.replication import succession
+from efface.shard.replication.primary import WRITABLE_S, Primary
+from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
 from efface.shard.writes import artifacts, records
@@ -29,8 +30,6 @@ from efface.shard.writes import artifacts, records
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
 Read = TypeVar("Read", bound=calls.Read[Any])
-
-HEIR_DELAY_S = 0.75
 
 
 class Store:
@@ -48,6 +47,7 @@ class Store:
         self.index_stirred = Signal()
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
+        self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
         self._announcer = Announcer(env, self.state)
         mirror.on_command.append(self._apply)
         mirror.on_entry.append(self._publish)
@@ -64,6 +64,7 @@ class Store:
         net.handle(calls.Marks, lambda call: self.replicas[call.shard].marks(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
         net.handle(calls.Probe, self._probe)
+        net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, records.write_records)
         self.as_primary(calls.Flush, records.flush)
@@ -102,7 +103,8 @@ class Store:
     def _publish(self) -> None:
         for number, replica in self.replicas.items():
             if self._published.get(number) is not replica.shard:
-                self._published[number] = replica.shard
+                before, self._published[number] = self._published.get(number, replica.shard), replica.shard
+                succession.note_lapses(self._probations[number], self.state, before, replica.shard)
                 replica.publish()
         self.env.board.set_applied(self.env.me.slot, self.state.position)
 
@@ -126,12 +128,12 @@ class Store:
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)
             elif replica.open and me in heirs(replica.shard):
-                await self._stand_by(replica)
+                await succession.stand_by(replica)
             else:
                 await replica.changed.wait(60)
 
     async def _lead(self, replica: Replica) -> None:
-        primary = Primary(replica, self._announcer)
+        primary = Primary(replica, self._announcer, self._probations[replica.number])
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(work) for work in (primary.run(), *(duty(primary) for duty in self.duties))]
             self.primaries[replica.number] = primary
@@ -142,19 +144,6 @@ class Store:
             self._roles_changed.notify()
             for task in tasks:
                 task.cancel()
-
-    async def _stand_by(self, replica: Replica) -> None:
-        """Takes over when the primary has been silent. Ticks are counted, so that our own pause does not blame it."""
-        shard, me = replica.shard, self.env.node
-        patience_s = SILENT_S + HEIR_DELAY_S * heirs(shard).index(me)
-        heard, silent_s = replica.heard, 0.0
-        while replica.open and replica.shard is shard:
-            await replica.changed.wait(TICK_S)
-            heard, silent_s = replica.heard, (silent_s + TICK_S if replica.heard == heard else 0.0)
-            if silent_s >= patience_s and replica.open and replica.shard is shard:
-                claim = steer(replica.number, shard, me, self.state.min_disks, [shard.primary], [], [])
-                self.env.metrics["efface_failovers_total"] += 1
-                await attempt(self.mirror.propose(*filter(None, [claim])))
 
     # Calls
 

@@ -31,6 +31,7 @@ class Enrolled(Struct):
 
     id: str = field(name="ID")
     peer_urls: list[str] = field(name="peerURLs")
+    name: str = ""  # its node's, once it has started
     client_urls: list[str] = field(name="clientURLs", default_factory=list)  # none until it has started
     is_learner: bool = field(name="isLearner", default=False)
 

@@ -23,6 +23,7 @@ from efface.shard.replication.crowding import copies_a_turn
 
 T = TypeVar("T")
 
+TICK_S = 0.25
 HEARTBEAT_S = 0.4
 SILENT_S = 2.0
 REPLICATE_S = 10.0
@@ -47,10 +48,14 @@ class Follower:
         self.merged = False  # the primary has taken whatever this member had that was newer
         self.level = False
 
-    def tick(self, tick_s: float) -> bool:
+    def tick(self) -> bool:
         """Whether the member is silent. Counting ticks, not seconds, keeps our own pause from blaming it."""
         self._ticks_unanswered += 1
-        return self._ticks_unanswered * tick_s > SILENT_S
+        return self._ticks_unanswered * TICK_S > SILENT_S
+
+    @property
+    def is_prompt(self) -> bool:
+        return self._ticks_unanswered * TICK_S < SILENT_S / 2
 
     def push(self, change: calls.Change, size: int, ticket: int = 0) -> None:
         self._queue.append((change, size, ticket))

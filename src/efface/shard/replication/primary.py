@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.items import Item
+from efface.base.probation import Probation
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
 from efface.cluster.control.placement import ranked, spare_order
 from efface.engine.catalog import TERM_SHIFT
@@ -18,11 +19,10 @@ from efface.engine.slice import Slice, size_of, steps
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replica import Replica
-from efface.shard.replication.follower import Follower
+from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.steering import merged_from, steer
 from efface.shard.replication.turns import Turns
 
-TICK_S = 0.25
 PROBE_S = 0.4
 WRITABLE_S = 4.0
 COMMIT_S = 8.0
@@ -33,12 +33,12 @@ VERSIONS_A_TERM = 10**9
 
 
 class Primary:
-    def __init__(self, replica: Replica, announcer: Announcer) -> None:
+    def __init__(self, replica: Replica, announcer: Announcer, probations: dict[str, Probation]) -> None:
         self.replica, self.env, self.state, self.mirror = replica, replica.env, replica.state, replica.mirror
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
-        self._announcer = announcer
+        self._announcer, self._probations = announcer, probations
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._link_count = 0
         self._epoch, self._configured_at = -1, 0
@@ -57,6 +57,10 @@ class Primary:
     @property
     def current(self) -> bool:
         return not self._ended and self.replica.open and self.replica.shard.term == self.term
+
+    @property
+    def is_followed(self) -> bool:
+        return any(link.is_prompt for link, _ in self._links.values())
 
     async def run(self) -> None:
         """Until cancelled, which the caller does once it is no longer current."""
@@ -135,10 +139,11 @@ class Primary:
     async def _steer(self) -> NoReturn:
         async def step() -> None:
             shard, links = self.replica.shard, [link for link, _ in self._links.values()]
-            silent = [link.node for link in links if link.tick(TICK_S)]
+            silent = [link.node for link in links if link.tick()]
             available = await self._available(len(shard.members) - len(silent))
             level = [link.node for link in links if link.level] + [self.env.node] * self._whole
-            change = steer(self.replica.number, shard, self.env.node, self.state.min_disks, silent, level, available)
+            me, unfit = self.env.node, self.env.notices.unfit
+            change = steer(self.replica.number, shard, me, self.state.min_disks, silent, level, available, unfit)
             if change and self.current and shard.epoch == self._epoch:
                 await self.mirror.propose(change)
 
@@ -167,7 +172,16 @@ class Primary:
             await self.env.net.call(self.env.store_of(node, self.replica.number), call, PROBE_S)
             return node
 
-        return [node for node in await attempt_all(map(probe, candidates)) if node] if candidates else []
+        found = [node for node in await attempt_all(map(probe, candidates)) if node] if candidates else []
+        return self._steady(candidates, found, self.state.min_disks - answering)
+
+    def _steady(self, probed: list[str], found: list[str], lacking: int) -> list[str]:
+        """Those found, without the ones that keep dropping out, unless the shard cannot do without them."""
+        for node in self._probations.keys() & probed:
+            self._probations[node].note(node in found)
+        held_back = [node for node in found if node in self._probations and self._probations[node].is_running]
+        steady = [node for node in found if node not in held_back]
+        return steady + held_back if len(steady) < lacking or not self.replica.shard.trusted else steady
 
     # Writing
 

@@ -14,11 +14,12 @@ def steer(
     silent: Collection[str],
     level: Collection[str],
     available: Sequence[str],
+    unfit: Collection[str] = (),
 ) -> Configure | None:
     """The members that `me` wants as the primary, or None for no change.
 
     `silent` members do not answer. `level` ones, `me` among them, are known to have every acknowledged write.
-    `available` nodes are not members and could be, the best first.
+    `available` nodes are not members and could be, the best first. `unfit` ones are not handed the lead.
     """
     caught_up = [node for node in shard.joining if node in level and node not in silent]
     joining = [node for node in shard.joining if node not in level and node not in silent]
@@ -38,13 +39,13 @@ def steer(
         if answering < min_disks and node not in joining:
             joining.append(node)
 
-    primary = me
+    primary, first = me, shard.wanted[0]
     if all(node in trusted and node in level and node not in silent for node in shard.wanted):
         if len(shard.wanted) >= min_disks:
             trusted, suspect, joining = list(shard.wanted), [], []
-            primary = shard.wanted[0]
-    elif shard.wanted[0] in shard.trusted and shard.wanted[0] in level and shard.wanted[0] not in silent:
-        primary = shard.wanted[0]
+            primary = min(shard.wanted, key=lambda node: (node in unfit, node not in (first, me)))
+    elif first in shard.trusted and first in level and first not in silent and first not in unfit:
+        primary = first
 
     in_sync = (*trusted, *suspect)
     unchanged = (shard.primary, set(shard.in_sync), set(shard.joining), set(shard.suspect))
