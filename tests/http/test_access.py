@@ -13,9 +13,10 @@ from tests.http.wire import request
 # Written out again on purpose: a slip in the route table must not change what is expected of it.
 OPEN = {"healthz", "readyz"}
 ANYONE = OPEN | {"whoami", "cluster", "metrics"}
-FOLLOWING = {"lineage", "preview", "list_erasures", "get_erasure", "certificate", "report"}
+FOLLOWING = {"lineage", "look_up_lineage", "preview", "list_erasures", "get_erasure", "certificate", "report"}
+LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 ALLOWED = {
-    "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest"},
+    "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest"} | LOOKUPS,
     "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense"},
     "erase": ANYONE | FOLLOWING | {"erase"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs"},
@@ -29,6 +30,9 @@ BODIES = {
     "lease_jobs": {"recipes": ["x"]},
     "complete_jobs": {"results": []},
     "search": {"text": "x"},
+    "look_up_record": {"id": "x"},
+    "look_up_artifact": {"id": "x"},
+    "look_up_lineage": {"subject": "u"},
     "preview": {"targets": [{"subject": "u"}]},
     "erase": {"targets": [{"subject": "u"}]},
     "create_token": {"role": "read", "tenant": "own"},

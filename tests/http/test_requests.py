@@ -103,9 +103,48 @@ async def test_ids_arrive_byte_for_byte(site, name):
 
 
 async def test_a_query_reads_like_a_form(site):
-    await site.ask(request("GET", "/v1/erasures?tenant=a+b&state=&cursor=&limit=7"))
+    await site.ask(request("GET", "/v1/erasures?tenant=a+b&cursor=&limit=7"))
     query = site.service.calls[0][2]
     assert (query.tenant, query.state, query.cursor, query.limit) == ("a b", None, None, 7)
+
+
+@pytest.mark.parametrize("query", ["reference=", "reference=+", "tenant=", "state=", "refrence", "refrence=", "tenant"])
+async def test_an_empty_or_mistyped_parameter_never_lists_everything(site, query):
+    reply = await site.ask(request("GET", f"/v1/erasures?{query}"))
+    assert (reply.status, site.service.calls) == (400, [])
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("erasures", b'{"targets": [{"subject": "p1", "subject": "p2"}]}'),
+        ("erasures", b'{"targets": [{"subject": "p1"}], "t\\u0061rgets": [{"subject": "p2"}]}'),
+        ("lineage", b'{"targets": [{"record": "r1", "record": "r2"}]}'),
+        ("records", b'{"records": [{"id": "T-1", "subjects": ["p1"], "subjects": ["p2"]}]}'),
+        (
+            "artifacts",
+            b'{"artifacts": [{"id": "s", "kind": "k", "text": "", "parents": [{"record": "a", "record": "b"}]}]}',
+        ),
+    ],
+)
+async def test_a_key_that_is_given_twice_is_refused(site, path, body):
+    reply = await site.ask(request("POST", f"/v1/tenants/t/{path}", body))
+    assert (reply.status, reply.error["code"], site.service.calls) == (400, "repeated_key", [])
+
+
+async def test_a_reference_with_an_address_is_refused(site):
+    body = {"targets": [{"subject": "u"}], "reference": "mail from ada@example.com"}
+    reply = await site.ask(request("POST", "/v1/tenants/t/erasures", body))
+    assert (reply.status, site.service.calls) == (400, [])
+    assert "e-mail address" in reply.error["message"]
+
+
+async def test_a_tenant_may_be_named_in_the_query(site):
+    await site.ask(request("GET", "/v1/tenants/-/suggest?prefix=a&tenant=a%2F..%2Fb+c"))
+    await site.ask(request("GET", "/v1/tenants/-"))
+    assert [call[1] for call in site.service.calls] == ["a/../b c", "-"]
+    assert (await site.ask(request("GET", "/v1/tenants/-?tenant=a&tenant=b"))).status == 400
+    assert (await site.ask(request("GET", "/v1/tenants/a?tenant=b"))).status == 400
 
 
 async def test_a_compressed_body_is_named_as_the_cause(site):

@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from efface.api import limits
+from efface.base.spellings import SubjectMatch, holds_address
 
 Role = Literal["read", "write", "erase", "worker", "audit", "admin"]
 State = Literal["blocked", "purging", "verifying", "complete"]
@@ -108,6 +109,7 @@ class Health(Reply):
 class TenantSettings(Request):
     shards: Annotated[int, Meta(ge=1, le=limits.SHARDS)] | None = None
     dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
+    subject_match: SubjectMatch | None = None
 
 
 class TenantInfo(Reply):
@@ -119,6 +121,7 @@ class TenantInfo(Reply):
     dim: int | None
     urls: list[str]
     spreading: bool = False
+    subject_match: SubjectMatch = "exact"
 
 
 class Chunk(Request):
@@ -180,6 +183,15 @@ class WriteResult(Reply):
 class WriteResults(Reply):
     results: list[WriteResult]
     seen: str = ""
+
+
+class Lookup(Request):
+    """An id in a body, where no proxy logs or rewrites it."""
+
+    id: Id
+
+    def __post_init__(self) -> None:
+        check_size("`id`", self.id, limits.ID_BYTES)
 
 
 class ChunkText(Reply):
@@ -354,6 +366,7 @@ class Hit(Reply, omit_defaults=True):
     chunk: int | None = None
     artifact: str | None = None
     version: int | None = None
+    meta: dict[str, Any] | None = None
 
 
 class Hits(Reply):
@@ -439,35 +452,70 @@ class Preview(Request):
     targets: Targets
 
 
-class Reach(Reply):
-    """What erasing one target would remove now. `erased`: it already has an erasure."""
+class Reach(Reply, omit_defaults=True, kw_only=True):
+    """What erasing one target would remove now, and what it would leave. `erased`: it already has an erasure.
+
+    `other_subjects` are on its records and are not targets. `near` are stored subjects that look like the target and
+    would stay. `mentions` are records that would stay and hold its e-mail address, and `named_artifacts` have the
+    address in their ids. Each list stops at 1,000, and the audit role gets only the counts."""
 
     records: int
     chunks: int
     artifacts: int
     other_subjects: int
     erased: bool
+    near: list[str] | None = None
+    near_count: int
+    mentions: list[str] | None = None
+    mentions_count: int
+    named_artifacts: list[str] | None = None
+    named_artifacts_count: int
+
+
+class ReachTotals(Reply):
+    """Of all the targets together. Each target, record, artifact and subject counts once."""
+
+    targets: int
+    records: int
+    chunks: int
+    artifacts: int
+    other_subjects: int
+    mentions: int
 
 
 class Reaches(Reply):
     results: list[Reach]
+    total: ReachTotals | None = None
+    unknown_tenant: bool = False
 
 
 class Erase(Request):
+    """With `require_tenant`, a tenant that has never held data gets 404 and nothing is blocked."""
+
     targets: Targets
     reference: Reference | None = None
+    require_tenant: bool = False
 
     def __post_init__(self) -> None:
         check_size("`reference`", self.reference, limits.REFERENCE_BYTES)
+        self.reference = (self.reference or "").strip() or None
+        if self.reference and holds_address(self.reference):
+            raise ValueError("`reference` holds an e-mail address, and is kept for ever; give a case number")
 
 
 class Accepted(Reply):
+    """`found`: whether the target matched a record. It is null if a shard was slow to say; the status says later."""
+
     id: str
     state: State
+    found: bool | None = None
 
 
 class Blocked(Reply):
+    """`unknown_tenant`: the tenant has never held data, so its name may be mistyped."""
+
     erasures: list[Accepted]
+    unknown_tenant: bool = False
 
 
 class Waiting(Reply):
@@ -482,6 +530,11 @@ class Step(Reply):
 
 
 class Erasure(Reply):
+    """`reference` is that of the first request, and `references` those of all.
+
+    Once it is complete, `found` says whether it removed anything, and `records` how many distinct records. Earlier
+    releases counted only copies, so `records` is null for what they removed."""
+
     id: str
     state: State
     tenant: str
@@ -493,6 +546,9 @@ class Erasure(Reply):
     completed_at: Time | None
     timeline: list[Step]
     waiting_on: list[Waiting]
+    references: list[str] = []
+    found: bool | None = None
+    records: int | None = None
 
 
 class Page(Request):
@@ -504,6 +560,12 @@ class ErasureQuery(Page):
     tenant: Id | None = None
     state: State | None = None
     reference: Reference | None = None
+
+    def __post_init__(self) -> None:
+        if self.reference is not None:
+            self.reference = self.reference.strip()
+            if not self.reference:
+                raise ValueError("`reference` is empty; leave it out to list every erasure")
 
 
 class Erasures(Reply):

@@ -117,11 +117,14 @@ class Reading(Front):
                 artifacts=sum(parts[at].artifacts for parts in by_shard),
                 other_subjects=len(set().union(*(parts[at].subjects for parts in by_shard))),
                 erased=gone or target in erased,
+                near_count=0,
+                mentions_count=0,
+                named_artifacts_count=0,
             )
             for at, target in enumerate(targets)
         ]
 
-    async def preview(self, tenant: str, request: s.Preview) -> s.Reaches:
+    async def preview(self, grant: s.Grant, tenant: str, request: s.Preview) -> s.Reaches:
         key = self.tenant_key(tenant)
         return s.Reaches(await self._reach(key, [self.digests.of(key, t.kind, t.name) for t in request.targets]))
 

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from efface.base.config.settings import Admission, Authority, Member
 from efface.base.config.shared import Value
+from efface.base.spellings import SubjectMatch
 from efface.cluster.control.model import Move
 from efface.proof.receipt import Receipt
 
@@ -36,12 +37,13 @@ class Found(Base):
 
 
 class PutTenant(Base):
-    """Creates the tenant, and fixes its `dim`, unless that has happened already."""
+    """Creates the tenant, and fixes its `dim` and `subject_match`, unless that has happened already."""
 
     tenant: bytes
     sealed_name: bytes
-    shards: int
+    shards: int  # 0 gives it none yet
     dim: int  # 0 leaves it open
+    subject_match: SubjectMatch = "exact"  # as in logs from before spellings were folded
 
 
 class Spread(Base):
@@ -88,6 +90,7 @@ class Erase(Base):
     kinds: bytes  # for each digest, an index into TARGET_KINDS
     reference: str | None
     by: str
+    subject_match: SubjectMatch = "exact"  # that the digests were made by, for a log that lacks the tenant
 
 
 class LinkSubjects(Base):
@@ -119,8 +122,8 @@ class Receipted(Base):
     boot: int  # of the node that verified; its disk may be another after a restart
     removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
 
-
-# Shards
+    # Shards
+    records: dict[bytes, dict[int, int]] = {}  # by erasure and shard, so that replicas are not counted twice
 
 
 class Configure(Base):

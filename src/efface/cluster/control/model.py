@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import Struct
 
 from efface.base.config.settings import Member
+from efface.base.spellings import SubjectMatch
 
 SLOTS = 1 << 16
 
@@ -97,6 +98,7 @@ class Tenant(Struct, array_like=True, gc=False):
     move: Move | None = None
     flipped_at: int = 0  # the position at which a range last changed its owner
     least_term: int = 0  # of new versions, so that a range's new owner repeats none that its old one gave out
+    subject_match: SubjectMatch = "exact"  # fixed by the first command that names the tenant
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]

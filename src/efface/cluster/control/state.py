@@ -167,13 +167,13 @@ class ClusterState(Keyring, Struct):
         for key in [*self.spreading, *earlier]:
             self._reshaped(key)
 
-    def _tenant(self, key: bytes, sealed_name: bytes) -> Tenant:
-        if key not in self.tenants:
-            self.tenants[key] = Tenant(sealed_name)
-        return self.tenants[key]
+    def _tenant(self, command: c.PutTenant | c.Erase) -> Tenant:
+        if command.tenant not in self.tenants:
+            self.tenants[command.tenant] = Tenant(command.sealed_name, subject_match=command.subject_match)
+        return self.tenants[command.tenant]
 
     def _erase(self, command: c.Erase) -> None:
-        tenant = self._tenant(command.tenant, command.sealed_name)
+        tenant = self._tenant(command)
         tenant.erased_at = self.position
         if _EVERYTHING in command.kinds:
             tenant.gone, tenant.move = True, None
@@ -183,8 +183,8 @@ class ClusterState(Keyring, Struct):
             self.links[command.tenant].strike(command.digests)
 
     def _put_tenant(self, command: c.PutTenant) -> None:
-        tenant = self._tenant(command.tenant, command.sealed_name)
-        if tenant.gone or (tenant.shards and (tenant.dim or not command.dim)):
+        tenant = self._tenant(command)
+        if tenant.gone or not command.shards or (tenant.shards and (tenant.dim or not command.dim)):
             return
         tenant.shaped_at = self.position
         if not tenant.shards:

@@ -1,6 +1,7 @@
 """From a request's method and URL to its route, and from its bytes to a typed request.
 
-Paths are split before they are unescaped and are never normalised, so an id may hold `/` or be `..`.
+Paths are split before they are unescaped and are never normalised, so an id may hold `/` or be `..`. A proxy may not
+be so careful, so a path may also have `-` for the tenant, with its name in the query.
 """
 
 import re
@@ -11,13 +12,15 @@ from urllib.parse import unquote_to_bytes
 import httptools
 import msgspec
 
-from efface.api import limits
+from efface.api import limits, schemas
 from efface.api.routes import ROUTES, Route
 from efface.base.errors import Refused
+from efface.base.strict_json import repeated_key
 from efface.server.http.responses import Response, failure
 
 _BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
 _PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
+_MAY_REPEAT_KEYS = (schemas.Search, schemas.CompleteJobs)  # they store no person and erase none, and must be fast
 _MESSAGE_CHARS = 500  # msgspec quotes an unknown field's name, which may be huge
 
 
@@ -37,7 +40,10 @@ class Match(msgspec.Struct, frozen=True, gc=False):
                 raise Refused(400, "invalid_request", "this call takes no query parameters")
             if len(body) > limits.BODY_BRACKETS:
                 _check_density(body)
-            return self.decoder and self.decoder.decode(body or b"{}")
+            request = self.decoder and self.decoder.decode(body or b"{}")
+            if body and self.decoder and self.route.body not in _MAY_REPEAT_KEYS:
+                _check_keys(body)
+            return request
         except msgspec.ValidationError as error:
             raise Refused(400, "invalid_request", str(error)[:_MESSAGE_CHARS]) from None
         except msgspec.DecodeError as error:
@@ -86,8 +92,24 @@ class Router:
             raise Refused(404, "no_such_path", "no endpoint has this path; /openapi.json lists them")
         if not (route := methods.get(method)):
             return _wrong_method(list(methods))
-        tenant = _id("tenant", ids.pop(0)) if "{tenant}" in route.path else ""
-        return Match(route, tenant, _id("id", ids[0]) if ids else "", parts.query or b"", self._decoders[route])
+        tenant, query = _tenant(ids.pop(0), parts.query or b"") if "{tenant}" in route.path else ("", parts.query)
+        return Match(route, tenant, _id("id", ids[0]) if ids else "", query or b"", self._decoders[route])
+
+
+def _tenant(segment: bytes, query: bytes) -> tuple[str, bytes]:
+    """The tenant's name, and the rest of the query."""
+    if segment == b"-":
+        pairs = query.split(b"&")
+        for at, pair in enumerate(pairs):
+            if pair.startswith(b"tenant="):
+                segment, query = pairs.pop(at).removeprefix(b"tenant=").replace(b"+", b" "), b"&".join(pairs)
+                break
+    return _id("tenant", segment), query
+
+
+def _check_keys(body: bytes | bytearray) -> None:
+    if (key := repeated_key(body)) is not None:
+        raise Refused(400, "repeated_key", f"the key `{key[:_MESSAGE_CHARS]}` is given twice in one object")
 
 
 def _check_density(body: bytes | bytearray) -> None:
@@ -109,15 +131,15 @@ def _id(name: str, escaped: bytes) -> str:
 
 
 def _parameters(query: bytes) -> dict[str, str]:
-    """A parameter with an empty value counts as absent, as it does in a form."""
+    """An empty value is kept, and so refused where it is no valid one: dropping it would drop a filter."""
     parameters: dict[str, str] = {}
-    for pair in query.replace(b"+", b" ").split(b"&"):
-        escaped_name, _, value = pair.partition(b"=")
-        if value:
-            name = _unescape(escaped_name)
-            if name in parameters:
-                raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` is given twice")
-            parameters[name] = _unescape(value)
+    for pair in filter(None, query.replace(b"+", b" ").split(b"&")):
+        name, _, value = map(_unescape, pair.partition(b"="))
+        if name in parameters:
+            raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` is given twice")
+        parameters[name] = value
+    if parameters.get("cursor") == "":  # the first page
+        del parameters["cursor"]
     return parameters
 
 
