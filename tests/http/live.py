@@ -22,7 +22,7 @@ class Caller:
                 connection.request(method, path, body, {"Authorization": f"Bearer {self.token}"})
                 response = connection.getresponse()
                 status, reply = response.status, response.read()
-            if status not in (429, 503) or b'"internal"' in reply or time.monotonic() > deadline:
+            if status not in (429, 503) or time.monotonic() > deadline:
                 return status, reply
             time.sleep(0.2)
 

@@ -11,7 +11,7 @@ import pytest
 from efface.api import limits
 from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from tests.http.wire import GRANTS, erasure, request, search, until
 
 RECORDS = "/v1/tenants/t/records"
@@ -233,7 +233,15 @@ async def test_a_failed_round_serves_nothing_but_health(site):
 @pytest.mark.parametrize("later", [False, True])
 @pytest.mark.parametrize(
     ("error", "status"),
-    [(Refused(409, "conflict", "no"), 409), (Overloaded(), 429), (Unavailable(), 503), (KeyError("ada@x"), 503)],
+    [
+        (Refused(409, "conflict", "no"), 409),
+        (Overloaded(), 429),
+        (Unavailable(), 503),
+        (KeyError("ada@x"), 500),
+        (Internal(), 500),
+        (OSError("ada@x"), 503),
+        (MemoryError(), 503),
+    ],
 )
 async def test_errors_become_statuses_and_their_text_stays_private(site, caplog, error, status, later):
     def fail(*_):

@@ -7,6 +7,7 @@ import os
 import pickle
 import random
 import signal
+import sys
 import traceback
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -152,6 +153,8 @@ class _Notes(logging.Handler):
 
     def emit(self, record: logging.LogRecord) -> None:
         self._world.note(f"{current().name} logs: {record.getMessage()} {getattr(record, 'found', '')}")
+        if getattr(record, "bug", False) and not self._world.expects_bugs and not current().dead:
+            self._world.loop.fail(sys.exception() or Violation(f"bug: {record.getMessage()}"))
         # The repair would hide a purge that misses something, or a verification that cries wolf.
         node = current().name.partition("/")[0]
         if (

@@ -5,26 +5,24 @@ import hashlib
 import random
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from inspect import isawaitable
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from efface.api.routes import ROUTES, Call
 from efface.base.config.settings import Member, NodeConfig, Settings
 from efface.base.digests import Digests
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import Unavailable
 from efface.server.service import NodeService
 from tests.simulation.archive import SlowStore, watch_dealings
 from tests.simulation.etcd import Etcd
+from tests.simulation.gateway import Gateway
 from tests.simulation.loop import Violation, VirtualLoop
 from tests.simulation.machine import Machine
 from tests.simulation.network import Wires
 
 TOKEN = b"admin"
 CLIENT_S = 20.0
-_ROUTES = {route.name: route for route in ROUTES}
 
 
 @dataclass(frozen=True)
@@ -50,6 +48,8 @@ class World:
         self.loop, self.shape, self.random = loop, shape, random.Random(seed)
         self.wires = Wires(loop, random.Random(self.random.random()), shape.latency_s, shape.workers)
         self.notes: list[str] = []
+        self.expects_bugs = False  # otherwise one that a request or a call meets ends the simulation
+        self._gateways: dict[NodeService, Gateway] = {}
         self._kept: list[object] = []
         self.config = self._found()
         self.digests = Digests(self.config.audit_key)
@@ -116,29 +116,16 @@ class World:
             await asyncio.sleep(0.25)
 
     async def ask(self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "") -> Any:
-        """Calls an endpoint as the HTTP layer does, on one node or any. Raises Refused or Unavailable."""
-        route = _ROUTES[name]
+        """Sends a request to one node or any. Raises Refused or Unavailable."""
         machines = [self.machines[node]] if node else self.machines.values()
         listening = [each for machine in machines for each in machine.services.values()]
         if not listening:
             raise Unavailable("cannot connect")
         process, service = self.random.choice(listening)
-        task = self.loop.start(process, _serve(service, name, tenant, id, request))
+        gateway = self._gateways.get(service) or self._gateways.setdefault(service, Gateway(service))
+        task = self.loop.start(process, gateway.ask(name, TOKEN, tenant, id, request))
         self.keep(task)
         await asyncio.wait([task], timeout=CLIENT_S)
         if not task.done():
             raise Unavailable("no answer in time")
-        return msgspec.json.decode(task.result(), type=route.reply)
-
-
-async def _serve(service: NodeService, name: str, tenant: str, id: str, request: Any) -> bytes:
-    route, fresh = _ROUTES[name], asyncio.get_running_loop().create_future()
-    service.when_fresh(fresh.set_result, route.urgent)
-    if not await fresh:
-        raise Unavailable("the freshness round failed")
-    if (grant := service.grant(TOKEN)) is None:
-        raise Refused(401, "unauthorized", "the founding token is unknown")
-    answer = route.act(service, Call(grant, tenant, id, request))
-    if isawaitable(answer):
-        answer = await answer
-    return answer if type(answer) is bytes else msgspec.json.encode(answer)
+        return task.result()

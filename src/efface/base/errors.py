@@ -15,3 +15,7 @@ class Unavailable(Exception):
 
 class Overloaded(Unavailable):
     """A bounded queue is full."""
+
+
+class Internal(Unavailable):
+    """A bug of ours. A client gets a 500; the rules go on as they do past any peer that does not answer."""

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
+from efface.base.errors import Internal, Overloaded, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
 from efface.engine.index.query import Gathered, Query
 from efface.server.front import Front
@@ -16,6 +17,7 @@ from efface.shard.routing import HEDGE_S
 
 GATHER_S = 2.0
 HELD_BYTES = 128 << 20
+NO_ROOM = "the searches that wait for other nodes hold too many hits"
 
 
 class Share(Struct, array_like=True):
@@ -61,11 +63,11 @@ class Scatter:
         query: Query,
         own: Share,
         holding: Holding,
-        done: Callable[[list[Share] | None], object],
+        done: Callable[[list[Share] | Unavailable], object],
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
 
-        `done` gets the shares, `own` first, or None if there was no room for them.
+        `done` gets the shares, `own` first, or the failure: no room for them, or a bug that left a shard out.
         """
         self._front, self._tenant, self._query, self._done = front, tenant, query, done
         self._whole_count = 0 if own.shards else len(shards)
@@ -74,6 +76,7 @@ class Scatter:
         self._open: dict[asyncio.Future[Share], tuple[str, list[int]]] = {}
         self._shares: list[Share] = []
         self._timer: asyncio.TimerHandle | None = None
+        self._bug: Internal | None = None
         self._hold(own)
         self._ask(shards)
 
@@ -96,7 +99,7 @@ class Scatter:
             reply.add_done_callback(self._answered)
             self._open[reply] = node, group
         if not self._untried or not self._open:
-            self._finish(self._shares)
+            self._finish(self._bug if self._bug and self._untried else self._shares)
         elif groups and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._hedge)
 
@@ -112,6 +115,8 @@ class Scatter:
             return
         node, group = self._open.pop(reply)
         if share is None:
+            if not reply.cancelled() and isinstance(failure := reply.exception(), Internal):
+                self._bug = failure
             self._front.readers.shun(node)
         elif share.flipped_at:
             self._shares.append(share)
@@ -121,14 +126,14 @@ class Scatter:
             for shard in share.shards:
                 del self._untried[shard]
             if self._untried and self._holding.is_full(self._held_bytes):
-                self._finish(None)
+                self._finish(Overloaded(NO_ROOM))
                 return
         else:  # a hedge has answered for some of them, and their hits cannot be told from the rest
             for shard in self._untried.keys() & share.shards:
                 self._untried[shard].insert(0, node)
         self._ask(group)
 
-    def _finish(self, shares: list[Share] | None) -> None:
+    def _finish(self, shares: list[Share] | Unavailable) -> None:
         if self._timer:
             self._timer.cancel()
         self._open.clear()

@@ -23,7 +23,7 @@ from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import Entry, ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
-from efface.server.scatter import Gather, Holding, Scatter, Share
+from efface.server.scatter import NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
 
 LAG_POLL_S = 0.001
@@ -36,7 +36,6 @@ _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
 _PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
 _CACHED = b'{"hits":%b,"partial":false,"cached":true}'
 _NOTHING = _REPLY % b"[]"
-_NO_ROOM = "the searches that wait for other nodes hold too many hits"
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -169,15 +168,15 @@ class Searcher:
 
     def _search_widely(self, search: _Search) -> None:
         if self._holding.is_full():
-            raise Overloaded(_NO_ROOM)
+            raise Overloaded(NO_ROOM)
         own = self._share(search.key, search.tenant, search.shards, search.query, whole=False)
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
         Scatter(self._front, search.key, elsewhere, search.query, own, self._holding, done)
 
-    def _merge(self, search: _Search, shares: list[Share] | None) -> bytes | None:
-        if shares is None:
-            raise Overloaded(_NO_ROOM)
+    def _merge(self, search: _Search, shares: list[Share] | Unavailable) -> bytes | None:
+        if isinstance(shares, Unavailable):
+            raise shares
         search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
             return self._begin(search)

@@ -7,7 +7,7 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt, attempt_all, now_s, paced
@@ -154,6 +154,9 @@ class Writing(Erasing):
             left = sorted(moving + fenced)
             while left and not fenced and known.shaped_at == shaped_at and not known.gone and now_s() < deadline_s:
                 await self.mirror.changed.wait(0.1)
+        for failure in failures:
+            if isinstance(failure, Internal):
+                raise failure
         if failures and all(status == "unavailable" for status, _ in outcomes):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
         return outcomes

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.tasks import now_s
 from efface.cluster.control.follower import StateFollower
@@ -61,7 +61,7 @@ async def ask_primary(
                 await asyncio.wait([reply], timeout=0.1)
             if reply.done():
                 return reply.result()
-        except Overloaded:
+        except (Overloaded, Internal):
             raise
         except Unavailable as failure:
             await mirror.changed.until(
@@ -168,7 +168,7 @@ class Readers:
                     try:
                         return reply.result()
                     except Unavailable as refusal:
-                        failure = refusal
+                        failure = failure if isinstance(failure, Internal) else refusal
                         self.shun(node)
                 for node in asked.values():
                     self.shun(node)

@@ -1,13 +1,11 @@
 """One request's way to its response: freshness round, token, role and tenant, decoding, the service, encoding.
 
 The token is judged after the round, so a revocation that was acknowledged before the request arrived is seen. Whatever
-goes wrong, the exchange ends with a response, and never with a 500.
+goes wrong, the exchange ends with a response, which is a 500 for a bug of ours and for nothing else.
 """
 
 import asyncio
-import logging
 import time
-import traceback
 from collections import Counter
 from collections.abc import Callable
 from types import CoroutineType
@@ -17,13 +15,12 @@ import msgspec
 
 from efface.api.routes import HTML, JSON, PROMETHEUS, Call
 from efface.api.service import Grant, Service
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
+from efface.base.failures import failure_of
 from efface.server.http.capacity import Allowance, Capacity
 from efface.server.http.pacing import Pacer
 from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import Match, Router
-
-log = logging.getLogger(__name__)
 
 _encode = msgspec.json.Encoder().encode
 _OK = {
@@ -33,7 +30,7 @@ _OK = {
 }
 _NOT_FRESH = failure(503, "unavailable", "this node cannot reach a majority of the control nodes")
 _NEW_TOKEN = failure(503, "unavailable", "this node has only just learnt of the token; send the request again")
-_BROKEN = failure(503, "internal", "the node failed to answer; its log says where")
+_STOPPED = failure(503, "unavailable", "this node gave the request up; try again, on any node")
 _DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
 OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")
 _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
@@ -169,7 +166,7 @@ class Exchange(msgspec.Struct, eq=False):
         try:
             response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in _run
         except asyncio.CancelledError:
-            response = _DROPPED if self._abandoned else _BROKEN
+            response = _DROPPED if self._abandoned else _STOPPED
         except Exception as error:
             response = _response_to(error)
         self._finish(response)
@@ -202,13 +199,11 @@ def _success(answer: Any, media: str) -> Response:
 
 
 def _response_to(error: Exception) -> Response:
+    error = failure_of(error, "a request")
     if isinstance(error, Refused):
         return failure(error.status, error.code, error.message)
     if isinstance(error, Overloaded):
         return OVERLOADED
-    if isinstance(error, Unavailable):
-        return failure(503, "unavailable", str(error) or "no answer now; try again, on any node")
-    # The exception's own text may quote an id or content, which must stay out of the log.
-    frames = " < ".join(f"{f.filename}:{f.lineno}" for f in reversed(traceback.extract_tb(error.__traceback__)))
-    log.error("a request failed with %s at %s", type(error).__name__, frames)
-    return _BROKEN
+    if isinstance(error, Internal):
+        return failure(500, "internal", str(error))
+    return failure(503, "unavailable", str(error) or "no answer now; try again, on any node")
