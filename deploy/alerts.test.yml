@@ -35,9 +35,20 @@ tests:
         eval_time: 90m
         exp_samples: [{value: 15}]
 
+  - name: a cluster that is wholly down is not silent
+    interval: 1m
+    input_series:
+      - {series: 'efface_cluster_healthy{instance="n1"}', values: 1x9 stale}
+      - {series: 'up{job="efface",instance="n1"}', values: 1x9 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname=~"EffaceDown|EffaceNodeDown",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{value: 2}]
+
   - name: the first leftover of a kind fires for an hour
     interval: 1m
     input_series:
+      - {series: 'efface_cluster_healthy{instance="n1"}', values: 1x90}
       - {series: 'efface_leftovers_found_total{instance="n1"}', values: 0x9 stale}
       - {series: 'efface_leftovers_found_total{instance="n1",kind="row"}', values: _x10 1x80}
     promql_expr_test:

@@ -1,4 +1,4 @@
-# Example Prometheus rules. Scrape /metrics of every node, with a token of the role `audit`.
+# Example Prometheus rules. Scrape /metrics of every node in a job named `efface`, with a token of the role `audit`.
 # To check a change: promtool test rules alerts.test.yml
 groups:
   - name: efface
@@ -7,6 +7,17 @@ groups:
         expr: increase(efface_probe_leaks_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "The probe read an erased canary on {{ $labels.instance }}."}
+      # Every other rule needs a scrape, and falls silent without one.
+      - alert: EffaceDown
+        expr: absent(efface_cluster_healthy)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No node can be scraped, so erasures may be falling due unseen."}
+      - alert: EffaceNodeDown
+        expr: up{job="efface"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot be scraped."}
       - alert: EffaceErasureAtRisk
         expr: max(efface_erasures_at_risk) > 0
         labels: {severity: critical}

@@ -41,7 +41,8 @@ def test_nodes_that_start_together_fetch_once(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     fetches = []
 
-    def fetch(target):
+    def fetch(target, package):
+        assert package.startswith("etcd ==3.4.16")
         fetches.append(target)
         fake_etcd(tmp_path / "draft", "etcd Version: 3.4.16")
         (tmp_path / "draft").rename(target)
@@ -49,8 +50,22 @@ def test_nodes_that_start_together_fetch_once(tmp_path, monkeypatch):
     monkeypatch.setattr(binary, "_fetch", fetch)
     with ThreadPoolExecutor(8) as pool:
         found = set(pool.map(find_etcd, [None] * 8))
-    assert fetches == [tmp_path / "efface" / "etcd"]
+    assert fetches == [tmp_path / "efface" / "etcd-3.4"]
     assert found == {(str(fetches[0]), (3, 4))}
+
+
+@pytest.mark.parametrize("version", ["3.4.16", "3.7.4"])
+def test_a_step_back_or_a_jump_is_refused_or_passed_over(tmp_path, monkeypatch, version):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    wrong = fake_etcd(tmp_path / "etcd", f"etcd Version: {version}")
+    with pytest.raises(NoEtcd, match=rf"is etcd {version}, and this cluster runs 3\.5"):
+        find_etcd(wrong, (3, 5))
+    monkeypatch.setattr(
+        binary, "_fetch", lambda to, package: package == "etcd 3.5.*" and fake_etcd(to, "etcd Version: 3.5.30")
+    )
+    assert find_etcd(None, (3, 5)) == (str(tmp_path / "efface" / "etcd-3.5"), (3, 5))
+    assert find_etcd(fake_etcd(tmp_path / "next", "etcd Version: 3.6.1"), (3, 5)).version == (3, 6)
 
 
 def test_a_failed_fetch_says_what_to_install(tmp_path, monkeypatch):

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from efface.base import memory
 from efface.engine.index.kernel import lib
 from tests.index.harness import clustered, digest, numbered, record
 from tests.index.searcher import ANCHORS, ERASED, SEARCHES, STOP, text_of
@@ -23,7 +24,7 @@ ROUNDS, ADDED_A_ROUND, ERASED_A_ROUND = 60, 400, 300
 async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_purge(make_node, rng, monkeypatch):
     monkeypatch.setattr("efface.engine.index.writer._PATIENCE_POLLS", 1)  # so that running readers are revoked too
     node = make_node(run=asyncio.to_thread, readers=2)
-    board_fd = os.memfd_create("board")
+    board_fd = memory.create_shared("board")
     os.ftruncate(board_fd, 4096)
     board = np.frombuffer(mmap.mmap(board_fd, 0), np.int64)
     node.add([record(f"anchor{n}", (text_of(f"anchor{n}"), vector)) for n, vector in enumerate(ANCHORS)])

@@ -16,7 +16,6 @@ from efface.base.config import files, pki
 from efface.base.config.layout import init_cluster
 from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
-from efface.engine.index import arena
 from efface.erasure.ledger_store import LedgerStore
 from efface.node import logs
 from tests.simulation.schedule import simulate
@@ -53,16 +52,6 @@ def test_nodes_insist_on_tls_1_3_but_can_dial_an_etcd_that_lacks_it(tmp_path):
     [config] = init_cluster(tmp_path, ["127.0.0.1:7700"])
     assert pki.peer_context(config.folder, server=True).minimum_version == ssl.TLSVersion.TLSv1_3
     assert pki.peer_context(config.folder, server=False).minimum_version == ssl.TLSVersion.TLSv1_2
-
-
-def test_the_memory_limit_of_a_service_counts_as_a_containers_does(tmp_path, monkeypatch):
-    (tmp_path / "system.slice/efface.service").mkdir(parents=True)
-    (tmp_path / "system.slice/efface.service/memory.max").write_text("max\n")
-    (tmp_path / "system.slice/memory.max").write_text("1048576\n")
-    (tmp_path / "own").write_text("1:cpu:/other\n0::/system.slice/efface.service\n")
-    monkeypatch.setattr(arena, "_CGROUPS", tmp_path)
-    monkeypatch.setattr(arena, "_OWN_CGROUPS", tmp_path / "own")
-    assert arena._memory_bytes() == 1 << 20
 
 
 def test_the_name_of_a_key_file_is_synced_after_its_rename(tmp_path, monkeypatch):

@@ -21,7 +21,7 @@ from efface.cluster.control.state import ClusterState
 from efface.cluster.etcd.client import EtcdStore
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
-from efface.node import roles
+from efface.node import roles, swap
 from efface.node.busy import publish_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
@@ -52,6 +52,7 @@ async def run(context: Context) -> None:
         databases.open,
         time.process_time,
     )
+    swap.keep_out(env.notices)
     # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.
     gc.freeze()
     gc.set_threshold(20_000, 20, 1000)
@@ -92,7 +93,7 @@ def _stop_node() -> None:
 async def _listen(rest: Rest, service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
     config = service.env.config
     tls = public_context(config.folder) if config.settings.tls else None
-    server = await http.serve(service, config.me.host, config.me.port, tls, console.pages(), rest=rest)
+    server = await http.serve(service, config.listening_host, config.me.port, tls, console.pages(), rest=rest)
 
     expires = {"efface_tls_expiry_timestamp_seconds": expiry(config.folder).timestamp()}
 

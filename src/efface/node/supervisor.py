@@ -21,7 +21,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
-from efface.base import prctl
+from efface.base import memory, prctl
 from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import RealDisk
@@ -85,7 +85,7 @@ def _claim(config: NodeConfig) -> None:
     while True:
         try:
             fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            obstacle = ports.obstacle(config.me.host, config.me.port)
+            obstacle = ports.obstacle(config.listening_host, config.me.port)
         except BlockingIOError:
             obstacle = f"another node is running on {config.data}"
         if obstacle is None:
@@ -103,6 +103,7 @@ class _Supervisor:
         self._serving = [Address(name, "serve", slot) for slot in range(settings.workers)]
         stores = [Address(name, "store", slot) for slot in range(settings.stores)]
         self._writing = [Address(name, "log"), Address(name, "steward"), *stores]
+        self._neighbours = max(1, sum(member.machine == config.me.machine for member in config.founders))
         self._pids: dict[Address, int] = {}
         self._started: dict[Address, tuple[float, float]] = {}  # when, and the pause that its early death costs
 
@@ -142,8 +143,8 @@ class _Supervisor:
         """Runs the children on new shared memory until one that writes to it, or the warden, has died."""
         ownership.check(RealDisk(self._config.data), self._config)  # the last boot may have learnt the fixed settings
         settings, boot = self._config.settings, secrets.randbits(62)
-        arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb)
-        board = os.memfd_create("efface-board")
+        arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb, self._neighbours)
+        board = memory.create_shared("efface-board")
         os.ftruncate(board, BOARD_BYTES)
 
         def start(address: Address) -> None:

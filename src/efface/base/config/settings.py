@@ -4,6 +4,7 @@ import hashlib
 import ipaddress
 import os
 import re
+import socket
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -56,6 +57,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     index_memory_mb: Annotated[int, Meta(ge=0)] = 0  # 0: a share of the machine's memory
     spread_at_chunks: Annotated[int, Meta(ge=1)] = 8_000_000
     audit_pause_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
+    listen: str = ""  # the address to listen on; empty: the node's own
     encrypt: bool = True
     tls: bool = False
     etcd_bin: Path | None = None
@@ -67,6 +69,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if not re.fullmatch(r"(([01][0-9]|2[0-3]):[0-5][0-9])?", self.nightly_at):
             raise ValueError("nightly_at is a UTC time such as 02:00, or empty for never")
+        if self.listen and not _address(self.listen):
+            raise ValueError("listen is an IP address, such as 0.0.0.0 for all of the machine's")
         if not all(re.fullmatch(r"https?://[^/\s]+/?", url) for url in self.etcd_endpoints):
             raise ValueError("etcd_endpoints are URLs such as https://HOST:2379")
         if (self.etcd_cert is None) != (self.etcd_key is None):
@@ -90,10 +94,11 @@ class Member(Struct, frozen=True):
 
     @property
     def is_loopback(self) -> bool:
-        try:
-            return ipaddress.ip_address(self.host).is_loopback
-        except ValueError:
-            return self.host == "localhost"
+        return address.is_loopback if (address := _address(self.host)) else self.host == "localhost"
+
+    @property
+    def machine(self) -> str:
+        return "localhost" if self.is_loopback else self.host
 
     def url(self, tls: bool, offset: int = 0) -> str:
         """The public API, or with an offset another of the node's ports."""
@@ -136,6 +141,16 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     authority: Authority | None = None  # as it was when the folder was written; the log has the last word
     admissions: dict[str, Admission] = {}  # of this node, and of those that it founds the cluster with
     written_places: dict[str, str] = {}  # as in the file, where a relative one moves with the cluster's folder
+
+    @property
+    def listening_host(self) -> str:
+        """Where the node's name means loopback on its own machine, as on Debian, it listens on every address."""
+        if self.settings.listen or self.me.host == "localhost" or _address(self.me.host):
+            return self.settings.listen or self.me.host
+        found = [ipaddress.ip_address(place[0]) for *_, place in socket.getaddrinfo(self.me.host, None)]
+        if not all(address.is_loopback for address in found):
+            return self.me.host
+        return "0.0.0.0" if any(address.version == 4 for address in found) else "::"
 
     def __repr__(self) -> str:
         return f"NodeConfig({self.me.name} of {self.cluster_id})"
@@ -215,6 +230,13 @@ def parse_member(name: str, text: str) -> Member:
     if zone is not None and not re.match(_LABEL, zone):
         raise ConfigError(f"{text!r}: a zone is made of letters, digits, dots, dashes and underscores")
     return Member(name, host, port, zone or "")
+
+
+def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
 
 
 def _checksum(config: NodeConfig) -> str:

@@ -55,7 +55,7 @@ class TcpNetwork:
         tls = pki.peer_context(config.folder, server=True) if config.settings.tls else None
         between_nodes = await self._loop.create_server(
             accept,
-            config.me.host,
+            config.listening_host,
             config.me.port + _port_offset(me),
             backlog=BACKLOG,
             reuse_port=me.role == "serve",

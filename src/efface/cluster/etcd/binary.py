@@ -3,6 +3,7 @@
 import fcntl
 import logging
 import os
+import platform
 import re
 import shutil
 import subprocess
@@ -14,6 +15,8 @@ log = logging.getLogger(__name__)
 
 OLDEST_VERSION = (3, 4)  # the first with learners
 DIVERGING = ((3, 5, 0), (3, 5, 1), (3, 5, 2))  # after a crash their members can disagree, even on a compare-and-swap
+TESTED_VERSION = (3, 4, 16)
+TESTED_SHA256 = {"x86_64": "0ecaf7feef2caa0eb0d9f7fb5054c40a54d269167020ec870f8697617361e8a4"}
 FETCH_TIMEOUT_S = 300
 ADVICE = (
     "Install etcd 3.4 or later (Debian and Ubuntu: apt install etcd-server; others: https://etcd.io/docs/), "
@@ -21,24 +24,53 @@ ADVICE = (
 )
 
 
+Minor = tuple[int, int]
+
+
 class NoEtcd(Exception):
     """There is no usable etcd program. The message says what to install."""
 
 
+class WrongVersion(NoEtcd):
+    """The program would fail on the cluster's data, which would look like a damaged folder."""
+
+
 class Binary(NamedTuple):
     path: str
-    version: tuple[int, int]
+    version: Minor
 
 
-def find_etcd(etcd_bin: str | None) -> Binary:
-    """Blocks, for several seconds if it has to fetch. Any number of processes may call it at once."""
-    path = etcd_bin or shutil.which("etcd") or str(_cached())
+def find_etcd(etcd_bin: str | None, cluster: Minor | None = None) -> Binary:
+    """One that can be a member of a cluster of this version, if that is known.
+
+    Blocks, for several seconds if it has to fetch. Any number of processes may call it at once.
+    """
+    if etcd_bin:
+        return _usable(etcd_bin, cluster)
+    if on_path := shutil.which("etcd"):
+        try:
+            return _usable(on_path, cluster)
+        except WrongVersion as error:
+            log.warning("%s Using a copy of the cluster's version instead.", error)
+    return _usable(str(_cached(cluster)), cluster)
+
+
+def _usable(path: str, cluster: Minor | None) -> Binary:
     version = _version(path)
     if version < OLDEST_VERSION:
-        raise NoEtcd(f"{path} is etcd {version[0]}.{version[1]}, which is too old. {ADVICE}")
+        raise NoEtcd(f"{path} is etcd {dotted(version)}, which is too old. {ADVICE}")
     if version in DIVERGING:
-        raise NoEtcd(f"{path} is etcd 3.5.{version[2]}, which can lose writes in a crash. Install 3.5.6 or later.")
+        raise NoEtcd(f"{path} is etcd {dotted(version)}, which can lose writes in a crash. Install 3.5.6 or later.")
+    if cluster and version[:2] not in (cluster, (cluster[0], cluster[1] + 1)):
+        raise WrongVersion(
+            f"{path} is etcd {dotted(version)}, and this cluster runs {dotted(cluster)}. "
+            "etcd cannot go back, and goes forward one minor version at a time."
+        )
     return Binary(path, version[:2])
+
+
+def dotted(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))
 
 
 def plain_environment() -> dict[str, str]:
@@ -57,26 +89,38 @@ def _version(path: str) -> tuple[int, int, int]:
     return int(found[1]), int(found[2]), int(found[3])
 
 
-def _cached() -> Path:
-    target = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "efface" / "etcd"
-    if target.exists():
+def _cached(cluster: Minor | None) -> Path:
+    folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "efface"
+    # Earlier releases fetched the newest etcd under this name, and their clusters have yet to record its version.
+    if (unpinned := folder / "etcd").exists() and cluster in (None, _version(str(unpinned))[:2]):
+        return unpinned
+    minor = cluster or TESTED_VERSION[:2]
+    if (target := folder / f"etcd-{dotted(minor)}").exists():
         return target
     try:
-        target.parent.mkdir(parents=True, exist_ok=True)
-        with target.with_suffix(".lock").open("w") as lock:
+        folder.mkdir(parents=True, exist_ok=True)
+        with (folder / "etcd.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not target.exists():
-                _fetch(target)
+                _fetch(target, _package(minor))
     except (OSError, subprocess.TimeoutExpired) as error:
-        raise NoEtcd(f"etcd is not on PATH, and could not be fetched: {error}. {ADVICE}") from error
+        raise NoEtcd(f"etcd {dotted(minor)} is not on PATH, and could not be fetched: {error}. {ADVICE}") from error
     return target
 
 
-def _fetch(target: Path) -> None:
-    log.info("etcd is not on PATH: fetching it from conda-forge into %s", target)
+def _package(minor: Minor) -> str:
+    """Only the tested build has a hash here. Any other is checked against the one in the channel's index."""
+    if minor != TESTED_VERSION[:2]:
+        return f"etcd {dotted(minor)}.*"
+    pinned = TESTED_SHA256.get(platform.machine())
+    return f"etcd =={dotted(TESTED_VERSION)}" + (f"[sha256={pinned}]" if pinned else "")
+
+
+def _fetch(target: Path, package: str) -> None:
+    log.info("fetching %s from conda-forge into %s", package, target)
     # In a process of its own, so that a long-lived supervisor does not keep the solver in memory.
-    command = [sys.executable, "-m", "efface.cluster.etcd.fetch", str(target)]
+    command = [sys.executable, "-m", "efface.cluster.etcd.fetch", str(target), package]
     fetched = subprocess.run(command, capture_output=True, text=True, timeout=FETCH_TIMEOUT_S)
     if not target.exists():
         cause = fetched.stderr.strip().rpartition("\n")[2]
-        raise NoEtcd(f"etcd is not on PATH, and could not be fetched from conda-forge: {cause}. {ADVICE}")
+        raise NoEtcd(f"{target.name} is not on PATH, and could not be fetched from conda-forge: {cause}. {ADVICE}")

@@ -217,6 +217,7 @@ class EtcdStore(ControlStore):
 def _operator_tls(settings: Settings) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cafile=settings.etcd_ca)
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT  # from Python 3.13, it refuses a plain OpenSSL authority
         if settings.etcd_cert is not None:
             context.load_cert_chain(settings.etcd_cert, settings.etcd_key)
     except OSError as error:

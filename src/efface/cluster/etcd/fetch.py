@@ -1,4 +1,4 @@
-"""Run as a program: fetches etcd from conda-forge to the path given. The file appears whole or not at all."""
+"""Run as a program: fetches a package's etcd from conda-forge to a path. The file appears whole or not at all."""
 
 import asyncio
 import os
@@ -9,7 +9,7 @@ from pathlib import Path
 import rattler
 
 
-async def fetch(target: Path, package: str = "etcd >=3.4", command: str = "etcd") -> None:
+async def fetch(target: Path, package: str, command: str = "etcd") -> None:
     with tempfile.TemporaryDirectory(dir=target.parent) as name:
         scratch = Path(name)
         packages = await rattler.solve(
@@ -26,4 +26,4 @@ async def fetch(target: Path, package: str = "etcd >=3.4", command: str = "etcd"
 
 
 if __name__ == "__main__":
-    asyncio.run(fetch(Path(sys.argv[1])))
+    asyncio.run(fetch(Path(sys.argv[1]), sys.argv[2]))

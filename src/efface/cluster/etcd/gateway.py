@@ -44,10 +44,16 @@ class Gateway:
 
     async def post(self, url: str, path: str, request: dict[str, Any], kind: type[T], timeout_s: float) -> T:
         """Asks one member. Every failure is Unavailable."""
+        return await self._ask("POST", url, f"v3/{path}", msgspec.json.encode(request), kind, timeout_s)
+
+    async def get(self, url: str, path: str, kind: type[T], timeout_s: float) -> T:
+        return await self._ask("GET", url, path, None, kind, timeout_s)
+
+    async def _ask(self, method: str, url: str, path: str, data: bytes | None, kind: type[T], timeout_s: float) -> T:
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(request)) as response,
+                self._session.request(method, f"{url}/{path}", data=data) as response,
             ):
                 body = await response.read()
             if response.status != 200:

@@ -5,6 +5,7 @@ import contextlib
 import enum
 import functools
 import ipaddress
+import math
 import os
 import shutil
 import threading
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from efface.base import prctl
+from efface.base import prctl, resources
 from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
@@ -125,7 +126,7 @@ async def run_etcd(
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
-        env=plain_environment() | {"GOMAXPROCS": str(min(THREADS_MAX, len(os.sched_getaffinity(0))))},
+        env=plain_environment() | {"GOMAXPROCS": str(min(THREADS_MAX, math.ceil(resources.cores())))},
         preexec_fn=functools.partial(prctl.die_with, os.getpid()),
     )
     running = Running(process)
@@ -144,7 +145,7 @@ async def run_etcd(
 
 def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool) -> dict[str, object]:
     me = config.me
-    listening = msgspec.structs.replace(me, host=_listening_host(me.host))
+    listening = msgspec.structs.replace(me, host=_listening_host(config.listening_host))
     flags: dict[str, object] = {
         "name": me.name,
         "data-dir": Folder(config).path,

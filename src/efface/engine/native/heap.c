@@ -2,6 +2,7 @@
 
    Free memory holds nothing but the allocator's own links. That is what makes removal provable, and it is why no
    ordinary allocator is used. Safe to call from several threads. */
+#include <errno.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <sys/mman.h>
@@ -157,7 +158,12 @@ uint64_t heap_size(const Heap *heap, Offset block) { return edge(heap, block)->b
 static void punch(Heap *heap, Offset hole, uint64_t bytes, Offset from, Offset to) {
     from = MAX(ROUND_UP(hole + sizeof(Links), HUGE_PAGE), from / HUGE_PAGE * HUGE_PAGE);
     to = MIN((hole + bytes - sizeof(Edge)) / HUGE_PAGE * HUGE_PAGE, ROUND_UP(to, HUGE_PAGE));
-    if (from < to) madvise(at(heap->arena, from), to - from, MADV_REMOVE);
+    void *start = at(heap->arena, from);
+    if (from < to && madvise(start, to - from, MADV_REMOVE) && errno == EINVAL) { /* locked, against swap */
+        munlock(start, to - from);
+        madvise(start, to - from, MADV_REMOVE);
+        mlock2(start, to - from, MLOCK_ONFAULT);
+    }
 }
 
 static void release(Heap *heap, Offset block) {

@@ -1,13 +1,19 @@
 """What one serving process spends on its clients at most: memory, requests at once, and patience."""
 
-from dataclasses import dataclass
+import resource
+from dataclasses import dataclass, field
 
 from efface.api.limits import KIB, MIB
 
 
+def _connections() -> int:
+    """Past this the oldest idle one gives way, which must happen before the process runs out of descriptors."""
+    return min(4096, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+
+
 @dataclass(frozen=True, slots=True)
 class Capacity:
-    connections: int = 4096
+    connections: int = field(default_factory=_connections)
     pipeline: int = 256  # requests of one connection that run at once
     backlog_bytes: int = 64 * MIB  # pipelined requests that wait for their turn, over all connections
     requests: int = 4096

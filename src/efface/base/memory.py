@@ -1,0 +1,34 @@
+"""Linux's calls for memory that some builds of Python lack, or all do."""
+
+import ctypes
+import os
+import resource
+from pathlib import Path
+
+_MFD_CLOEXEC = 1
+_MCL_CURRENT, _MCL_FUTURE, _MCL_ONFAULT = 1, 2, 4
+_CAP_IPC_LOCK = 14
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def create_shared(name: str) -> int:
+    """The descriptor of an empty file that lives in memory alone."""
+    fd: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), f"cannot make shared memory: {os.strerror(ctypes.get_errno())}")
+    return fd
+
+
+def lock_all() -> bool:
+    """Keeps every page that this process touches out of swap, if it may. A fork does not inherit that."""
+    limit = resource.getrlimit(resource.RLIMIT_MEMLOCK)[1]
+    if limit != resource.RLIM_INFINITY and not _may_pass_the_limit():
+        return False  # under any limit, an allocation would fail sooner or later
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (limit, limit))
+    return not _libc.mlockall(_MCL_CURRENT | _MCL_FUTURE | _MCL_ONFAULT)
+
+
+def _may_pass_the_limit() -> bool:
+    status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
+    return bool(int(status["CapEff"], 16) >> _CAP_IPC_LOCK & 1)

@@ -1,0 +1,99 @@
+"""A node sizes itself by its real limits, and keeps its memory out of swap."""
+
+import asyncio
+import os
+import re
+import socket
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from efface.base import memory, resources
+from efface.base.config import layout
+from efface.node import swap
+
+SWAPS = "Filename Type Size Used Priority\n"
+
+
+@pytest.fixture
+def system(tmp_path, monkeypatch):
+    for name, path in ("_CGROUPS", tmp_path), ("_OWN_CGROUPS", tmp_path / "own"), ("_SWAPS", tmp_path / "swaps"):
+        monkeypatch.setattr(resources, name, path)
+
+    def write(files: dict[str, str]) -> None:
+        for name, text in files.items():
+            (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name).write_text(text + "\n")
+
+    return write
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {
+            "own": "0::/system/efface",
+            "system/efface/memory.max": "max",
+            "system/memory.max": "1048576",
+            "system/efface/cpu.max": "50000 100000",
+            "system/cpu.max": "max 100000",
+        },
+        {  # in a container the group's own folder is mounted as the root
+            "own": "4:memory:/docker/1f\n2:cpu,cpuacct:/docker/1f\n0::/",
+            "memory/memory.limit_in_bytes": "1048576",
+            "cpu,cpuacct/cpu.cfs_quota_us": "50000",
+            "cpu,cpuacct/cpu.cfs_period_us": "100000",
+        },
+    ],
+)
+def test_either_version_of_control_groups_limits_memory_and_cores(system, files):
+    system(files)
+    assert (resources.memory_bytes(), resources.cores()) == (1 << 20, 0.5)
+
+
+@pytest.mark.parametrize(
+    ("areas", "limit", "lockable", "locks", "warns"),
+    [("", "max", True, 0, 0), ("/swap", "0", True, 0, 0), ("/swap", "max", True, 1, 0), ("/swap", "max", False, 1, 1)],
+)
+async def test_memory_is_locked_where_it_could_be_swapped(system, monkeypatch, areas, limit, lockable, locks, warns):
+    system({"own": "0::/node", "node/memory.swap.max": limit, "swaps": (SWAPS + areas).strip()})
+    tries, warnings = [], {}
+    monkeypatch.setattr(memory, "lock_all", lambda: tries.append(None) or lockable)
+    monkeypatch.setattr(swap, "LOOK_S", 0.01)
+    swap.keep_out(SimpleNamespace(warning=warnings.__setitem__, clear=lambda name: warnings.pop(name, None)))
+    assert (len(tries), len(warnings)) == (locks, warns)
+    system({"swaps": SWAPS.strip()})
+    await asyncio.sleep(0.05)
+    assert not warnings
+
+
+@pytest.mark.parametrize(
+    ("means", "listen", "expected"),
+    [("127.0.1.1", "", "0.0.0.0"), ("192.0.2.7", "", "db.example"), ("192.0.2.7", "10.0.0.7", "10.0.0.7")],
+)
+def test_a_named_node_listens_where_others_reach_it(tmp_path, monkeypatch, means, listen, expected):
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_: [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (means, 0))])
+    assert layout.init_cluster(tmp_path, ["db.example:7700"], settings={"listen": listen})[0].listening_host == expected
+
+
+LOCKED = """
+import mmap, os, sys
+from efface.base import memory
+del os.memfd_create  # as in conda-forge's builds
+if not memory.lock_all():
+    sys.exit(77)
+os.ftruncate(fd := memory.create_shared("efface-test"), 1 << 30)
+mapped = mmap.mmap(fd, 1 << 30)
+mapped[0] = 1
+print(open("/proc/self/smaps").read())
+"""
+
+
+def test_later_shared_memory_is_locked_and_stays_sparse():
+    ran = subprocess.run([sys.executable, "-c", LOCKED], capture_output=True, text=True, env=os.environ)
+    if ran.returncode == 77:
+        pytest.skip("this user may not lock memory")
+    resident_kb, flags = re.search(r"efface-test.*?Rss: +(\d+).*?VmFlags:(.*?)\n", ran.stdout, re.S).groups()
+    assert ("lo" in flags.split(), int(resident_kb) <= 2048) == (True, True)
