@@ -11,7 +11,7 @@ from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
 from efface.base.net.rpc import Address
 from efface.base.notices import Notices
-from efface.cluster.etcd.calls import DiskRecovered, SetControl
+from efface.cluster.etcd.calls import BootWitnessed, DiskRecovered, GetStanding, SetControl, ShowBundle, Standing
 from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
@@ -36,7 +36,7 @@ class Machine:
         self.world, self.config, self.name = world, config, config.me.name
         self._random = random.Random(world.random.random())
         self.disk, self.databases = self.new_drive(), Databases()
-        self.disk_is_current = True
+        self.disk_is_current, self.standing = True, Standing()
         self.taken_out: list[tuple[int, Drive]] = []  # each with the position of the log just then
         self.has_rotted = False  # a flipped bit may lie unnoticed long after the cluster looks whole
         self.skew_ms = 0
@@ -75,6 +75,9 @@ class Machine:
         Notices(warden)
         warden.handle(SetControl, lambda call: self.world.etcd.set_control(self.name, call))
         warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
+        warden.handle(GetStanding, lambda _: self.standing)
+        warden.handle(BootWitnessed, lambda _: setattr(self, "standing", Standing()))
+        warden.handle(ShowBundle, lambda _: {})
         for role, slots in ("log", 1), ("steward", 1), ("store", settings.stores), ("serve", settings.workers):
             for slot in range(slots):
                 self._spawn(Address(self.name, role, slot))
@@ -158,7 +161,8 @@ class Machine:
 
         match env.me.role:
             case "log":
-                await roles.run_log(env, self.world.etcd.client(self.name), self.disk_is_current, lambda _: None)
+                store = self.world.etcd.client(self.name)
+                await roles.run_log(env, store, self.disk_is_current, lambda _: None, self.world.stores.__getitem__)
             case "steward":
                 await roles.run_steward(env, self.world.stores.__getitem__)
             case "store":

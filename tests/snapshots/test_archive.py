@@ -4,7 +4,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.bundle.stores.objects import ArchiveError
-from efface.snapshots import logcopy, slices
+from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import content_folder
 from tests.snapshots.world import OPERATOR, SECRET, SLICE, World, subject
@@ -192,17 +192,3 @@ async def test_the_bundle_opens_only_with_the_right_keys():
         head.secret(X25519PrivateKey.generate())
     with pytest.raises(ArchiveError, match="another key"):
         head.catalog(b"x" * 32)
-
-
-async def test_the_copy_of_the_log_is_cheap_to_extend():
-    world = await World().open()
-    entries = [b"%01000d" % n for n in range(1000)]
-    for entry in entries:
-        draft = logcopy.Draft(world.archive)
-        await draft.extend([entry])
-        await draft.commit()
-    bundle, catalog = world.site.bundle, world.archive.catalog
-    assert [entry async for part in logcopy.read(bundle, catalog) for entry in part] == entries
-    assert logcopy.last_position(catalog.log) == 1000
-    assert len(bundle.objects) < 12
-    assert bundle.bytes_written < 12 * 1000 * 1000

@@ -3,6 +3,7 @@
 from mmap import mmap
 
 _LEARNT_HEAD = 0
+_LOOK_ENDS = 1
 _ANNOUNCED = 8  # one for each serving process
 _BUSY = 256  # one for each serving process
 _AT_WORK = 512  # one for each store process
@@ -26,6 +27,13 @@ class SharedCounters:
     def learn_head(self, position: int) -> None:
         """Ends the doubt after a boot. The position must come from a write to the control store since then."""
         self._cells[_LEARNT_HEAD] = position
+
+    def look_ends_s(self) -> float:
+        """Until when the node may take the recovery bundle to be its cluster's (cluster/bundling/lookout.py)."""
+        return self._cells[_LOOK_ENDS] / 1000
+
+    def serve_until(self, at_s: float) -> None:
+        self._cells[_LOOK_ENDS] = int(at_s * 1000)
 
     def announce(self, worker: int, position: int) -> None:
         if position > self._announced[worker]:

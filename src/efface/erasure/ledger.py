@@ -5,8 +5,8 @@
 An erasure completes at the first entry after which every holder of every shard of its tenant has signed for it. The
 holders are read from the same log, so none can be added between the check and the completion.
 
-While snapshots exist, the completion is decided at that entry and shown only once the recovery bundle holds the entry.
-A restored cluster therefore repeats every completion that anybody has seen, leaf for leaf.
+Where the nodes share a recovery bundle, each step is decided at its entry and shown only once the log says that the
+bundle holds that entry. A restored cluster therefore repeats every step that anybody has seen, leaf for leaf.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -19,7 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
-from efface.erasure.ledger_store import STATES, Batch, LedgerStore
+from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Step, advance
 from efface.proof.completion import Custodian
 from efface.proof.custody import Debt
 from efface.proof.receipt import Receipt
@@ -62,11 +62,18 @@ class Tally(Struct):
     proven: list[Proven] = []
     stages: dict[Literal["purging", "verifying"], int] = {}
     abandoned: list[Custodian] = []  # what they held may be anybody's, so every later certificate lists them
+    steps: list[tuple[int, Step]] = []  # those that wait for the recovery bundle, each with its position
 
 
 class Ledger:
     def __init__(self, state: ClusterState, tally: Tally, book: LedgerStore) -> None:
         self.state, self.tally, self.book = state, tally, book
+
+    @property
+    def unshown(self) -> int:
+        """The position of the oldest change of status that waits for the recovery bundle, or 0."""
+        tally = self.tally
+        return min([at for at, _ in tally.steps[:1]] + [proven.position for proven in tally.proven[:1]], default=0)
 
     def signed_through(self, custodian: str, shard: int) -> int:
         receipt = self.tally.receipts.get(custodian, {}).get(shard)
@@ -116,6 +123,9 @@ class Ledger:
                 self._revoked(entry, command.node)
             case c.Swept():
                 self._swept()
+            case c.ShareBundle() if not self.state.needs_bundle:
+                self._show(entry.position)
+                return
             case c.Bundled():
                 self._show(command.position)
                 return
@@ -146,7 +156,9 @@ class Ledger:
         if command.position > self.tally.stages.get(command.stage, 0):
             self.tally.stages[command.stage] = command.position
             begun = [b for batches in self.tally.open.values() for b in batches if b.position <= command.position]
-            self.book.advance(begun, STATES.index(command.stage), entry.at_ms)
+            self.tally.steps.append((entry.position, advance(begun, STATES.index(command.stage), entry.at_ms)))
+            if not self.state.bundle.shared:
+                self.book.show(self.tally.steps.pop()[1])
 
     def _receipted(self, command: c.Receipted) -> None:
         receipt = command.receipt
@@ -197,10 +209,12 @@ class Ledger:
                 del tally.open[tenant]
         for (shards, _), batches in groups.items():
             tally.proven.append(Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
-        self._show(0 if self.state.snapshots.marker else entry.position)
+        self._show(0 if self.state.snapshots.marker or self.state.bundle.shared else entry.position)
 
     def _show(self, through: int) -> None:
         tally = self.tally
+        while tally.steps and tally.steps[0][0] <= through:
+            self.book.show(tally.steps.pop(0)[1])
         while tally.proven and tally.proven[0].position <= through:
             proven = tally.proven.pop(0)
             self.book.complete(proven.batches, proven.at_ms, proven.shards, proven.custodians, tally.removed)

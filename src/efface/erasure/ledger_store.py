@@ -56,6 +56,19 @@ class Batch(Struct, array_like=True):
     latest_ms: int = 0  # clocks differ, and a later step must not be shown before an earlier one
 
 
+class Step(Struct, array_like=True):
+    state: int
+    moved: list[tuple[int, int]]  # batches, each with the time to show
+
+
+def advance(batches: Sequence[Batch], state: int, at_ms: int) -> Step:
+    """Moves to this state those of the batches that are before it. Nothing moves back."""
+    moved = [batch for batch in batches if batch.state < state]
+    for batch in moved:
+        batch.state, batch.latest_ms = state, max(batch.latest_ms, at_ms)
+    return Step(state, [(batch.id, batch.latest_ms) for batch in moved])
+
+
 def counts_by_kind(removed: Sequence[int]) -> dict[str, int]:
     return dict(zip(REMOVED, removed or [0] * len(REMOVED), strict=True))
 
@@ -106,12 +119,8 @@ class LedgerStore:
             first, entry.position, command.tenant, b"".join(targets), kinds, command.reference, at_ms, 0, at_ms
         )
 
-    def advance(self, batches: Sequence[Batch], state: int, at_ms: int) -> None:
-        """Moves to this state those of the batches that are before it. Nothing moves back."""
-        moved = [batch for batch in batches if batch.state < state]
-        for batch in moved:
-            batch.state, batch.latest_ms = state, max(batch.latest_ms, at_ms)
-        rows = [(state, batch.latest_ms, batch.id) for batch in moved]
+    def show(self, step: Step) -> None:
+        state, rows = step.state, [(step.state, at_ms, batch) for batch, at_ms in step.moved]
         self.db.executemany(f"UPDATE batches SET state = ?, {STATES[state]}_ms = ? WHERE id = ?", rows)
         self.db.executemany("INSERT INTO events (state, at_ms, batch) VALUES (?, ?, ?)", rows)
 
@@ -123,7 +132,7 @@ class LedgerStore:
         custodians: list[Custodian],
         removed: dict[bytes, list[int]],
     ) -> None:
-        self.advance(batches, COMPLETE, at_ms)
+        self.show(advance(batches, COMPLETE, at_ms))
         self.db.execute("INSERT INTO proofs VALUES (NULL, ?)", (msgspec.msgpack.encode((shards, custodians)),))
         proof, listed = self.db.last_insert_rowid(), custodians_digest(custodians)
         leaves: list[bytes] = []

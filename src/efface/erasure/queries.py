@@ -66,10 +66,19 @@ class StatusQueries:
         async def handle(call: Asked) -> object:
             await self._mirror.reach(call.position)
             position, answer = self._state.position, read(call)
+            newest = self._newest_shown(call)
             await self._announcer.announce(position)
+            await self._mirror.bundled(newest)
             return answer
 
         self._env.net.handle(kind, handle)
+
+    def _newest_shown(self, call: calls.ToLedger[Any]) -> int:
+        """The position of the latest request that the answer may show. Later states are in the bundle already."""
+        if isinstance(call, calls.GetErasure):
+            return self._find(call.erasure, call.tenant).position
+        of_complete = isinstance(call, calls.GetCertificate | calls.GetProofHead | calls.GetConsistency)
+        return 0 if of_complete else self._state.bundle.irrevocable_at
 
     def gauges(self) -> dict[str, float]:
         batches = [batch for batches in self._ledger.tally.open.values() for batch in batches]
@@ -117,8 +126,7 @@ class StatusQueries:
             if self._ledger.signed_through(name, shard) < row.position:
                 owed.setdefault(name, []).append(shard)
         if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
-            reason = self._state.snapshots.trouble or "has yet to copy the receipts into the recovery bundle"
-            return [s.Waiting(CUSTODIAN, CUSTODIAN, reason)]
+            return [s.Waiting(CUSTODIAN, CUSTODIAN, "the receipts have yet to reach the recovery bundle")]
         return [self._explain(name, shards) for name, shards in owed.items()]
 
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:

@@ -178,7 +178,8 @@ class Rounds:
         if self._state.control == this.control:
             fresh = False
             try:
-                fresh = self._mirror.booted and all(map(self._marks.is_ours, this.marks))
+                replaced = self._state.bundle.shared and self._loop.time() >= self._env.board.look_ends_s()  # perhaps
+                fresh = self._mirror.booted and not replaced and all(map(self._marks.is_ours, this.marks))
             finally:  # that reads the disk, and a round that never ended would hold up every later one
                 self._end(this, fresh)
         else:  # later announcements may have gone to the new control nodes alone

@@ -11,6 +11,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, insist, together
 from efface.bundle.stores import places
 from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.bundling.witness import OutsideWitness
 from efface.cluster.control.calls import Stats
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log import Log
@@ -29,6 +30,7 @@ from efface.erasure.custodian import NodeCustodian
 from efface.erasure.custody import ReplicaCustodian
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.queries import StatusQueries
+from efface.erasure.showing import note_bundled
 from efface.gate.witness import serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
@@ -51,15 +53,20 @@ def _report(env: Environment, *gauges: Callable[[], dict[str, float]]) -> None:
 
 
 async def run_log(
-    env: Environment, store: ControlStore, disk_is_current: bool, on_state: Callable[[ClusterState], None]
+    env: Environment,
+    store: ControlStore,
+    disk_is_current: bool,
+    on_state: Callable[[ClusterState], None],
+    open_store: Callable[[str], ObjectStore] = places.open_store,
 ) -> None:
     log = Log(env, store, disk_is_current)
-    _report(env, lambda: {"efface_log_position": log.state.position})
+    witness = OutsideWitness(env, log, open_store)
+    _report(env, lambda: {"efface_log_position": log.state.position}, witness.gauges)
 
     async def show_state() -> None:
         on_state(log.state)
 
-    await together(every(1.0, show_state), log.run())
+    await together(every(1.0, show_state), log.run(witness), witness.run())
 
 
 async def run_steward(
@@ -105,6 +112,7 @@ async def run_steward(
         await together(
             keeper.run(),
             hold_key_until_removed(),
+            note_bundled(mirror, ledger),
             NodeCustodian(mirror, ledger, signer).run(),
             SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
         )

@@ -15,7 +15,7 @@ from efface.server.front import Front, not_found, number_in
 
 class Erasing(Front):
     async def erase(self, grant: s.Grant, tenant: str, request: s.Erase) -> s.Blocked:
-        """The reply is the acknowledgement: the tombstones are in the log, and a majority of witnesses knows it."""
+        """The reply is the acknowledgement: the log, a majority of witnesses and the bundle have the tombstones."""
         key = self.tenant_key(tenant)
         digests: list[bytes] = []
         async for targets in paced(request.targets, 1024):

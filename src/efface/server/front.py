@@ -1,9 +1,10 @@
 """What every part of the service shares."""
 
+import asyncio
 from functools import lru_cache
 from typing import Any, TypeVar
 
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
@@ -32,9 +33,21 @@ class Front:
         return tenant if tenant and tenant.shards and not tenant.gone else None
 
     async def decide(self, *commands: c.Command) -> int:
-        """Appends the commands, and returns once every later request to any node will see them."""
+        """Appends the commands, and returns once every later request to any node will see them.
+
+        An irrevocable one is in force by then, and the call still fails unless the recovery bundle has it too.
+        """
         position = await self.mirror.propose(*commands)
+        if not any(isinstance(command, c.Irrevocable) for command in commands):
+            await self._announcer.announce(position)
+            return position
+        bundling = asyncio.ensure_future(self.mirror.bundled(position))
+        bundling.add_done_callback(lambda done: done.cancelled() or done.exception())  # if nobody awaits it
         await self._announcer.announce(position)
+        try:
+            await bundling
+        except Unavailable as failure:
+            raise Unavailable(f"this is in force, but a restore could undo it, so send it again: {failure}") from None
         return position
 
     async def ensure_tenant(self, key: bytes, sealed_name: bytes, dim: int, shards: int = 1) -> Tenant:

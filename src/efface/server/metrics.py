@@ -16,6 +16,8 @@ HELP = {
     "efface_processes_silent": "Processes of this node that did not report their metrics.",
     "efface_http_replies_total": "Replies, by operation and status.",
     "efface_log_position": "How much of the control log the node has.",
+    "efface_bundle_position": "How much of it the node knows the recovery bundle to hold.",
+    "efface_bundle_writes_total": "Times that the node has replaced the recovery bundle's tail.",
     "efface_gate_lag_entries": "Entries that a round has learnt of and a store process has yet to apply.",
     "efface_gate_waits_total": "Searches that waited for a replica to apply a tombstone.",
     "efface_omitted_shards_total": "Shards whose candidates a search left out, because the gate could not decide.",

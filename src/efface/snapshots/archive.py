@@ -186,7 +186,7 @@ class Archive:
 
         await for_each(shards, note)
         for store, folder, before in (
-            (bundle, "log", Turn(turn.archivist, 0)),  # this archivist's newest part may not be in the catalog yet
+            (bundle, "log", turn),  # of formats 1 and 2
             (bundle, "manifests", turn),
             (bundle, "keys", turn),
             (content, archive, turn),

@@ -1,4 +1,4 @@
-"""The archive as a custodian: purge, commit, verify, sign; and keep the bundle's copy of the log up to date.
+"""The archive as a custodian: purge, commit, verify, sign.
 
 It follows the nodes. Once a replica has signed for an erasure, that replica knows every record that the erasure
 reached, by any subject, and the nodes' batching is the archive's too.
@@ -11,10 +11,8 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.items import Head, Kind
-from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all, now_s
 from efface.bundle.stores.objects import ArchiveError
-from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
@@ -25,11 +23,10 @@ from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Debt, Leftovers, verdict
 from efface.proof.receipt import Receipt, Signer
 from efface.shard.calls import REMOVED
-from efface.snapshots import calls, logcopy, verify
+from efface.snapshots import calls, verify
 from efface.snapshots.dispatch import Dispatcher
 
 PURGED_S = 20.0
-COPY_LOG_S = 1.0
 RECKON_S = 0.1  # at least, between two looks through all open erasures
 
 
@@ -37,7 +34,7 @@ class ArchiveCustodian:
     def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, errands: Dispatcher) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, errands, errands.archive
-        self._copied_s = self._reckoned_s = float("-inf")
+        self._reckoned_s = float("-inf")
 
     def debts(self, shards: Iterable[int]) -> dict[int, Debt]:
         """For those of the shards that have a replica which has signed further than the archive."""
@@ -102,28 +99,6 @@ class ArchiveCustodian:
             raise ArchiveError(f"{content.place} still holds files of deleted snapshots")
         debts = [Debt(shard, position, whole=True) for shard in range(len(self._state.shards))]
         await self._mirror.propose(c.CloseArchive(self._receipt(debts, 0), taken))
-
-    async def keep_bundle_current(self) -> None:
-        """An erasure that has all its receipts completes when the bundle holds them."""
-        proven, catalog = self._ledger.tally.proven, self._archive.catalog
-        if proven or now_s() >= self._copied_s + COPY_LOG_S:
-            await self.copy_log()
-        if proven and proven[0].position <= (copied := logcopy.last_position(catalog.log)):
-            await self._mirror.propose(c.Bundled(copied))
-
-    async def copy_log(self) -> None:
-        """Commits the log up to this moment."""
-        draft, wanted = logcopy.Draft(self._archive), self._state.position
-        if logcopy.last_position(draft.parts) >= wanted:
-            return
-        self._copied_s = now_s()
-        while (copied := logcopy.last_position(draft.parts)) < wanted:
-            page = await self._env.net.call(Address(self._env.node, "log"), control_calls.Follow(copied, 0), 10.0)
-            if copied and c.decode(page[0]).previous != draft.parts[-1].link:
-                draft.forget()  # the control store has forked since
-            else:
-                await draft.extend(page)
-        await draft.commit()
 
     async def _erased_elsewhere(self, debt: Debt, tenant: bytes, tombstones: bytes) -> list[Head]:
         """A record that has moved since the snapshot may have gained the erased subject on its new shard."""

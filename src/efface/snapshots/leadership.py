@@ -9,9 +9,11 @@ from collections.abc import Coroutine
 from typing import Any, NoReturn
 
 from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
 from efface.erasure.ledger import Ledger
 from efface.proof.custody import Debt
@@ -122,7 +124,7 @@ class Leadership:
             position = self._state.position
             self._archive.require_sound()
             try:
-                await self._custodian.keep_bundle_current()
+                await self._drop_earlier_copy_of_log()
                 await self._end_snapshot()
                 self.is_working = True
             except ArchiveError:
@@ -131,10 +133,21 @@ class Leadership:
                 await asyncio.sleep(RETRY_S)
             await self._pause(position, self._taking)
 
+    async def _drop_earlier_copy_of_log(self) -> None:
+        """Formats 1 and 2 listed it in the head. It goes once the tail holds the same entries."""
+        if parts := self._archive.catalog.log:
+            ask = Follow(parts[-1].last - 1, 0)
+            ours = await self._env.net.call(Address(self._env.node, "log"), ask, 10.0)
+            if ours and c.link_of(ours[0]) == parts[-1].link:
+                await self._mirror.bundled(self._state.position)
+                self._archive.catalog.log = []
+                await self._archive.commit()
+                self._litter = True
+
     async def _end_snapshot(self) -> None:
         catalog = self._archive.catalog
         if (taking := self._follow_taking()) and taking.done:
-            await self._custodian.copy_log()  # a restore looks the snapshot up in the log
+            await self._mirror.bundled(self._state.position)  # a restore looks the snapshot up in the log
             catalog.ready = sorted({*catalog.ready, taking.number})
             await self._archive.commit()
             await self._mirror.propose(c.EndSnapshot(taking.snapshot, ""))

@@ -9,7 +9,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -19,12 +19,23 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from efface.base.config import layout
 from efface.base.config.files import write_file
 from efface.base.config.settings import ConfigError, NodeConfig, parse_settings
+from efface.bundle import succession
 from efface.bundle.stores.places import open_store
+from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
-from efface.snapshots import logcopy, seed
+from efface.snapshots import seed
 from efface.snapshots.archive import Site, for_each
-from efface.snapshots.bundle import HEAD, Catalog, Head, SliceName, content_folder, read_key_file, read_manifest
+from efface.snapshots.bundle import (
+    HEAD,
+    Catalog,
+    Head,
+    SliceName,
+    content_folder,
+    read_key_file,
+    read_log_part,
+    read_manifest,
+)
 from efface.snapshots.election import leave_marker
 
 
@@ -55,7 +66,11 @@ async def restore(
     site = Site(content, bundle, head.cluster, catalog.credentials, public_key, False, asyncio.to_thread)
 
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
-        state, last = await _replay(site, catalog, log_file)
+        log = Bundle(bundle, head.cluster, catalog.credentials, public_key)
+        if await log.read() is None:
+            await succession.begin(log, _earlier_pages(site, catalog))
+        tail = await succession.claim(log)
+        state, last = await _replay(log, tail, log_file)
         whole = await _whole_snapshots(site, catalog, state)
         chosen = _choose(whole, snapshot, content.place)
         lineage = layout.Ancestor(head.cluster, catalog.credentials, public_key, list(state.nodes))
@@ -63,7 +78,8 @@ async def restore(
         try:
             first, marker = nodes[0], await leave_marker(site)
             restored = c.Restored(first.founders, first.control, first.admin_token_hash, chosen, whole, marker)
-            entry = c.Entry(c.FORMAT, state.position + 1, c.link_of(last), time.time_ns() // 1_000_000, 0, [restored])
+            commands: list[c.Command] = [restored, c.ClaimBundle(tail.origin, tail.generation)]
+            entry = c.Entry(c.FORMAT, state.position + 1, c.link_of(last), time.time_ns() // 1_000_000, 0, commands)
             seed.write_page(log_file, [c.encode(entry)])
             for node in nodes:
                 _plant(node.folder, log_file, secret)
@@ -74,11 +90,17 @@ async def restore(
     return Restoration(nodes, chosen, state.snapshots.by_id[chosen].at_ms, c.decode(last).at_ms)
 
 
-async def _replay(site: Site, catalog: Catalog, log_file: BinaryIO) -> tuple[ClusterState, bytes]:
+async def _earlier_pages(site: Site, catalog: Catalog) -> AsyncIterator[list[bytes]]:
+    """Formats 1 and 2 have no tail, and list the log's parts in the head."""
+    for part in catalog.log:
+        yield await read_log_part(site.bundle, part)
+
+
+async def _replay(log: Bundle, tail: Tail, log_file: BinaryIO) -> tuple[ClusterState, bytes]:
     """Copies the log to the file. Returns the state that it leads to, and its last entry."""
     state, last = ClusterState(), b""
     seed.begin_log(log_file)
-    async for page in logcopy.read(site.bundle, catalog):
+    async for page in log.pages(tail):
         seed.write_page(log_file, page)
         for last in page:
             entry = c.decode(last)

@@ -51,5 +51,21 @@ class Durable(Call[int]):
     """How much of the log this node has synced."""
 
 
+class AwaitBundle(Call[int]):
+    """Returns once the recovery bundle holds the log through this position, or the nodes share none."""
+
+    own_node_only = True
+
+    position: int
+
+
+class Publish(Call[None]):
+    """Returns once the recovery bundle or a majority of all nodes holds the log through this position."""
+
+    own_node_only = True
+
+    position: int
+
+
 class Stats(Call[dict[str, float]]):
     pass

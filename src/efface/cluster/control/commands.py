@@ -169,6 +169,7 @@ class Restarted(Base):
     old_disk: bool
     stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
     speaks: int = 1  # the newest version that it runs
+    unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
 
 
 class Stopping(Base):
@@ -319,6 +320,52 @@ class RemoveToken(Base):
     by: str
 
 
+# The recovery bundle
+
+
+class ShareBundle(Base):
+    """The nodes share the bundle of this origin, or none. It does nothing if that was decided after `decided_at`."""
+
+    decided_at: int
+    origin: str
+    seen_by: tuple[str, ...]
+
+
+class ClaimBundle(Base):
+    """This history has taken the bundle over, and shut out every other."""
+
+    origin: str
+    generation: int
+
+
+class Bundled(Base):
+    """The recovery bundle holds the log through this position."""
+
+    position: int
+
+
+class LogSubjects(Base):
+    """All the subjects of records that are about to be written with another list. See losses.py."""
+
+    tenant: bytes
+    subjects: dict[bytes, bytes]  # by record
+
+
+class LogReached(Base):
+    """Records that erasures have reached, whose ids must stay erased after a restore."""
+
+    tenant: bytes
+    records: bytes
+
+
+class Merged(Base):
+    """The shard's members have synced all that this node's replica had and they lacked."""
+
+    shard: int
+    term: int
+    node: str
+
+
 # Snapshots
 
 MoveStage = Literal["copying", "frozen", "clearing", "ended"]
@@ -411,12 +458,6 @@ class ArchiveTrouble(Base):
     reason: str  # empty when it is over
 
 
-class Bundled(Base):
-    """The recovery bundle holds the log through this position."""
-
-    position: int
-
-
 class StartRebuild(Base):
     id: str
     snapshot: str
@@ -504,9 +545,16 @@ Command = (
     | AddToken
     | RemoveToken
     | SnapshotCommand
+    | ShareBundle
+    | ClaimBundle
     | Bundled
+    | LogSubjects
+    | LogReached
+    | Merged
     | Restored
 )
+
+Irrevocable = Erase | RemoveToken | LogSubjects | LogReached  # no restore and no fork may take these back
 
 
 class Entry(Struct, array_like=True, frozen=True):
@@ -527,6 +575,10 @@ def decode(raw: bytes) -> Entry:
     if not 1 <= entry.format <= FORMAT:
         raise ValueError(f"the control log has format {entry.format}, and this version reads 1 to {FORMAT}")
     return entry
+
+
+def irrevocable(entry: Entry) -> list[Command]:
+    return [command for command in entry.commands if isinstance(command, Irrevocable)]
 
 
 def link_of(raw: bytes) -> bytes:

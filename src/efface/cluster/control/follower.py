@@ -8,11 +8,13 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, insist
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
+from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 
 FOLLOW_S = 5.0
 REACH_S = 2.0
 PROPOSE_S = 6.0
+BUNDLE_S = 6.0
 LARGE_ENTRY_BYTES = 32 << 10
 
 
@@ -39,7 +41,7 @@ class StateFollower:
         self.on_command: list[Callable[[c.Entry, c.Command], None]] = []
         self.on_entry: list[Callable[[], None]] = []
         self._log = Address(env.node, "log")
-        self._chased = 0
+        self._chased = self._bundled = self._published = 0
         learn_members(env, state)
         env.adopt(state.settings.values)
 
@@ -86,6 +88,19 @@ class StateFollower:
         if self.state.position < position:
             self.chase(position)
             await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
+
+    async def bundled(self, position: int) -> None:
+        """Waits until no restore can take back the log through this position. It must come before a reply shows it."""
+        if position > max(self._bundled, self.state.bundle.holds) and self.state.needs_bundle:
+            held = await self.env.net.call(self._log, calls.AwaitBundle(position), BUNDLE_S)
+            self._bundled = max(self._bundled, held)
+
+    async def published(self, position: int) -> None:
+        """Waits until a control store that is rebuilt without the voters has the log through this position."""
+        state = self.state
+        if position > self._published and majority(len(state.control)) < majority(state.size):
+            await self.env.net.call(self._log, calls.Publish(position), BUNDLE_S)
+            self._published = max(self._published, position)
 
     async def wait_until(self, holds: Callable[[], object]) -> None:
         while not holds():

@@ -10,6 +10,7 @@ import math
 from collections import deque
 from collections.abc import Iterable
 from functools import partial
+from typing import Protocol
 
 from efface.base.config import ownership, shared
 from efface.base.environment import Environment, Reboot
@@ -23,6 +24,7 @@ from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
 from efface.cluster.control.store import ControlStore, Tip
+from efface.cluster.etcd.calls import BootWitnessed, GetStanding
 
 log = logging.getLogger(__name__)
 
@@ -38,18 +40,26 @@ PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
 
 
+class Outside(Protocol):
+    """The recovery bundle, which can show that the disks of all nodes are old (cluster/bundling)."""
+
+    async def admit(self, trusted: bool) -> None: ...
+
+    async def hold(self, position: int) -> int: ...
+
+
 class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
         db = env.open_database(local_log.DATABASE)
-        self._archive, self._marks = local_log.LocalLog(db), Marks(db)
-        self.state = self._archive.last_checkpoint()
+        self.archive, self._marks = local_log.LocalLog(db), Marks(db)
+        self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
         self._may_have_forked = False
-        while page := self._archive.read(self.state.position):
+        while page := self.archive.read(self.state.position):
             for raw in page:
                 self._apply(c.decode(raw))
-        self._tip = self._archive.tip()
+        self.tip = self.archive.tip()
         self.grown = Signal()
         self._known_head = 0
         self._behind = Signal()
@@ -58,27 +68,28 @@ class Log:
         self._queued = Signal()
         self._hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
-        self._store_doubted = False
+        self._store_doubted = self._admitted = False
+        self._turn = 0
         self._trimmed = self._unsynced_bytes = 0
         self._purged_s, self._checkpointed_s = -PURGE_S, now_s()
         learn_members(env, self.state)
         env.adopt(self.state.settings.values)
 
-    async def run(self) -> None:
+    async def run(self, outside: Outside) -> None:
         net = self._env.net
         net.handle(calls.GetState, lambda _: self.state.encode())
         net.handle(calls.Follow, self._follow)
         net.handle(calls.Chase, lambda call: self._chase(call.position))
         net.handle(calls.Propose, lambda call: self.propose(call.commands))
         net.handle(calls.Forward, self._forwarded)
-        net.handle(calls.CanAppend, lambda _: now_s() < self._appending_since_s + FORWARD_S)
+        net.handle(calls.CanAppend, lambda _: self._admitted and now_s() < self._appending_since_s + FORWARD_S)
         net.handle(calls.Durable, lambda _: self._durable)
         await together(
             self._watch(),
             self._catch_up(),
             self._append_queued(),
             self._hubs.watch(),
-            self._announce_boot(),
+            self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
         )
 
@@ -91,9 +102,9 @@ class Log:
             if isinstance(command, c.Restarted) and command.old_disk:  # as a node says after it has left a fork
                 self._may_have_forked = True
 
-    def _take(self, entries: Iterable[bytes]) -> bool:
+    def take(self, entries: Iterable[bytes]) -> bool:
         """Adds those entries that continue our log. Returns whether there were any."""
-        tip, taken = self._tip, []
+        tip, taken = self.tip, []
         for raw in entries:
             entry = c.decode(raw)
             if entry.position > tip.position + 1:
@@ -107,8 +118,8 @@ class Log:
                 tip = Tip(entry.position, c.link_of(raw))
         if taken:
             # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
-            self._archive.append(taken, sync=len(self.state.control) <= 1)
-            self._tip = tip
+            self.archive.append(taken, sync=len(self.state.control) <= 1)
+            self.tip = tip
             for entry, raw in taken:
                 self._apply(entry)
                 self._unsynced_bytes += len(raw)
@@ -119,9 +130,9 @@ class Log:
 
     async def _watch(self) -> None:
         while True:
-            entries = await attempt(self._store.wait(self._tip.position, 2.0))
-            before = self._tip
-            stuck = not self._take(raw for _, raw in entries or ()) and any(
+            entries = await attempt(self._store.wait(self.tip.position, 2.0))
+            before = self.tip
+            stuck = not self.take(raw for _, raw in entries or ()) and any(
                 p > before.position for p, _ in entries or ()
             )
             if entries is None or stuck:
@@ -134,46 +145,55 @@ class Log:
 
     async def _catch_up(self) -> None:
         """Fetches what is known to exist and has not come by the watch."""
-        turn = 0
         while True:
-            if self._tip.position >= self._known_head:
+            if self.tip.position >= self._known_head:
                 await self._behind.wait(60)
                 await asyncio.sleep(WATCH_GRACE_S)
-                continue
-            turn += 1
-            peers = [name for name in self.state.control or self._env.config.control if name != self._env.node]
-            sources = [self._read_store(), *([self._read_peer(peers[turn % len(peers)])] if peers else [])]
-            before = self._tip
-            fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
-            try:
-                for fetch in asyncio.as_completed(fetches):
-                    if self._take(await fetch or ()) or self._tip != before:
-                        break
-                else:
-                    await asyncio.sleep(0.02)
-            finally:
-                for pending in fetches:
-                    pending.cancel()
+            elif not await self._fetch_some():
+                await asyncio.sleep(0.02)
+
+    async def fetch(self, position: int) -> None:
+        """Gets as near to a position as the control store and the peers can bring it. The position may not exist."""
+        tries = 0
+        while self.tip.position < position and tries < len(self.state.control or self._env.config.control):
+            tries = 0 if await self._fetch_some() else tries + 1
+
+    async def _fetch_some(self) -> bool:
+        self._turn += 1
+        peers = [name for name in self.state.control or self._env.config.control if name != self._env.node]
+        sources = [self._read_store(), *([self._read_peer(peers[self._turn % len(peers)])] if peers else [])]
+        before = self.tip
+        fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
+        try:
+            for fetch in asyncio.as_completed(fetches):
+                if self.take(await fetch or ()) or self.tip != before:
+                    return True
+        finally:
+            for pending in fetches:
+                pending.cancel()
+        return False
 
     async def _read_store(self) -> list[bytes]:
-        return [raw for _, raw in await self._store.read(self._tip.position)]
+        return [raw for _, raw in await self._store.read(self.tip.position)]
 
     async def _read_peer(self, node: str) -> list[bytes]:
-        return await self._env.net.call(Address(node, "log"), calls.Follow(self._tip.position, 0), PEER_S)
+        return await self._env.net.call(Address(node, "log"), calls.Follow(self.tip.position, 0), PEER_S)
 
     async def _follow(self, call: calls.Follow) -> list[bytes]:
-        if call.wait_s and call.after >= self._tip.position:
+        if call.wait_s and call.after >= self.tip.position:
             await self.grown.wait(call.wait_s)
-        return self._archive.read(call.after)
+        return self.archive.read(call.after)
 
-    async def _reach(self, position: int) -> None:
+    async def reach(self, position: int) -> None:
         self._chase(position)
-        await self.grown.until(lambda: self._tip.position >= position, PROPOSAL_S, "this node lacks part of the log")
+        await self.grown.until(lambda: self.tip.position >= position, PROPOSAL_S, "this node lacks part of the log")
 
     # Appending
 
     async def propose(self, commands: list[c.Command], here: bool = False) -> int:
         """Returns the commands' position. With `here`, this node appends them itself."""
+        if not self._admitted:  # one entry on top of an old log would begin a second history
+            raise Unavailable("this node has yet to compare its log with the recovery bundle")
         if not here and (position := await self._forward(commands)):
             return position
         if len(self._queue) >= QUEUED_PROPOSALS:
@@ -191,7 +211,7 @@ class Log:
 
     async def _forwarded(self, call: calls.Forward) -> calls.Appended:
         position = await self.propose(call.commands, here=True)
-        return calls.Appended(position, self._archive.read(call.after))
+        return calls.Appended(position, self.archive.read(call.after))
 
     async def _append_queued(self) -> None:
         """All that waits goes into one entry. Every process of the cluster pays for each, so a burst shares them."""
@@ -224,45 +244,50 @@ class Log:
                     done.set_result(position)
 
     async def _forward(self, commands: list[c.Command]) -> int | None:
-        before = self._tip.position
+        before = self.tip.position
         appended = await self._hubs.forward(calls.Forward(commands, before))
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None
-        self._take(appended.entries)
+        self.take(appended.entries)
         self._chase(appended.position)
         return appended.position
 
     async def _append(self, commands: list[c.Command]) -> int:
         while True:
-            after = self._tip
+            after = self.tip
             raw = c.encode(
                 c.Entry(c.FORMAT, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands)
             )
             ours = Tip(after.position + 1, c.link_of(raw))
             tip = await self._store.append(after, raw, ours.link)
             if tip == ours:
-                self._take([raw])
+                self.take([raw])
             elif tip.position > after.position:
-                await attempt(self._reach(tip.position))
-                if self._tip.position < tip.position:
+                await attempt(self.reach(tip.position))
+                if self.tip.position < tip.position:
                     await self._check_continues(after)
                     raise Unavailable("this node lacks part of the log")
             else:
                 await self._restore_store(tip)
             # Also true when the store tried again after a time-out, and others have appended since.
-            if self._archive.link(ours.position) == ours.link:
+            if self.archive.link(ours.position) == ours.link:
                 return ours.position
 
-    async def _announce_boot(self) -> None:
+    async def _announce_boot(self, outside: Outside) -> None:
         """The node's witness and replicas wait for this write: its position bounds all that they have forgotten."""
         env, config = self._env, self._env.config
         found = c.Found(config.founders, config.control, config.shards, config.admin_token_hash)
+        warden = Address(env.node, "supervisor")
+        standing = await insist(lambda: env.net.call(warden, GetStanding(), PROPOSAL_S))
+        await outside.admit(standing.trusted)
+        self._admitted = True
         rescued = env.disk.read_file(RESCUED)
         for erase in c.decode(rescued).commands if rescued else ():
             await insist(partial(self.propose, [erase], here=True))
         replaced = not self._disk_is_current
-        restarted = c.Restarted(env.node, env.boot, replaced or bool(rescued), replaced and env.settings.encrypt)
+        old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
+        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, unvouched=standing.unvouched)
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)
@@ -272,11 +297,14 @@ class Log:
             return await self.propose(commands, here=controls)
 
         position = await insist(announce)
-        await insist(partial(self._reach, position))
+        await insist(partial(self.reach, position))
         ownership.record(env.disk, config, self.state.settings.values)
         if not env.fits:
             raise Reboot("this node's file differs from the cluster on a fixed setting")
+        if standing.unvouched:  # a node that is only cut off may have a write to the bundle under way, which must fail
+            await insist(partial(outside.hold, position))
         env.board.learn_head(self._marks.at(position))
+        await attempt(env.net.call(warden, BootWitnessed(), PROPOSAL_S))
         if rescued:
             env.disk.shred_file(RESCUED)
 
@@ -286,7 +314,7 @@ class Log:
                 await self.propose([restarted])
             if self._store_doubted:
                 self._store_doubted = False
-                await self._check_continues(self._tip)
+                await self._check_continues(self.tip)
             if self._may_have_forked:
                 await self._check_witness()
 
@@ -296,10 +324,10 @@ class Log:
 
     async def _restore_store(self, tip: Tip) -> None:
         """Appends again, byte for byte, the entries that the store has lost."""
-        if self._archive.link(tip.position) != tip.link:
+        if self.archive.link(tip.position) != tip.link:
             self._abandon_fork()
         log.error("the control store is behind this node's log; appending the missing entries again")
-        for raw in self._archive.read(tip.position):
+        for raw in self.archive.read(tip.position):
             ours = Tip(tip.position + 1, c.link_of(raw))
             if (tip := await self._store.append(tip, raw, ours.link)) != ours:
                 break
@@ -311,9 +339,9 @@ class Log:
 
     async def _check_witness(self) -> None:
         """A witness that has heard of an entry of the lost log would fail every round. Only a boot makes it forget."""
-        if position_of(mark := self._env.board.witnessed()) > self._tip.position:
+        if position_of(mark := self._env.board.witnessed()) > self.tip.position:
             await self.propose([], here=True)
-        if position_of(mark) > self._tip.position or not self._marks.is_ours(mark):
+        if position_of(mark) > self.tip.position or not self._marks.is_ours(mark):
             raise Reboot("this node has witnessed a log that was lost")
         self._may_have_forked = False
 
@@ -323,9 +351,9 @@ class Log:
         earlier = self._env.disk.read_file(RESCUED)
         erasures = c.decode(earlier).commands if earlier else []
         after = 0
-        while page := self._archive.read(after):
+        while page := self.archive.read(after):
             after += len(page)
-            erasures += [command for raw in page for command in c.decode(raw).commands if isinstance(command, c.Erase)]
+            erasures += [command for raw in page for command in c.irrevocable(c.decode(raw))]
         tenants = self.state.links.items()
         striking = [link for tenant, links in tenants for link in links.striking_again(tenant)]
         pending = [link for tenant, links in tenants for link in links.pending_again(tenant)]
@@ -334,12 +362,21 @@ class Log:
 
     # Keeping etcd small
 
+    async def keep(self, position: int) -> None:
+        """Syncs this node's copy through a position."""
+        await self.reach(position)
+        if self._durable < position:
+            self._save()
+
+    def _save(self) -> None:
+        self.archive.checkpoint(self.state)
+        self._durable, self._unsynced_bytes = self.state.position, 0
+
     async def _checkpoint(self) -> None:
         # An fsync among a purge's can take a second, and a round that waits for the next entry would wait as long.
         purging = now_s() < min(self._purged_s + PURGE_S, self._checkpointed_s + LONGEST_UNSYNCED_S)
         if self._durable < self.state.position and not (purging and self._unsynced_bytes < UNSYNCED_BYTES):
-            self._archive.checkpoint(self.state)
-            self._durable, self._unsynced_bytes = self.state.position, 0
+            self._save()
         if self._durable == self.state.position:
             self._checkpointed_s = now_s()
         control = self.state.control

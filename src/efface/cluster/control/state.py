@@ -14,8 +14,10 @@ from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges, revocation
 from efface.cluster.control.admissions import CHANGES, Admissions
+from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.links import Links
+from efface.cluster.control.losses import Losses
 from efface.cluster.control.model import Node, Shard, Tenant, Token, without
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.settings import SharedSettings
@@ -23,6 +25,7 @@ from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
 
 FOUNDING_TOKEN = "admin"
 TERMS_LOST_AT_MOST = 10_000  # between the last update of the recovery bundle and the loss of the cluster
+TERMS_UNSEEN_AT_MOST = 1000  # by the bundle and by a bare majority with an old disk among it
 _EVERYTHING = c.TARGET_KINDS.index("everything")
 
 
@@ -39,6 +42,8 @@ class ClusterState(Keyring, Struct):
     links: dict[bytes, Links] = {}  # by tenant
     admissions: Admissions = msgspec.field(default_factory=Admissions)
     settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
+    bundle: BundleState = msgspec.field(default_factory=BundleState)
+    losses: Losses = msgspec.field(default_factory=Losses)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -46,6 +51,11 @@ class ClusterState(Keyring, Struct):
     @classmethod
     def decode(cls, raw: bytes) -> "ClusterState":
         return msgspec.msgpack.decode(raw, type=cls)
+
+    @property
+    def needs_bundle(self) -> bool:
+        """Whether replies wait for the recovery bundle: unless the nodes have found that they share none."""
+        return self.bundle.shared or not self.bundle.decided_at or bool(self.snapshots.marker)
 
     def with_struck(self, tenant: bytes, tombstones: bytes) -> bytes:
         """The tombstones, and the records that they struck: all that their erasures take."""
@@ -116,6 +126,10 @@ class ClusterState(Keyring, Struct):
                 self.avoided_shards = command.shards
             case c.Stopping() if command.node in self.nodes and self.nodes[command.node].boot == command.boot:
                 self._stopping(command.node)
+            case c.ShareBundle() | c.ClaimBundle() | c.Bundled():
+                self.bundle.apply(command, self.position)
+            case c.Merged() if command.term == self.shards[command.shard].term:
+                self.losses.merged(command.shard, command.node)
             case c.Restored():
                 self._restored(command)
             case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
@@ -129,6 +143,8 @@ class ClusterState(Keyring, Struct):
                 self.snapshots.apply(command)
         if isinstance(command, CHANGES):
             self.admissions.apply(command, self.nodes)
+        if isinstance(command, c.Erase | c.RemoveToken):
+            self.bundle.irrevocable_at = self.position
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
             self.count_members()
 
@@ -151,6 +167,7 @@ class ClusterState(Keyring, Struct):
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term += TERMS_LOST_AT_MOST
+        self.losses = Losses(self.position)
         self.shards = [
             Shard(
                 old.epoch + 1, self.last_term, nodes[0], nodes, joining=(), suspect=nodes, holders=nodes, wanted=nodes
@@ -274,6 +291,9 @@ class ClusterState(Keyring, Struct):
     def _restarted(self, command: c.Restarted) -> None:
         node = self.nodes[command.node]
         if node.boot and node.boot != command.boot:
+            if command.unvouched:
+                self.last_term += TERMS_UNSEEN_AT_MOST
+                self.losses.doubt(command.node, self.shards, self.position)
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
             if command.stray_key and self.control != (command.node,):

@@ -1,4 +1,4 @@
-"""The calls that a supervisor answers: two from its own steward, and two from other supervisors."""
+"""The calls that a supervisor answers: from its own node's processes, and from other supervisors."""
 
 from msgspec import Struct
 
@@ -55,3 +55,29 @@ class Recall(Call[Recollection]):
     """Asked by a node that starts and cannot tell alone whether its disk is current."""
 
     node: str
+
+
+class Standing(Struct, array_like=True):
+    """On what grounds the node runs on this disk, if not on the word of enough peers."""
+
+    unvouched: bool = False  # a bare majority found nothing against it, and a node that is away may know better
+    trusted: bool = False  # the operator accepts it
+
+
+class GetStanding(Call[Standing]):
+    own_node_only = True
+
+
+class BootWitnessed(Call[None]):
+    """The log has this start of the node, with its standing, and so has the bundle if it must."""
+
+    own_node_only = True
+
+
+class ShowBundle(Call[dict[str, int]]):
+    """Says what a look at the recovery bundle showed. The reply is the stamps that the bundle should get."""
+
+    own_node_only = True
+
+    moved_to: str  # empty while it is where the node's file says
+    stamp: int  # of this node

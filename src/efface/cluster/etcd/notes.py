@@ -43,6 +43,8 @@ class Notes(Struct):
     seat: Seat = Seat.NONE
     heard: dict[str, int] = {}  # other nodes' stamps
     former: list[Member] = []  # the latest to leave the control set, which may run etcd until their successors do
+    unvouched: bool = False  # it started with a bare majority, and the log does not know yet
+    bundle_moved_to: str = ""
 
 
 def notes_path(config: NodeConfig) -> Path:
@@ -52,6 +54,24 @@ def notes_path(config: NodeConfig) -> Path:
 def memory_path(cluster_id: str, node: str) -> Path:
     """A file that outlives the process, but not a reboot."""
     return MEMORY_FOLDER / f"efface-{cluster_id}-{node}"
+
+
+def had_data(config: NodeConfig) -> bool:
+    return any(map(os.path.exists, _history_paths(config)))
+
+
+def note_data(config: NodeConfig) -> None:
+    """Away from the data folder, so that a volume which is not mounted does not pass for that of a new node."""
+    for path in () if had_data(config) else _history_paths(config):
+        with contextlib.suppress(OSError):
+            return write_file(path, b"This node has had data, and never founds a cluster again.\n")
+    return None
+
+
+def _history_paths(config: NodeConfig) -> list[Path]:
+    """Beside its settings; or where those are read-only, as under systemd, in the cache that the unit gives it."""
+    name, cache = f"{config.cluster_id}-{config.me.name}.started", os.environ.get("XDG_CACHE_HOME")
+    return [config.folder / name, *([Path(cache) / name] if cache else [])]
 
 
 def read_notes(config: NodeConfig) -> Notes:
@@ -91,7 +111,7 @@ class Notebook:
             body = bytes([FORMAT]) + msgspec.msgpack.encode(draft)
             await asyncio.get_running_loop().run_in_executor(self._writer, self._write, draft.serial, body)
             notes.serial, notes.stamp = draft.serial, draft.stamp
-            if stamp:
+            if stamp and not notes.is_old:  # or the right disk, when it is put back, would look older than this one
                 self._copy_to_memory()
 
     def stamp_in_memory(self) -> int | None:

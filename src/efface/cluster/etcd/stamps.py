@@ -8,8 +8,12 @@ import logging
 from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Network
+from efface.bundle.stores.places import open_store
+from efface.bundle.succession import follow_moves
+from efface.bundle.tail import Bundle
+from efface.cluster.etcd import calls
 from efface.cluster.etcd.calls import ControlSet, DiskRecovered, Recall, Recollection, Stamps, SwapStamps
-from efface.cluster.etcd.notes import Notebook, Seat
+from efface.cluster.etcd.notes import Notebook, Seat, had_data, note_data
 from efface.cluster.etcd.verdict import Verdict, judge, judge_alone
 
 log = logging.getLogger(__name__)
@@ -21,6 +25,8 @@ FORMER_KEPT = 10
 CALL_TIMEOUT_S = 1.0
 ASK_AGAIN_S = 0.05
 REMIND_EVERY_S = 10.0
+LOOK_S = 2.0
+STRAGGLERS_S = 5.0  # a bare majority waits this long for the rest, whose word would spare it a merge of its replicas
 LEAP = 1 << 32  # takes a new history of the disk past every stamp of the lost one, heard or not
 
 
@@ -31,12 +37,15 @@ class Stamper:
         self._notes = notebook.notes
         self._heard_first_hand: set[str] = set()
         self._swapping: set[str] = set()
-        self._cannot_save = False
+        self._cannot_save = self._trusted = False
         self._own_stamp_heard = 0
         self._learn_addresses()
         net.handle(SwapStamps, self._on_swap)
         net.handle(Recall, self._on_recall)
         net.handle(DiskRecovered, self._on_recovered)
+        net.handle(calls.GetStanding, lambda _: calls.Standing(self._notes.unvouched, self._trusted))
+        net.handle(calls.BootWitnessed, self._on_witnessed)
+        net.handle(calls.ShowBundle, self._on_bundle_shown)
 
     def adopt(self, control: ControlSet) -> None:
         """Takes a newer control set. It is on disk after the next rise."""
@@ -63,10 +72,14 @@ class Stamper:
             log.warning("taking the disk as current on the operator's word (the check found it %s)", verdict.value)
             if notes.is_old:
                 notes.is_old, notes.seat = False, Seat.TRUSTED
+            self._trusted = True
             await self._save(highest + LEAP)
         elif verdict is Verdict.OLD:
             await self._record_old(highest)
         else:
+            if verdict is Verdict.UNVOUCHED:
+                log.warning("starting with a bare majority, since the recovery bundle shows nothing against this disk")
+                notes.unvouched = True
             await self._save(notes.stamp + 1)
 
     async def run(self) -> None:
@@ -94,14 +107,19 @@ class Stamper:
         answers: dict[str, Recollection] = {}
         started = loop.time()
         remind_at = started + 2
-        verdict = judge_alone(disk, memory)
+        verdict, bundled = judge_alone(disk, memory), None
         while verdict is Verdict.UNDECIDED:
             # The only control node has no quorum to ask, but another founder may still know better.
             asked = self._peers() or [member.name for member in self._config.founders if member.name != self._me]
-            await asyncio.gather(*(self._recall(peer, answers) for peer in asked))
+            recalled = asyncio.gather(*(self._recall(peer, answers) for peer in asked))
+            bundled = await self._stamp_in_bundle() if bundled is None else bundled
+            await recalled
             peers = self._peers() or asked
             counted = [answer for peer, answer in answers.items() if peer in peers or answer.stamp > disk]
-            verdict = judge(disk, memory, counted, len(self._notes.control.members), self._is_control())
+            control = len(self._notes.control.members)
+            verdict = judge(disk, memory, counted, control, self._is_control(), bundled, had_data(self._config))
+            if verdict is Verdict.UNVOUCHED and loop.time() < started + STRAGGLERS_S:
+                verdict = Verdict.UNDECIDED
             if verdict is not Verdict.UNDECIDED:
                 break
             if trust:
@@ -115,7 +133,18 @@ class Stamper:
                     "this disk is current" if disk else "this node has run before",
                 )
             await asyncio.sleep(min(1, max(ASK_AGAIN_S, (loop.time() - started) / 20)))
-        return verdict, max(disk, memory or 0, self._own_stamp_heard, *(answer.stamp for answer in answers.values()))
+        shown = [memory or 0, bundled or 0, self._own_stamp_heard, *(answer.stamp for answer in answers.values())]
+        return verdict, max(disk, *shown)
+
+    async def _stamp_in_bundle(self) -> int | None:
+        """None unless the cluster keeps its log there."""
+        place = self._notes.bundle_moved_to or self._config.settings.bundle_path
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(LOOK_S):
+                tail = (await follow_moves(Bundle.of(self._config, open_store(place)), open_store))[1]
+            if tail and tail.position:
+                return tail.stamps.get(self._me, 0)
+        return None
 
     async def _recall(self, peer: str, answers: dict[str, Recollection]) -> None:
         with contextlib.suppress(Unavailable):
@@ -147,13 +176,25 @@ class Stamper:
     async def _on_recovered(self, _: DiskRecovered) -> None:
         if self._notes.is_old:
             self._notes.is_old = False
-            await self._try_to_save()
+            await self._try_to_save(self._notes.stamp + 1)
+            await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))  # before it stores anything
+
+    async def _on_witnessed(self, _: calls.BootWitnessed) -> None:
+        self._trusted = self._notes.unvouched = False
+        await asyncio.to_thread(note_data, self._config)
+
+    def _on_bundle_shown(self, call: calls.ShowBundle) -> dict[str, int]:
+        self._notes.bundle_moved_to = call.moved_to
+        self._own_stamp_heard = max(self._own_stamp_heard, call.stamp)
+        return self._stamps(list(self._notes.heard)).stamps
 
     def _stamps(self, about: list[str]) -> Stamps:
         # Passing on what we heard lets a peer speak for a node that it could not reach itself.
         notes = self._notes
         stamps = {node: notes.heard[node] for node in about if node in notes.heard}
-        return Stamps(self._me, stamps | ({self._me: notes.stamp} if notes.stamp else {}), notes.control)
+        # An old disk keeps its stamp to itself until it is refilled, so that the right one can still be put back.
+        own = {self._me: notes.stamp} if notes.stamp and not notes.is_old else {}
+        return Stamps(self._me, stamps | own, notes.control)
 
     def _hear(self, news: Stamps) -> None:
         heard = self._notes.heard

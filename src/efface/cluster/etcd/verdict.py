@@ -1,4 +1,4 @@
-"""Whether a disk is current, from its stamp, the copy in memory, and what peers remember.
+"""Whether a disk is current, from its stamp, the copy in memory, and what peers and the recovery bundle remember.
 
 A stamp reaches the disk before anyone else sees it. So a higher stamp anywhere proves that the disk went back,
 and a power cut alone can never make it look so.
@@ -15,6 +15,7 @@ UNHEARD_STAMPS_MAX = 10  # a peer that missed more of the disk's last stamps was
 class Verdict(enum.Enum):
     FIRST_START = "first start"
     CURRENT = "current"
+    UNVOUCHED = "unvouched"  # it may run with a bare majority, whose log and replicas are then checked against others
     OLD = "old"
     UNDECIDED = "undecided"
 
@@ -29,20 +30,34 @@ def judge_alone(disk: int, memory: int | None) -> Verdict:
     return Verdict.CURRENT if memory >= disk - 1 else Verdict.UNDECIDED
 
 
-def judge(disk: int, memory: int | None, answers: Collection[Recollection], control: int, is_control: bool) -> Verdict:
-    """For when `judge_alone` is undecided. `answers` come from the others among the `control` control nodes."""
-    if any(answer.stamp > disk for answer in answers):
+def judge(
+    disk: int,
+    memory: int | None,
+    answers: Collection[Recollection],
+    control: int,
+    is_control: bool,
+    bundled: int | None = None,
+    had_data: bool = False,
+) -> Verdict:
+    """For when `judge_alone` is undecided. `answers` come from the others among the `control` control nodes.
+
+    `bundled` is the node's stamp in the recovery bundle, or None if the nodes share none or it cannot be read.
+    """
+    if any(answer.stamp > disk for answer in answers) or (bundled or 0) > disk or (had_data and not disk):
         return Verdict.OLD
     everyone_answered = len(answers) >= control - is_control
     # Whatever the node did, it did with a majority of the control nodes. This many others meet every such majority.
     enough = control - control // 2
 
     if disk == 0:
-        # A node that has run here before starts afresh only if the whole cluster was emptied: nobody knows it.
+        # A node that has run here before starts afresh only if it never got as far as the log: nobody knows it.
         is_first = everyone_answered or (memory is None and len(answers) >= enough)
         return Verdict.FIRST_START if is_first else Verdict.UNDECIDED
 
     vouched = any(answer.stayed_up and answer.stamp >= disk - UNHEARD_STAMPS_MAX for answer in answers)
-    if vouched or everyone_answered or sum(not answer.forgot for answer in answers) >= enough:
+    remembering = sum(not answer.forgot for answer in answers)
+    if vouched or everyone_answered or remembering >= enough:
         return Verdict.CURRENT
+    if bundled is not None and remembering + is_control > control // 2:
+        return Verdict.UNVOUCHED
     return Verdict.UNDECIDED

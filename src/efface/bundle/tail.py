@@ -1,0 +1,151 @@
+"""The bundle's copy of the control log: one small object, `tail`, and the parts that hold older entries.
+
+The tail is replaced only by compare-and-swap. So whoever has swapped it knows that nobody took the bundle over in
+between, and that every later restore reads what was written. Parts are written once, and count when a tail lists them.
+
+Entries are opaque here. They are sealed under the cluster's secret, which every node has, as it has the log itself. So
+a node can judge its disk by the bundle before it has any key that a majority must give back.
+"""
+
+import hashlib
+import secrets
+from collections.abc import AsyncIterator
+from functools import cached_property
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from efface.base.config.layout import Credentials
+from efface.base.config.settings import NodeConfig
+from efface.bundle.sealing import seal, unseal
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
+
+TAIL = "tail"
+PARTS = "entries"
+
+_FORMAT = b"efface-bundle-3\n"
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+
+
+class Part(Struct, array_like=True, frozen=True):
+    id: bytes
+    last: int  # the position of its last entry
+    size: int
+
+    @property
+    def name(self) -> str:
+        return f"{PARTS}/{self.last:012}-{self.id.hex()}"
+
+
+class Tail(Struct, frozen=True):
+    origin: str  # random, and kept by copies. It tells the bundle from one that was begun on an empty mount point
+    generation: int  # rises when another cluster takes the bundle over
+    position: int = 0
+    link: bytes = b""  # the log's hash chain up to that position
+    writer: str = ""  # a node; empty after a command of the operator
+    moved_to: str = ""
+    stamps: dict[str, int] = {}  # of the nodes' disks (cluster/etcd/verdict.py)
+    parts: list[Part] = []
+    entries: list[bytes] = []  # those after the parts
+    tag: str | None = None  # of the object that it was read from
+
+
+class _Label(Struct, array_like=True, frozen=True):
+    """What can be read with no key. The key of the rest depends on it, which signs it."""
+
+    cluster: str
+    generation: int
+    position: int
+    salt: bytes  # so that no two writes are equal, and no key is used twice
+    sealed_credentials: bytes
+
+
+class Bundle:
+    """One cluster's tail and parts, in one place."""
+
+    def __init__(self, store: ObjectStore, cluster: str, credentials: Credentials, operator_key: bytes) -> None:
+        self.store, self.cluster, self.credentials, self._operator_key = store, cluster, credentials, operator_key
+
+    @classmethod
+    def of(cls, config: NodeConfig, store: ObjectStore) -> "Bundle":
+        credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
+        return cls(store, config.cluster_id, credentials, config.recovery_public_key)
+
+    @classmethod
+    async def unlock(cls, store: ObjectStore, operator_key: X25519PrivateKey) -> "Bundle | None":
+        """With the recovery key alone. None if there is no tail, as in formats 1 and 2."""
+        if (stored := await store.get(TAIL)) is None:
+            return None
+        label = _split(stored.data, store.place)[0]
+        try:
+            plain = _SUITE.decrypt(label.sealed_credentials, operator_key, info=_FORMAT)
+        except (InvalidTag, ValueError):
+            raise ArchiveError("the recovery key does not open this bundle") from None
+        credentials = msgspec.msgpack.decode(plain, type=Credentials)
+        return cls(store, label.cluster, credentials, operator_key.public_key().public_bytes_raw())
+
+    def at(self, store: ObjectStore) -> "Bundle":
+        """The same cluster's, in another place."""
+        return Bundle(store, self.cluster, self.credentials, self._operator_key)
+
+    async def read(self, name: str = TAIL) -> Tail | None:
+        if (stored := await self.store.get(name)) is None:
+            return None
+        label, sealed = _split(stored.data, self.store.place)
+        if label.cluster != self.cluster:
+            raise ArchiveError(f"{self.store.place} is the recovery bundle of another cluster")
+        return replace(unseal(self._key(msgspec.msgpack.encode(label)), name, sealed, Tail), tag=stored.tag)
+
+    async def require(self) -> Tail:
+        if (tail := await self.read()) is None:
+            raise ArchiveError(f"the recovery bundle is missing from {self.store.place}")
+        return tail
+
+    async def swap(self, tail: Tail, name: str = TAIL) -> Tail:
+        """Writes it over the object that has its tag, or raises Conflict."""
+        label = _Label(self.cluster, tail.generation, tail.position, secrets.token_bytes(16), self._sealed_credentials)
+        sealed = seal(self._key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
+        return replace(
+            tail, tag=await self.store.swap(name, _FORMAT + msgspec.msgpack.encode((label, sealed)), tail.tag)
+        )
+
+    async def write_part(self, entries: list[bytes], last: int) -> Part:
+        part = Part(secrets.token_bytes(8), last, sum(map(len, entries)))
+        await self.store.swap(part.name, seal(self._key(part.id), part.name, entries), None)
+        return part
+
+    async def pages(self, tail: Tail, after: int = 0) -> AsyncIterator[list[bytes]]:
+        """The entries past a position. A cluster that is running may merge a part away before it is read."""
+        for part in tail.parts:
+            if part.last > after:
+                entries = unseal(self._key(part.id), part.name, (await fetch(self.store, part.name)).data, list[bytes])
+                yield entries[after - part.last :]
+        if tail.entries and tail.position > after:
+            yield tail.entries[after - tail.position :]
+
+    def _key(self, salt: bytes) -> bytes:
+        return hashlib.blake2b(
+            salt, key=self.credentials.cluster_secret, person=b"efface-tail", digest_size=32
+        ).digest()
+
+    @cached_property
+    def _sealed_credentials(self) -> bytes:
+        public_key = X25519PublicKey.from_public_bytes(self._operator_key)
+        return _SUITE.encrypt(msgspec.msgpack.encode(self.credentials), public_key, info=_FORMAT)
+
+
+def new_origin() -> str:
+    return secrets.token_hex(8)
+
+
+def _split(data: bytes, place: str) -> tuple[_Label, bytes]:
+    try:
+        if data.startswith(_FORMAT):
+            return msgspec.msgpack.decode(data[len(_FORMAT) :], type=tuple[_Label, bytes])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        pass
+    raise ArchiveError(f"{place} is damaged, or is not a recovery bundle that this release reads")

@@ -1,0 +1,34 @@
+"""Calls about the bundle between the log processes of different nodes."""
+
+from msgspec import Struct
+
+from efface.base.net.rpc import Call
+
+
+class AppendToBundle(Call[int]):
+    """Asks a node to write the log through this entry. The reply is how far the bundle holds it then."""
+
+    position: int
+    link: bytes
+
+
+class SeesBundle(Call[bool]):
+    """Whether the bundle in this node's place has this origin. A node that cannot tell raises."""
+
+    origin: str
+
+
+class Word(Struct, array_like=True):
+    look_left_s: float  # of its own last look
+    stayed_up: bool  # it has been entitled to serve, and has not stopped or paused for long since
+    generation: int  # the highest that it has seen in the bundle
+
+
+class Vouch(Call[Word]):
+    """Asked by a node that cannot look at the bundle."""
+
+
+class Keep(Call[None]):
+    """Returns once the node has synced the log through this position."""
+
+    position: int

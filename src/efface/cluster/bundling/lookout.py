@@ -1,0 +1,169 @@
+"""A node serves only for a fixed time after it has seen that the bundle is still its cluster's (models/restart.py).
+
+If it cannot look, a control node's look does as well. If nobody can, so does the word of a majority of all nodes that
+have stayed up: a cluster that was stopped or frozen may have been replaced meanwhile, and one that ran on was not.
+"""
+
+import asyncio
+import math
+from typing import NoReturn
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import Signal, attempt, attempt_all, now_s, together
+from efface.bundle.succession import BEAT_S, LOOK_LASTS_S
+from efface.bundle.tail import Bundle, Tail
+from efface.cluster.bundling import calls
+from efface.cluster.bundling.appender import UNWRITABLE, Appender
+from efface.cluster.bundling.site import Contradicted, Site
+from efface.cluster.control.log import Log
+from efface.cluster.control.model import majority
+from efface.cluster.etcd.calls import ShowBundle
+
+LOOK_S = 3.0
+COMPARE_S = 60.0
+ASK_S = 1.0
+AGAIN_S = 0.25  # between tries, while the node may not serve
+UNSEEN = "bundle_unseen"
+
+
+class Lookout:
+    def __init__(self, env: Environment, own: Log, site: Site, appender: Appender) -> None:
+        self._env, self._log, self._state, self._site, self._appender = env, own, own.state, site, appender
+        self.seen: tuple[Bundle, Tail] | None = None  # by the last look, if it succeeded
+        self.trouble = ""
+        self._trusted = False
+        self._contradicted, self._sound_s = False, now_s()
+        self._admitted = asyncio.Event()
+        self._looked_until_s = self._until_s = -math.inf
+        self._stayed_up, self._awake_s = False, now_s()
+        self._unchanged: tuple[str | None, float] = None, 0.0
+        self._wake = Signal()
+        env.net.handle(calls.Vouch, lambda _: self._word())
+
+    async def run(self) -> None:
+        await together(self._keep_looking(), self._keep_asking())
+
+    async def admit(self, trusted: bool) -> None:
+        """Returns once this start of the node may append to the log. `trusted` is the operator's word for its disk."""
+        self._trusted = self._stayed_up = trusted
+        self._wake.notify()
+        await self._admitted.wait()
+
+    async def _keep_looking(self) -> NoReturn:
+        env = self._env
+        while True:
+            began_s, earlier = now_s(), self.trouble
+            try:
+                await self._look()
+                self.trouble, self._contradicted, self._sound_s = "", False, now_s()
+                env.notices.clear(UNSEEN)
+            except Unavailable as failure:
+                self.seen, self.trouble = None, str(failure)
+                self._failed(failure)
+            pause_s = AGAIN_S if self._until_s < now_s() or (self.trouble and not earlier) else BEAT_S
+            await self._wake.wait(max(began_s + pause_s - now_s(), AGAIN_S / 5))
+
+    def _failed(self, failure: Unavailable) -> None:
+        env, state = self._env, self._state
+        self._contradicted = self._contradicted or isinstance(failure, Contradicted)
+        if self._contradicted:
+            self._looked_until_s = self._until_s = -math.inf
+            env.board.serve_until(0)
+        elif not state.bundle.shared:
+            self._go_on_without(now_s())
+        # A node that starts is behind the bundle until its etcd member has a leader.
+        lasts = now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
+        if lasts and (self._contradicted or (state.bundle.shared and env.node in state.control)):
+            env.notices.problem(UNSEEN, self.trouble)
+
+    async def _look(self) -> None:
+        began_s, site, state = now_s(), self._site, self._state
+        async with site.within(LOOK_S):
+            bundle, tail = await site.find()
+        async with site.within(COMPARE_S):
+            contained = tail is None or await site.contains(bundle, tail, self._admitted.is_set() or self._trusted)
+        if not state.bundle.shared:
+            self._go_on_without(began_s)
+            return
+        tail = site.require_ours(bundle, tail)
+        self.seen = bundle, tail
+        self._admitted.set()
+        await self._show_stamps(bundle, tail)
+        if contained:  # else it may hold tombstones that we lack, until an appender has united the two
+            self._appender.held = max(self._appender.held, tail.position)
+            self._looked_until_s = began_s + LOOK_LASTS_S
+            self._serve_until(self._looked_until_s)
+        else:
+            self._until_s = -math.inf
+            self._env.board.serve_until(0)
+        self._keep_beating(tail, contained)
+
+    def _go_on_without(self, began_s: float) -> None:
+        self._admitted.set()
+        if self._site.booted:  # so that no request fails at the moment when the nodes begin to share one
+            self._serve_until(began_s + LOOK_LASTS_S)
+
+    async def _show_stamps(self, bundle: Bundle, tail: Tail) -> None:
+        env, place = self._env, bundle.store.place
+        call = ShowBundle("" if place == env.config.settings.bundle_path else place, tail.stamps.get(env.node, 0))
+        if stamps := await attempt(env.net.call(Address(env.node, "supervisor"), call, ASK_S)):
+            self._appender.stamps = stamps
+
+    def _keep_beating(self, tail: Tail, contained: bool) -> None:
+        """The last writer goes on. If it does not, the other control nodes take over, one after another."""
+        me, control = self._env.node, self._state.control
+        if tail.tag != self._unchanged[0]:
+            self._unchanged = tail.tag, now_s()
+            self._env.notices.clear(UNWRITABLE)
+        if me in control and self._site.booted:
+            others = [node for node in control if node != tail.writer]
+            patience_s = BEAT_S * (1.5 * (tail.writer in control) + others.index(me) / 4) if me in others else 0.0
+            if now_s() >= self._unchanged[1] + patience_s or not contained:
+                self._appender.beat()
+
+    def _serve_until(self, until_s: float) -> None:
+        self._notice_pause()
+        if until_s > max(self._until_s, now_s()):
+            self._until_s, self._stayed_up = until_s, True
+            self._env.board.serve_until(until_s)
+            self._admitted.set()
+
+    # The word of others
+
+    def _notice_pause(self) -> None:
+        if now_s() > self._awake_s + LOOK_LASTS_S:
+            self._stayed_up = False
+        self._awake_s = now_s()
+
+    def _word(self) -> calls.Word:
+        self._notice_pause()
+        left_s = max(self._looked_until_s - now_s(), 0.0)
+        return calls.Word(left_s, self._stayed_up and not self._contradicted, self._site.generation)
+
+    async def _keep_asking(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(AGAIN_S if self._until_s < now_s() else ASK_S)
+            self._notice_pause()
+            ends_soon = self._until_s < now_s() + LOOK_LASTS_S / 2
+            if ends_soon and self._state.bundle.shared and not self._contradicted and not self.seen:
+                await attempt(self._ask_others())
+
+    async def _ask_others(self) -> None:
+        began_s, state = now_s(), self._state
+        words = await self._words([node for node in state.control if node != self._env.node])
+        if (left_s := max((word.look_left_s for word in words), default=0)) > LOOK_LASTS_S / 2:
+            self._serve_until(began_s + left_s)
+            return
+        nodes = [name for name, node in state.nodes.items() if node.started and not node.leaving]
+        words += await self._words([node for node in nodes if node != self._env.node and node not in state.control])
+        if sum(word.stayed_up for word in (*words, self._word())) >= majority(len(nodes)) and not self._contradicted:
+            self._serve_until(began_s + LOOK_LASTS_S)
+
+    async def _words(self, nodes: list[str]) -> list[calls.Word]:
+        asked = (self._env.net.call(Address(node, "log"), calls.Vouch(), ASK_S) for node in nodes)
+        words = [word for word in await attempt_all(asked) if word]
+        self._site.generation = max([self._site.generation, *(word.generation for word in words)])
+        self._site.require_owner()
+        return words

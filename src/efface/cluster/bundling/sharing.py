@@ -1,0 +1,120 @@
+"""Finds out whether the nodes share a bundle. No setting can say: one path may be one folder, or one on each machine.
+
+So a node begins an empty bundle, and asks the other control nodes whether they find it. From then on a bundle that is
+missing is a fault, and never a reason to go on without. Only a new control node that has never seen it is one.
+"""
+
+import asyncio
+import os
+from typing import NoReturn
+
+from efface.base.config.settings import Settings
+from efface.base.environment import Environment
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, attempt_all, now_s
+from efface.bundle.stores.objects import ArchiveError, Conflict
+from efface.bundle.tail import PARTS, Bundle, Tail, new_origin
+from efface.cluster.bundling import calls
+from efface.cluster.bundling.site import Site
+from efface.cluster.control import commands as c
+from efface.cluster.control.log import Log
+from efface.cluster.control.model import majority
+
+ASK_S = 2.0
+TURN_S = 1.0  # each control node leaves it to those before it for this long
+AGAIN_S = 10.0
+UNSHARED = "bundle_unshared"
+
+
+class Sharing:
+    def __init__(self, env: Environment, log: Log, site: Site) -> None:
+        self._env, self._log, self._state, self._site = env, log, log.state, site
+        self.trouble = ""
+        env.net.handle(calls.SeesBundle, self._sees)
+
+    async def run(self) -> NoReturn:
+        state, me, since_s = self._state, self._env.node, now_s()
+        while True:
+            urgent = state.needs_bundle and not state.bundle.shared
+            await (self._log.grown.wait(0.1) if urgent else asyncio.sleep(TURN_S))
+            unseen = [node for node in state.keepers if node not in state.bundle.seen_by]
+            if state.bundle.shared:
+                self.trouble = ""
+                self._env.notices.clear(UNSHARED)
+            if me not in state.keepers or not self._site.booted or not unseen:
+                since_s = now_s()
+            elif now_s() >= since_s + TURN_S * state.keepers.index(me) + AGAIN_S * (not urgent):
+                await attempt(self._welcome(unseen) if state.bundle.shared else self._try_to_share())
+                await asyncio.sleep(TURN_S * bool(self.trouble))
+                since_s = now_s()
+
+    async def _try_to_share(self) -> None:
+        env, state = self._env, self._state
+        decided_at, marker = state.bundle.decided_at, state.snapshots.marker
+        try:
+            async with self._site.within(AGAIN_S):
+                bundle, tail = await self._begin(marker)
+        except Conflict:
+            return
+        except ArchiveError as failure:
+            self.trouble = str(failure)
+            if not marker and self._may_be_local():
+                await self._do_without(decided_at, self.trouble)
+            else:
+                env.notices.problem(UNSHARED, f"cannot begin the recovery bundle: {failure}")
+            return
+        seen, blind = await self._ask(list(state.keepers), tail.origin)
+        if marker or (not blind and len(seen) >= majority(len(state.control))):  # snapshots have shown it already
+            await self._log.propose([c.ShareBundle(decided_at, tail.origin, seen)])
+        elif blind:
+            await self._do_without(decided_at, f"{', '.join(blind)} cannot see what it wrote to {bundle.store.place}")
+            await self._empty(bundle, tail)
+
+    async def _begin(self, marker: str) -> tuple[Bundle, Tail]:
+        bundle, tail = await self._site.find()
+        if tail is None and marker and not await bundle.store.get(marker):  # a mount point with nothing mounted
+            raise ArchiveError(f"the snapshots' keys are missing from {bundle.store.place}")
+        return bundle, tail or await bundle.swap(Tail(new_origin(), self._state.bundle.generation))
+
+    def _may_be_local(self) -> bool:
+        """On separate machines, nobody has asked for a bundle unless its place was given."""
+        config = self._env.config
+        default = os.path.normpath(config.folder / Settings().bundle_path)
+        return not config.me.is_loopback and self._env.settings.bundle_path == default
+
+    async def _do_without(self, decided_at: int, reason: str) -> None:
+        self._env.notices.warning(
+            UNSHARED,
+            f"the nodes share no recovery bundle ({reason}), so nothing outside them can tell that their disks are"
+            " old, and a power cut of all needs more than a bare majority back",
+        )
+        if self._state.bundle.shared or not decided_at:
+            await self._log.propose([c.ShareBundle(decided_at, "", ())])
+
+    async def _empty(self, bundle: Bundle, tail: Tail) -> None:
+        """A copy that nobody keeps up to date must not vouch for any disk."""
+        if tail.position and await self._site.contains(bundle, tail, believed=True) and not self._state.needs_bundle:
+            names = await bundle.store.names(PARTS)
+            await bundle.swap(Tail(new_origin(), tail.generation, tag=tail.tag))
+            await bundle.store.delete(names)
+
+    async def _welcome(self, unseen: list[str]) -> None:
+        known = self._state.bundle
+        decided_at, origin, seen_by = known.decided_at, known.origin, known.seen_by
+        seen, blind = await self._ask(list(dict.fromkeys([self._env.node, *unseen])), origin)
+        if self._env.node not in seen:
+            return
+        if blind and not self._state.snapshots.marker:
+            await self._do_without(decided_at, f"{', '.join(blind)} cannot see it")
+        elif set(seen) - set(seen_by):
+            await self._log.propose([c.ShareBundle(decided_at, origin, tuple(dict.fromkeys(seen_by + seen)))])
+
+    async def _ask(self, nodes: list[str], origin: str) -> tuple[tuple[str, ...], list[str]]:
+        """Those that see it, and those that surely do not."""
+        asked = (self._env.net.call(Address(node, "log"), calls.SeesBundle(origin), ASK_S) for node in nodes)
+        answers = dict(zip(nodes, await attempt_all(asked), strict=True))
+        return tuple(node for node in nodes if answers[node]), [node for node in nodes if answers[node] is False]
+
+    async def _sees(self, call: calls.SeesBundle) -> bool:
+        tail = (await self._site.find())[1]
+        return tail is not None and tail.origin == call.origin

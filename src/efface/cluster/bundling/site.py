@@ -1,0 +1,80 @@
+"""Where a node finds the bundle, and how what it finds there stands to its own log."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from functools import cache
+
+from efface.base.environment import Environment
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.succession import follow_moves
+from efface.bundle.tail import Bundle, Tail
+from efface.cluster.control import commands as c
+from efface.cluster.control.log import Log
+
+
+class Contradicted(ArchiveError):
+    """The bundle was read, and shows that this node must not act. No word of its peers outweighs that."""
+
+
+class Site:
+    def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
+        self._env, self._log, self._state, self.open_store = env, log, log.state, cache(open_store)
+        self.generation = 0  # the highest that this node has heard of
+
+    @property
+    def booted(self) -> bool:
+        node = self._state.nodes.get(self._env.node)
+        return node is not None and node.boot == self._env.boot
+
+    @contextlib.asynccontextmanager
+    async def within(self, timeout_s: float) -> AsyncIterator[None]:
+        """A mount that hangs gives no error."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                yield
+        except TimeoutError:
+            raise ArchiveError(f"{self._env.settings.bundle_path} does not answer") from None
+
+    async def find(self) -> tuple[Bundle, Tail | None]:
+        first = Bundle.of(self._env.config, self.open_store(self._env.settings.bundle_path))
+        bundle, tail = await follow_moves(first, self.open_store)
+        self.generation = max(self.generation, tail.generation if tail else 0)
+        self.require_owner()
+        return bundle, tail
+
+    def require_owner(self) -> None:
+        if self.generation > self._state.bundle.generation:
+            raise Contradicted("another cluster has taken over the recovery bundle, so this one must stay stopped")
+
+    def require_ours(self, bundle: Bundle, tail: Tail | None) -> Tail:
+        if tail is None or tail.origin != self._state.bundle.origin:
+            raise ArchiveError(
+                f"the recovery bundle is missing from {bundle.store.place}. Bring it back, or if it is destroyed,"
+                " make a new one with `efface snapshot move --bundle`"
+            )
+        return tail
+
+    async def contains(self, bundle: Bundle, tail: Tail, believed: bool) -> bool:
+        """Whether our log holds all that the tail does. If not, the two have forked.
+
+        What our log only lacks is taken from the bundle if this node is `believed` to be of the present history. A
+        node that has just started must get it from the cluster: if the cluster lacks it too, all its disks are old.
+        """
+        log = self._log
+        if tail.position > log.tip.position and not believed:
+            await log.fetch(tail.position)
+        if tail.position > log.tip.position:
+            async for page in bundle.pages(tail, log.tip.position):
+                first = c.decode(page[0])
+                if first.previous != log.archive.link(first.position - 1):
+                    return False
+                if believed:
+                    log.take(page)
+                elif tail.position > log.tip.position:
+                    raise Contradicted(
+                        f"the recovery bundle holds the control log through entry {tail.position}, and the nodes only"
+                        f" through {log.tip.position}. Their data folders are old or empty: put the right ones back,"
+                        " restore from a snapshot, or accept old ones with --trust-disk"
+                    )
+        return log.archive.link(tail.position) == tail.link

@@ -1,0 +1,125 @@
+"""The recovery bundle as the outside witness: no reply shows what a restore could take back."""
+
+import asyncio
+from collections.abc import Callable
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, every, now_s, together
+from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.succession import BEAT_S, POSITION
+from efface.bundle.tail import Tail
+from efface.cluster.bundling import calls
+from efface.cluster.bundling.appender import Appender
+from efface.cluster.bundling.lookout import Lookout
+from efface.cluster.bundling.sharing import Sharing
+from efface.cluster.bundling.site import Site
+from efface.cluster.control import calls as control_calls
+from efface.cluster.control.log import Log
+from efface.cluster.control.model import majority
+
+TURN_S = 0.8  # an appender that takes longer is passed by
+PATIENCE_S = 3.5
+RETRY_S = 0.05
+
+
+class OutsideWitness:
+    def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
+        self._env, self._log, self._state = env, log, log.state
+        self._site = site = Site(env, log, open_store)
+        self._appender, self._sharing = Appender(env, log, site), Sharing(env, log, site)
+        self._lookout = Lookout(env, log, site, self._appender)
+        self.admit = self._lookout.admit
+        self._answered: tuple[str, float] = "", 0.0  # the last appender that did, and when
+        self._failing = False
+        self._published = self._noted = 0
+        env.net.handle(control_calls.AwaitBundle, lambda call: self.hold(call.position))
+        env.net.handle(control_calls.Publish, lambda call: self._publish(call.position))
+        env.net.handle(calls.AppendToBundle, lambda call: self._appender.append(call.position, call.link))
+        env.net.handle(calls.Keep, lambda call: log.keep(call.position))
+
+    async def run(self) -> None:
+        await together(self._appender.run(), self._lookout.run(), self._sharing.run(), every(BEAT_S, self._note))
+
+    def gauges(self) -> dict[str, float]:
+        return {"efface_bundle_position": self._appender.held}
+
+    async def hold(self, position: int) -> int:
+        """Returns once the bundle holds the log through this position, or the nodes share none. Says how far."""
+        appender, deadline_s = self._appender, now_s() + PATIENCE_S
+        await self._log.reach(position)
+        while appender.held < position and self._state.needs_bundle:
+            self._site.require_owner()
+            problem = await self._ask_in_turn(position, deadline_s) if self._state.bundle.shared else None
+            if appender.held < position:
+                if self._failing or now_s() >= deadline_s:  # once it is known to be away, one try is enough
+                    self._failing = self._state.bundle.shared
+                    cause = problem or self._sharing.trouble or "it has yet to be begun"
+                    raise Unavailable(f"the recovery bundle cannot be reached: {cause}")
+                await self._log.grown.wait(RETRY_S)
+        self._failing = False
+        return appender.held
+
+    async def _ask_in_turn(self, position: int, deadline_s: float) -> str:
+        """Asks the node that wrote last, so that swaps seldom race, and then the others. Returns why none did."""
+        env, seen, problem = self._env, self._lookout.seen, ""
+        first = self._answered[0] if now_s() < self._answered[1] + BEAT_S or not seen else seen[1].writer
+        call = calls.AppendToBundle(position, self._log.archive.link(position))
+        for node in sorted(self._state.control, key=lambda node: node != first):
+            try:
+                held = await env.net.call(Address(node, "log"), call, TURN_S)
+            except Unavailable as failure:
+                problem = self._lookout.trouble or problem or str(failure)
+                if now_s() >= deadline_s:
+                    break
+            else:
+                # Only as far as our log goes: beyond that, it could go another way than the appender's.
+                self._appender.held = max(self._appender.held, min(held, position))
+                self._answered = node, now_s()
+                break
+        return problem
+
+    async def _publish(self, position: int) -> None:
+        """The bundle or a majority of all nodes: a control store that is rebuilt from those then has the entry."""
+        if position <= max(self._published, self._appender.held):
+            return
+        nodes = [name for name, node in self._state.nodes.items() if node.started and not node.leaving]
+
+        async def kept_by(node: str) -> int:
+            await self._env.net.call(Address(node, "log"), calls.Keep(position), PATIENCE_S)
+            return 1
+
+        async def bundled() -> int:
+            return len(nodes) * (await self.hold(position) >= position)
+
+        async def slow_or_failed(node: str) -> int:
+            await asyncio.wait([first], timeout=TURN_S)  # spares every node a sync
+            return await kept_by(node)
+
+        first = asyncio.ensure_future(attempt(bundled()))
+        asked, votes = [first, *(asyncio.ensure_future(attempt(slow_or_failed(node))) for node in nodes)], 0
+        try:
+            for answer in asyncio.as_completed(asked):
+                if (votes := votes + (await answer or 0)) >= majority(len(nodes)):
+                    self._published = max(self._published, position)
+                    return
+        finally:
+            for pending in asked:
+                pending.cancel()
+        raise Unavailable("neither the recovery bundle nor a majority of all nodes can be reached")
+
+    async def _note(self) -> None:
+        """Tells the snapshots' folder how far the bundle is, so that a restore can tell an old copy of the bundle."""
+        seen, marker = self._lookout.seen, self._state.snapshots.marker
+        if not seen or not marker or seen[1].writer != self._env.node or seen[1].position == self._noted:
+            return
+        bundle, tail = seen
+        beside = bundle.at(self._site.open_store(self._env.settings.snapshot_dir))
+        async with self._site.within(10 * BEAT_S):
+            old = await beside.read(POSITION)
+            if old or await beside.store.get(marker):
+                if not old or (old.generation, old.position) < (tail.generation, tail.position):
+                    tag = old.tag if old else None
+                    await beside.swap(Tail(tail.origin, tail.generation, tail.position, tag=tag), POSITION)
+                self._noted = tail.position

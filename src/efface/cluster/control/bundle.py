@@ -1,0 +1,28 @@
+"""What the cluster state knows of the recovery bundle."""
+
+from msgspec import Struct
+
+from efface.cluster.control import commands as c
+
+
+class BundleState(Struct):
+    decided_at: int = 0  # the position at which the nodes last found out whether they share one
+    origin: str = ""  # of the one that they share
+    seen_by: tuple[str, ...] = ()  # nodes that have seen it there
+    generation: int = 0
+    holds: int = 0  # the log through this position, at least
+    irrevocable_at: int = 0  # the position of the latest erasure or revocation of a token
+
+    @property
+    def shared(self) -> bool:
+        return bool(self.origin)
+
+    def apply(self, command: c.ShareBundle | c.ClaimBundle | c.Bundled, position: int) -> None:
+        match command:
+            case c.ShareBundle() if command.decided_at == self.decided_at:
+                self.decided_at, self.origin, self.seen_by = position, command.origin, command.seen_by
+            case c.Bundled():
+                self.holds = max(self.holds, command.position)
+            case c.ClaimBundle():
+                self.decided_at, self.origin, self.seen_by = position, command.origin, ()
+                self.generation = command.generation

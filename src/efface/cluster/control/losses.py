@@ -1,0 +1,29 @@
+"""What the cluster state knows of times at which replicas may have lost acknowledged writes.
+
+While none has, a record's own head is the whole truth about its subjects and its erasure. The log repeats both
+(`LogSubjects`, `LogReached`), and the door heeds what it said before the latest loss (models/subjects.py). So a change
+of subjects that was logged and then refused does nothing in a cluster that has lost nothing.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from efface.cluster.control.model import Shard, without
+
+
+class Losses(Struct):
+    latest_at: int = 0  # a position
+    unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
+
+    def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
+        """The node's disk may be old. So the other holders are merged when they are back, and never overwritten."""
+        self.latest_at = position
+        for number, shard in enumerate(shards):
+            if node in shard.holders:
+                others = (*self.unmerged.get(number, ()), *without(shard.holders, node))
+                self.unmerged[number] = tuple(dict.fromkeys(others))
+
+    def merged(self, shard: int, node: str) -> None:
+        if left := without(self.unmerged.pop(shard, ()), node):
+            self.unmerged[shard] = left

@@ -1,0 +1,28 @@
+"""Tells the log when the bundle holds the entries that changed a status, which the ledger then shows."""
+
+import asyncio
+from typing import NoReturn
+
+from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
+from efface.erasure.ledger import Ledger
+
+TURN_S = 0.5  # each control node leaves it to those before it for this long
+GAP_S = 0.05
+
+
+async def note_bundled(mirror: StateFollower, ledger: Ledger) -> NoReturn:
+    state, me = mirror.state, mirror.env.node
+
+    async def note() -> None:
+        position = state.position
+        await mirror.bundled(position)
+        await mirror.propose(c.Bundled(position))
+
+    while True:
+        await mirror.wait_until(lambda: ledger.unshown and me in state.control)
+        oldest = ledger.unshown
+        await asyncio.sleep(GAP_S + TURN_S * state.control.index(me))
+        if ledger.unshown == oldest:
+            await attempt(note())
