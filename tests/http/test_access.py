@@ -17,9 +17,9 @@ FOLLOWING = {"lineage", "look_up_lineage", "preview", "list_erasures", "get_eras
 LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 ALLOWED = {
     "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest"} | LOOKUPS,
-    "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense"},
+    "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed"},
     "erase": ANYONE | FOLLOWING | {"erase"},
-    "worker": ANYONE | {"lease_jobs", "complete_jobs"},
+    "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs"},
     "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency"},
     "admin": {route.name for route in ROUTES},
 }
@@ -29,6 +29,8 @@ BODIES = {
     "write_artifacts": {"artifacts": []},
     "lease_jobs": {"recipes": ["x"]},
     "complete_jobs": {"results": []},
+    "extend_leases": {"tokens": []},
+    "fail_jobs": {"tokens": []},
     "search": {"text": "x"},
     "look_up_record": {"id": "x"},
     "look_up_artifact": {"id": "x"},
@@ -69,6 +71,8 @@ async def test_each_role_on_each_route(site, role):
     [
         ("admin", ("POST", "/v1/tokens", {"role": "read"})),
         ("admin", ("POST", "/v1/tokens", {"role": "read", "tenant": "other"})),
+        ("admin", ("GET", "/v1/jobs?tenant=other", b"")),
+        ("admin", ("POST", "/v1/jobs/retry", {"tenant": "other"})),
         ("audit", ("GET", "/v1/erasures?tenant=other", b"")),
         ("erase", ("POST", "/v1/tenants/own/erasures", {"targets": [{"subject": "u"}, {"everything": True}]})),
     ],

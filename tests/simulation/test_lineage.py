@@ -78,7 +78,8 @@ async def play(history: list[tuple], clients: Clients) -> None:
             case "write", name, who:
                 sent = s.WriteRecords([s.Record(name, [who], [s.Chunk(f"text {at}")])])
                 [result] = (await ask("write_records", request=sent)).results
-                assert result.status == ("erased" if graph.is_dead(name) or who in graph.erased else "stored")
+                refusal = "has_erased_subject" if name in graph.subjects and not graph.is_dead(name) else "erased"
+                assert result.status == (refusal if graph.is_dead(name) or who in graph.erased else "stored")
                 if result.status == "stored":
                     graph.subjects.setdefault(name, set()).add(who)
             case "post", name, records, artifacts:

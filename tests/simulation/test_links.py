@@ -155,7 +155,7 @@ async def test_a_refused_write_takes_nothing_when_its_subject_is_erased_again(cl
     await asyncio.sleep(0.2)
     await clients.erase(subject)
     assert (await overwriting)[0].status == "stored"
-    assert (await writing)[0].status == "erased"
+    assert (await writing)[0].status == "has_erased_subject"
     assert await clients.get_record(record)
 
 

@@ -79,12 +79,13 @@ def _erase(service: Service, call: Call) -> Any:
     return service.erase(call.grant, call.tenant, call.request)
 
 
-def _list_erasures(service: Service, call: Call) -> Any:
+def _in_own_tenant(call: Call) -> Any:
+    """The request, confined to the tenant of a token that names one."""
     if call.grant.tenant is not None:
         if call.request.tenant not in (None, call.grant.tenant):
             raise _other_tenant()
         call.request.tenant = call.grant.tenant
-    return service.list_erasures(call.grant, call.request)
+    return call.request
 
 
 def _create_token(service: Service, call: Call) -> Any:
@@ -125,13 +126,23 @@ SECTIONS: dict[str, list[Route]] = {
         Route("look_up_artifact", "POST /v1/tenants/{tenant}/lookup/artifact", "An artifact, with its id in the body",
               ("read",), lambda v, c: v.get_artifact(c.tenant, c.request.id), s.StoredArtifact, s.Lookup,
               reads_only=True),
-        Route("condense", "POST /v1/tenants/{tenant}/condense", "Queue summaries of the tenant's new records now",
-              ("write",), lambda v, c: v.condense(c.tenant), s.Condensed, s.Empty),
+        Route("condense", "POST /v1/tenants/{tenant}/condense", "Queue summaries of new and edited records now",
+              ("write",), lambda v, c: v.condense(c.tenant), s.Queued, s.Empty),
         Route("lease_jobs", "POST /v1/jobs/lease", "Lease waiting jobs, with their inputs",
               ("worker",), lambda v, c: v.lease_jobs(c.grant, c.request), s.Jobs, s.Lease),
         Route("complete_jobs", "POST /v1/jobs/complete", "Hand in the results of leased jobs",
               ("worker",), lambda v, c: v.complete_jobs(c.grant, c.request), s.JobOutcomes, s.CompleteJobs,
               body_bytes=_BATCH),
+        Route("extend_leases", "POST /v1/jobs/extend", "Keep leased jobs for longer",
+              ("worker",), lambda v, c: v.extend_leases(c.grant, c.request), s.LeaseOutcomes, s.ExtendLeases),
+        Route("fail_jobs", "POST /v1/jobs/fail", "Give back leased jobs that could not be done",
+              ("worker",), lambda v, c: v.fail_jobs(c.grant, c.request), s.LeaseOutcomes, s.FailJobs),
+        Route("list_jobs", "GET /v1/jobs", "Count the waiting jobs, and list the inputs that are set aside",
+              (), lambda v, c: v.list_jobs(_in_own_tenant(c)), s.Backlog, query=s.JobsQuery),
+        Route("retry_jobs", "POST /v1/jobs/retry", "Queue again the inputs that are set aside",
+              (), lambda v, c: v.retry_jobs(_in_own_tenant(c)), s.Queued, s.RetryJobs),
+        Route("reembed", "POST /v1/tenants/{tenant}/reembed", "Queue the tenant's text to be embedded again",
+              ("write",), lambda v, c: v.reembed(c.tenant, c.request), s.Reembedding, s.Reembed),
     ],
     "Search": [
         Route("search", "POST /v1/tenants/{tenant}/search", "Search by vector, words or both",
@@ -152,7 +163,7 @@ SECTIONS: dict[str, list[Route]] = {
         Route("erase", "POST /v1/tenants/{tenant}/erasures", "Erase targets; a 200 means that all are blocked",
               ("erase",), _erase, s.Blocked, s.Erase, body_bytes=_BATCH, urgent=True),
         Route("list_erasures", "GET /v1/erasures", "Erasures, newest first",
-              _OFFICERS, _list_erasures, s.Erasures, query=s.ErasureQuery),
+              _OFFICERS, lambda v, c: v.list_erasures(c.grant, _in_own_tenant(c)), s.Erasures, query=s.ErasureQuery),
         Route("get_erasure", "GET /v1/erasures/{id}", "An erasure's state and what it waits for",
               _OFFICERS, lambda v, c: v.get_erasure(c.grant, c.id), s.Erasure),
         Route("certificate", "GET /v1/erasures/{id}/certificate", "The signed proof; 409 until it is complete",

@@ -263,19 +263,28 @@ class StoredArtifact(Reply):
     vector: Vector | None
 
 
-class Condensed(Reply):
-    queued: int
+LeaseTime = Annotated[float, Meta(gt=0, le=limits.LEASE_S)]
+JobToken = Annotated[str, Meta(min_length=1, max_length=limits.JOB_TOKEN_BYTES)]
 
 
 class Lease(Request):
     recipes: Labels
     max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
-    lease_s: Annotated[float, Meta(gt=0, le=limits.LEASE_S)] = 30.0
+    lease_s: LeaseTime = 30.0
 
 
 class JobInput(Reply):
+    """`kind` is "chunk" for one `chunk` of a `record`, "record" for a whole one, or the kind of an `artifact`.
+
+    A "probe" has no id. It is offered after failures, to find out whether the worker or the input is at fault."""
+
     text: str
     vector: Vector | None = None
+    kind: str = ""
+    record: str | None = None
+    chunk: int | None = None
+    artifact: str | None = None
+    version: int | None = None
 
 
 class Job(Reply):
@@ -303,7 +312,7 @@ class JobOutput(Request):
 
 
 class JobResult(Request):
-    token: Annotated[str, Meta(min_length=1, max_length=limits.JOB_TOKEN_BYTES)]
+    token: JobToken
     outputs: Annotated[list[JobOutput], Meta(min_length=1, max_length=limits.CHUNKS)]
 
 
@@ -320,6 +329,84 @@ class JobOutcome(Reply):
 
 class JobOutcomes(Reply):
     results: list[JobOutcome]
+
+
+class ExtendLeases(Request):
+    """Each lease then ends `lease_s` from now."""
+
+    tokens: Annotated[list[JobToken], Meta(max_length=limits.BATCH)]
+    lease_s: LeaseTime = 30.0
+
+
+class FailJobs(Request):
+    tokens: Annotated[list[JobToken], Meta(max_length=limits.BATCH)]
+
+
+LeaseStatus = Literal["extended", "released", "erased", "expired", "unavailable"]
+
+
+class LeaseOutcome(Reply):
+    status: LeaseStatus
+
+
+class LeaseOutcomes(Reply):
+    results: list[LeaseOutcome]
+
+
+class JobsQuery(Request):
+    tenant: Id | None = None
+    cursor: Cursor | None = None
+    limit: PageSize = 100
+
+
+class SetAside(Reply, omit_defaults=True):
+    """Some `chunks` of a `record`, or an `artifact`."""
+
+    tenant: str
+    recipe: str
+    record: str | None = None
+    chunks: list[int] | None = None
+    artifact: str | None = None
+
+
+class Backlog(Reply):
+    """`waiting` and `set_aside` count records and artifacts. `inputs` is a page of those that are set aside."""
+
+    waiting: int
+    set_aside: int
+    inputs: list[SetAside]
+    next: str | None
+
+
+class RetryJobs(Request):
+    """All that is set aside, or only that of a tenant, or only some of its records and artifacts."""
+
+    tenant: Id | None = None
+    records: Annotated[list[Id], Meta(max_length=limits.BATCH)] | None = None
+    artifacts: Annotated[list[Id], Meta(max_length=limits.BATCH)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.tenant is None and (self.records is not None or self.artifacts is not None):
+            raise ValueError("`records` and `artifacts` need a `tenant`")
+
+
+class Queued(Reply):
+    queued: int
+
+
+class Reembed(Request):
+    """`rebuild`: artifacts with a recipe are built again, where otherwise only their text is embedded again."""
+
+    rebuild: bool = False
+    cursor: Cursor | None = None
+
+
+class Reembedding(Reply):
+    """What this call has queued. Call again with `next` as the cursor until it is null."""
+
+    records: int
+    artifacts: int
+    next: str | None
 
 
 # Reads

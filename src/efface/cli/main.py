@@ -26,6 +26,8 @@ COMMANDS = {
     "settings": "efface.cli.settings:settings",
     "snapshot": "efface.cli.operate:snapshot",
     "condense": "efface.cli.operate:condense",
+    "jobs": "efface.cli.jobs:jobs",
+    "reembed": "efface.cli.jobs:reembed",
     "token": "efface.cli.tokens:token",
     "audit": "efface.cli.feeds:audit",
     "events": "efface.cli.feeds:events",

@@ -93,8 +93,8 @@ class AsyncClient:
         return await self._find(tenant, f"/artifacts/{segment(artifact)}", schemas.StoredArtifact)
 
     async def condense(self, tenant: str) -> int:
-        """Runs the nightly job now: queues summaries of the tenant's new records, and returns how many."""
-        return (await self._session.call(b"POST", tenant_path(tenant, "/condense"), schemas.Condensed, b"{}")).queued
+        """Queues summaries of the tenant's new records and rebuilds for its edited ones now. Returns how many."""
+        return (await self._session.call(b"POST", tenant_path(tenant, "/condense"), schemas.Queued, b"{}")).queued
 
     # Reads
 
@@ -249,6 +249,51 @@ class AsyncClient:
         """Hands in results. Each is `stored`, `erased` or `expired`."""
         outcomes = await self._session.write("/v1/jobs/complete", b"results", results, schemas.JobOutcome)
         return [outcome.status for outcome in outcomes]
+
+    async def extend_leases(self, tokens: Sequence[str], *, lease_s: float = 30) -> list[schemas.LeaseStatus]:
+        """Each that is `extended` ends `lease_s` from now. One that is `erased` or `expired` needs no more work."""
+        return await self._ask_of_leases("/v1/jobs/extend", {"tokens": tokens, "lease_s": lease_s})
+
+    async def fail_jobs(self, tokens: Sequence[str]) -> list[schemas.LeaseStatus]:
+        """Gives back jobs that could not be done, which are then offered again without waiting out their leases."""
+        return await self._ask_of_leases("/v1/jobs/fail", {"tokens": tokens})
+
+    async def _ask_of_leases(self, path: str, request: Json) -> list[schemas.LeaseStatus]:
+        reply = await self._session.call(
+            b"POST", path, schemas.LeaseOutcomes, encode(request), patience_s=READ_PATIENCE_S, may_overlap=True
+        )
+        return [outcome.status for outcome in reply.results]
+
+    async def jobs(self, tenant: str | None = None) -> schemas.Backlog:
+        """How many jobs wait, and the inputs that are set aside, from every page."""
+
+        async def page(cursor: str | None) -> schemas.Backlog:
+            path = with_query("/v1/jobs", tenant=tenant, cursor=cursor, limit=PAGE_SIZE)
+            return await self._get(path, schemas.Backlog)
+
+        backlog = await page(None)
+        while backlog.next is not None:
+            more = await page(backlog.next)
+            backlog.inputs += more.inputs
+            backlog.next = more.next
+        return backlog
+
+    async def retry_jobs(
+        self, tenant: str | None = None, *, records: Sequence[str] | None = None, artifacts: Sequence[str] | None = None
+    ) -> int:
+        """Queues again what is set aside: all, a tenant's, or that of some of its ids. Returns how many."""
+        body = encode(schemas.RetryJobs(tenant, *(None if ids is None else list(ids) for ids in (records, artifacts))))
+        return (await self._session.call(b"POST", "/v1/jobs/retry", schemas.Queued, body)).queued
+
+    async def reembed(self, tenant: str, *, rebuild: bool = False) -> schemas.Reembedding:
+        """Queues all the tenant's text to be embedded again; with `rebuild`, its artifacts to be built again."""
+        path, total = tenant_path(tenant, "/reembed"), schemas.Reembedding(0, 0, None)
+        while True:
+            body = encode(schemas.Reembed(rebuild, total.next))
+            page = await self._session.call(b"POST", path, schemas.Reembedding, body)
+            total = schemas.Reembedding(total.records + page.records, total.artifacts + page.artifacts, page.next)
+            if page.next is None:
+                return total
 
     # Operations
 

@@ -5,11 +5,15 @@ and refuses a result whose inputs were erased meanwhile. The worker keeps nothin
 neither content nor the text of a function's exception, which may quote it.
 """
 
+import contextvars
 import logging
 import threading
+import time
 import traceback
 from collections import Counter
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Literal, TypeVar
 
@@ -24,17 +28,22 @@ from efface.client.encoding import pack_vector
 log = logging.getLogger(__name__)
 
 IDLE_PAUSE_S = 0.5
+EXTENSIONS_A_LEASE = 3
+TIMEOUT_LEASES = 5
 
 
 @dataclass(frozen=True)
 class Content:
-    """An input or the output of a recipe."""
+    """An input or the output of a recipe. An input's `kind` is "record", or the kind of the artifact that it is."""
 
     text: str = ""
     vector: NDArray[np.floating[Any]] | None = None
+    id: str | None = None
+    kind: str = ""
 
 
 Embed = Callable[[list[str]], ArrayLike]
+Recipe = Callable[[list[Job]], list[JobResult]]
 Build = Callable[[list[Content]], Content | str]
 Outcomes = Counter[JobStatus | Literal["failed"]]
 E = TypeVar("E", bound=Embed)
@@ -42,11 +51,18 @@ B = TypeVar("B", bound=Build)
 
 
 class Worker:
-    """Leases jobs for the functions that it is given. One pass over `jobs_per_lease` jobs must fit in `lease_s`."""
+    """Leases jobs for the functions that it is given, and extends the leases while they run.
 
-    def __init__(self, client: Client, *, jobs_per_lease: int = 16, lease_s: float = 120) -> None:
-        self._client, self._jobs_per_lease, self._lease_s = client, jobs_per_lease, lease_s
-        self._recipes: dict[str, Callable[[list[Job]], list[JobResult]]] = {}
+    A call of a function that takes over `timeout_s` (five leases, unless given) has failed. It is left to its thread.
+    """
+
+    def __init__(
+        self, client: Client, *, jobs_per_lease: int = 16, lease_s: float = 120, timeout_s: float | None = None
+    ) -> None:
+        self._client, self._most_jobs, self._lease_s = client, jobs_per_lease, lease_s
+        self._timeout_s = TIMEOUT_LEASES * lease_s if timeout_s is None else timeout_s
+        self._jobs_per_lease = jobs_per_lease  # fewer while the functions are too slow for that many
+        self._recipes: dict[str, Recipe] = {}
 
     def embed(self, function: E) -> E:
         """Registers `function(texts) -> one vector for each`. It gets the texts of a whole lease at once."""
@@ -65,17 +81,21 @@ class Worker:
         return register
 
     def run_once(self) -> Outcomes:
-        """Leases, runs and hands in one batch. A failed job is offered again when its lease runs out."""
+        """Leases, runs and hands in one batch. The cluster offers a failed job again, or sets its input aside."""
         if not self._recipes:
             raise ValueError("the worker has no function; register one with Worker.embed or Worker.recipe")
+        began_s = time.monotonic()
         jobs = self._client.lease_jobs(list(self._recipes), count=self._jobs_per_lease, lease_s=self._lease_s)
-        outcomes: Outcomes = Counter()
-        if embeds := [job for job in jobs if job.recipe == "embed"]:
-            outcomes += self._run(embeds)
+        leases = _Leases(self._client, jobs, self._lease_s, began_s)
+        self._run([job for job in jobs if job.recipe == "embed"], leases)
         for job in jobs:
             if job.recipe != "embed":
-                outcomes += self._run([job])
-        return outcomes
+                self._run([job], leases)
+        if expired := leases.outcomes["expired"]:
+            log.warning("%d of %d jobs expired: an input changed, or the lease was lost", expired, len(jobs))
+        if jobs and time.monotonic() - began_s < self._timeout_s / 4:
+            self._jobs_per_lease = min(2 * self._jobs_per_lease, self._most_jobs)
+        return leases.outcomes
 
     def drain(self) -> Outcomes:
         """Runs until no job is offered."""
@@ -89,30 +109,94 @@ class Worker:
         stop = stop or threading.Event()
         while not stop.is_set():
             try:
-                if self.run_once():
+                if self.run_once().keys() - {"failed"}:
                     continue
             except Unavailable as error:
                 log.warning("the cluster is unavailable: %s", error)
             stop.wait(IDLE_PAUSE_S)
 
-    def _run(self, jobs: list[Job]) -> Outcomes:
+    def _run(self, jobs: list[Job], leases: "_Leases") -> None:
+        leases.keep()
+        if not (jobs := list(filter(leases.holds, jobs))):
+            return
         recipe = jobs[0].recipe
-        try:
-            results = self._recipes[recipe](jobs)
-        except Exception as error:
+        call = self._call(self._recipes[recipe], jobs, leases)
+        if not call.done():
+            cause = f"it took over {self._timeout_s:g} s; if that is usual, raise the worker's timeout_s"
+            self._jobs_per_lease = max(1, min(self._jobs_per_lease, len(jobs)) // 2)
+        elif isinstance(error := call.exception(), Exception):
             cause = str(error) if isinstance(error, _BadOutput) else type(error).__name__
             cause += "\n" + "".join(traceback.format_tb(error.__traceback__))
         else:
             try:
-                return Counter(self._client.complete_jobs(results))
+                leases.complete(call.result())
+                return
             except Refused as refusal:
                 if refusal.status in (401, 403):
                     raise
                 cause = f"the cluster refused its result: {refusal.message}"
         if len(jobs) > 1:  # one at a time, so that a bad job cannot hold back those leased with it
-            return sum((self._run([job]) for job in jobs), Counter())
-        log.error("a job of the recipe %r failed: %s", recipe, cause)
-        return Counter(["failed"])
+            for job in jobs:
+                self._run([job], leases)
+        else:
+            log.error("a job of the recipe %r failed (`efface jobs list` names what keeps failing): %s", recipe, cause)
+            leases.fail(jobs[0])
+
+    def _call(self, recipe: Recipe, jobs: list[Job], leases: "_Leases") -> Future[list[JobResult]]:
+        """On a thread of its own, so that this one can extend the leases, and go on if the function never returns."""
+        call: Future[list[JobResult]] = Future()
+
+        def work() -> None:
+            try:
+                call.set_result(recipe(jobs))
+            except BaseException as error:
+                call.set_exception(error)
+
+        threading.Thread(target=contextvars.copy_context().run, args=[work], daemon=True).start()
+        deadline_s = time.monotonic() + self._timeout_s
+        while not call.done() and (now_s := time.monotonic()) < deadline_s:
+            if not wait([call], max(0, min(leases.due_s, deadline_s) - now_s)).done:
+                leases.keep()
+        return call
+
+
+class _Leases:
+    """Those of one batch, until each has an outcome."""
+
+    def __init__(self, client: Client, jobs: list[Job], lease_s: float, began_s: float) -> None:
+        self._client, self._lease_s = client, lease_s
+        self._tokens = dict.fromkeys(job.token for job in jobs)
+        self.due_s = began_s + lease_s / EXTENSIONS_A_LEASE
+        self.outcomes: Outcomes = Counter()
+
+    def holds(self, job: Job) -> bool:
+        return job.token in self._tokens
+
+    def keep(self) -> None:
+        """Extends them if that is due. One that is lost needs no more work."""
+        if time.monotonic() < self.due_s:
+            return
+        self.due_s = time.monotonic() + self._lease_s / EXTENSIONS_A_LEASE
+        with suppress(Unavailable):
+            tokens = list(self._tokens)
+            for token, status in zip(tokens, self._client.extend_leases(tokens, lease_s=self._lease_s), strict=True):
+                if status == "erased" or status == "expired":
+                    self._end(token, status)
+
+    def complete(self, results: list[JobResult]) -> None:
+        """Late ones too: they show the cluster that their inputs can be done."""
+        for result, status in zip(results, self._client.complete_jobs(results), strict=True):
+            self._end(result.token, status)
+
+    def fail(self, job: Job) -> None:
+        self._end(job.token, "failed")
+        with suppress(Unavailable):  # a lease that runs out says the same
+            self._client.fail_jobs([job.token])
+
+    def _end(self, token: str, outcome: JobStatus | Literal["failed"]) -> None:
+        if token in self._tokens:
+            del self._tokens[token]
+            self.outcomes[outcome] += 1
 
 
 class _BadOutput(Exception):
@@ -139,8 +223,9 @@ def _build(function: Build, job: Job) -> JobResult:
 
 
 def _content(parent: JobInput) -> Content:
-    if parent.vector is None:
-        return Content(parent.text)
+    vector = None
     if isinstance(parent.vector, bytes):
-        return Content(parent.text, np.frombuffer(parent.vector, "<f4").copy())
-    return Content(parent.text, np.asarray(parent.vector, np.float32))
+        vector = np.frombuffer(parent.vector, "<f4").copy()
+    elif parent.vector is not None:
+        vector = np.asarray(parent.vector, np.float32)
+    return Content(parent.text, vector, parent.record or parent.artifact, parent.kind)

@@ -36,6 +36,7 @@ HELP = {
     "efface_corruption_total": "Times that a checksum failed.",
     "efface_jobs_waiting": "Jobs of the shards that this node leads.",
     "efface_oldest_job_seconds": "How long the oldest job has waited under its present primary.",
+    "efface_jobs_set_aside": "Records and artifacts with an input that kept failing, in the shards that it leads.",
     "efface_summaries_invalidated_total": "Built artifacts with a recipe that an erasure took.",
     "efface_summaries_rebuilt_total": "Artifacts rebuilt after an erasure.",
     "efface_purge_bytes_written_total": "Bytes written by purges.",

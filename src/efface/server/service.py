@@ -10,6 +10,7 @@ from efface.engine.index.reader import IndexReader
 from efface.gate.rounds import Rounds
 from efface.server import metrics
 from efface.server.access import Access
+from efface.server.backlog import Backlog
 from efface.server.erasing import Erasing
 from efface.server.operating import Operating
 from efface.server.reading import Reading
@@ -23,7 +24,7 @@ READY_ROUND_S = 1.0
 HAND_OVER_S = 2.0
 
 
-class NodeService(Access, Writing, Reading, Working, Erasing, Operating, Configuring, Snapshotting):
+class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating, Configuring, Snapshotting):
     def __init__(self, mirror: StateFollower, index: IndexReader) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)

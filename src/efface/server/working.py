@@ -1,8 +1,12 @@
 """The lease API of outside workers."""
 
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.items import Chunk
+from efface.base.net.rpc import Call
 from efface.base.tasks import attempt, attempt_all, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
@@ -10,6 +14,8 @@ from efface.server.reading import numbers
 from efface.server.vectors import dimensions, unit
 from efface.shard.jobs import calls
 from efface.shard.routing import ask_primary
+
+T = TypeVar("T")
 
 LEASE_CALL_S = 10.0
 SLOW_S = 0.1
@@ -30,10 +36,13 @@ class Working(Front):
         turn, now = self._lease_turn % max(len(stores), 1), now_s()
         leased: list[calls.Leased] = []
         for store in stores[turn:] + stores[:turn]:
-            if len(leased) >= request.max or (leased and now_s() > now + SLOW_S):
+            if len(leased) >= request.max or (leased and (leased[0].alone or now_s() > now + SLOW_S)):
                 break
             if not self.readers.is_shunned(store.node, now_s()):
-                call = calls.LeaseJobs(state.position, key, request.recipes, request.max - len(leased), request.lease_s)
+                count = request.max - len(leased)
+                call = calls.LeaseJobs(
+                    state.position, key, request.recipes, count, request.lease_s, grant.id, not leased
+                )
                 if (more := await attempt(env.net.call(store, call, LEASE_CALL_S))) is None:
                     self.readers.shun(store.node)
                 leased += more or ()
@@ -41,39 +50,53 @@ class Working(Front):
 
     def _job(self, leased: calls.Leased) -> s.Job:
         tenant = self.sealer.open_name(self.state.tenants[leased.ticket.tenant].sealed_name)
-        inputs = [s.JobInput(given.text, numbers(given.vector)) for given in leased.inputs]
+        inputs = list(map(_job_input, leased.inputs))
         return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated)
 
+    async def extend_leases(self, grant: s.Grant, request: s.ExtendLeases) -> s.LeaseOutcomes:
+        return await self._extend(grant, request.tokens, request.lease_s)
+
+    async def fail_jobs(self, grant: s.Grant, request: s.FailJobs) -> s.LeaseOutcomes:
+        return await self._extend(grant, request.tokens, None)
+
+    async def _extend(self, grant: s.Grant, tokens: list[str], lease_s: float | None) -> s.LeaseOutcomes:
+        tickets = [self._ticket(grant, at, token) for at, token in enumerate(tokens)]
+        statuses = await self._ask_holders(calls.ExtendLeases, tickets, tickets, lease_s)
+        return s.LeaseOutcomes([s.LeaseOutcome(status or "unavailable") for status in statuses])
+
     async def complete_jobs(self, grant: s.Grant, request: s.CompleteJobs) -> s.JobOutcomes:
-        tickets = [self._ticket(grant, at, result) for at, result in enumerate(request.results)]
+        tickets = [self._ticket(grant, at, result.token) for at, result in enumerate(request.results)]
+        for at, (ticket, result) in enumerate(zip(tickets, request.results, strict=True)):
+            _check_outputs(at, ticket, result)
         dims: dict[bytes, int] = {}
         results = [(t, self._outputs(t, result, dims)) for t, result in zip(tickets, request.results, strict=True)]
         for key, dim in dims.items():
             await self.ensure_tenant(key, self.state.tenants[key].sealed_name, dim)
-        outcomes = [s.JobOutcome("unavailable") for _ in tickets]
+        statuses = await self._ask_holders(calls.CompleteJobs, tickets, results)
+        return s.JobOutcomes([s.JobOutcome(status or "unavailable") for status in statuses])
 
-        async def complete(shard: int, key: bytes, places: list[int]) -> None:
-            statuses = await ask_primary(self.mirror, shard, calls.CompleteJobs, key, [results[at] for at in places])
-            for at, status in zip(places, statuses, strict=True):
-                outcomes[at] = s.JobOutcome(status)
+    async def _ask_holders(
+        self, kind: Callable[..., Call[list[T]]], tickets: list[calls.Ticket], items: Sequence[object], *fields: object
+    ) -> list[T | None]:
+        """Gives each item to the primary of its ticket's shard. None where that has not answered."""
+        answers: list[T | None] = [None] * len(tickets)
+
+        async def ask(shard: int, key: bytes, places: list[int]) -> None:
+            some = await ask_primary(self.mirror, shard, kind, key, [items[at] for at in places], *fields)
+            for at, answer in zip(places, some, strict=True):
+                answers[at] = answer
 
         by_slice = group([(ticket.shard, ticket.tenant) for ticket in tickets])
-        await attempt_all(complete(shard, key, places) for (shard, key), places in by_slice.items())
-        return s.JobOutcomes(outcomes)
+        await attempt_all(ask(shard, key, places) for (shard, key), places in by_slice.items())
+        return answers
 
-    def _ticket(self, grant: s.Grant, at: int, result: s.JobResult) -> calls.Ticket:
+    def _ticket(self, grant: s.Grant, at: int, token: str) -> calls.Ticket:
         try:
-            ticket = calls.Ticket.open(self.sealer, result.token)
+            ticket = calls.Ticket.open(self.sealer, token)
         except ValueError:
-            raise Refused(400, "bad_job_token", f"the token of result {at} was not issued by this cluster") from None
+            raise Refused(400, "bad_job_token", f"the token of job {at} was not issued by this cluster") from None
         if grant.tenant and self.tenant_key(grant.tenant) != ticket.tenant:
-            raise Refused(403, "forbidden", f"result {at} is for another tenant's job")
-        if len(result.outputs) != ticket.outputs:
-            raise Refused(
-                400, "bad_outputs", f"result {at} has {len(result.outputs)} outputs, and needs {ticket.outputs}"
-            )
-        if ticket.embeds and any(output.vector is None for output in result.outputs):
-            raise Refused(400, "bad_outputs", f"each output of result {at} needs a `vector`, since its recipe is embed")
+            raise Refused(403, "forbidden", f"job {at} is another tenant's")
         return ticket
 
     def _outputs(self, ticket: calls.Ticket, result: s.JobResult, dims: dict[bytes, int]) -> list[Chunk]:
@@ -83,3 +106,20 @@ class Working(Front):
             )
 
         return [Chunk(out.text or "", None if out.vector is None else checked(out.vector)) for out in result.outputs]
+
+
+def _check_outputs(at: int, ticket: calls.Ticket, result: s.JobResult) -> None:
+    if len(result.outputs) != ticket.outputs:
+        raise Refused(400, "bad_outputs", f"result {at} has {len(result.outputs)} outputs, and needs {ticket.outputs}")
+    if ticket.embeds and any(output.vector is None for output in result.outputs):
+        raise Refused(400, "bad_outputs", f"each output of result {at} needs a `vector`, since its recipe is embed")
+
+
+def _job_input(given: calls.Input) -> s.JobInput:
+    made = s.JobInput(given.text, numbers(given.vector), given.label)
+    if given.label == "chunk":
+        made.record, made.version, made.chunk = given.id, given.version, given.chunk
+        made.kind = "record" if given.chunk is None else "chunk"
+    elif given.id:
+        made.artifact, made.version = given.id, given.version
+    return made

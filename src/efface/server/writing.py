@@ -219,7 +219,7 @@ class Writing(Erasing):
             [] if order[: len(records)] == records else order,
         )
 
-    async def condense(self, tenant: str) -> s.Condensed:
+    async def condense(self, tenant: str) -> s.Queued:
         key = self.tenant_key(tenant)
         known = self.living(key)
         counts = (
@@ -227,7 +227,7 @@ class Writing(Erasing):
         )
         if None in counts:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
-        return s.Condensed(sum(filter(None, counts)))
+        return s.Queued(sum(filter(None, counts)))
 
 
 def _result(name: str, outcome: calls.Outcome) -> s.WriteResult:

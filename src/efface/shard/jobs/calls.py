@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-from efface.api.schemas import JobStatus
+from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
 from efface.base.sealing import Sealer
@@ -17,6 +17,7 @@ class Ticket(Struct, array_like=True, frozen=True):
     term: int
     lease: int
     tenant: bytes
+    key: bytes  # of the item that waits; empty for a probe
     embeds: bool
     outputs: int
 
@@ -28,11 +29,22 @@ class Ticket(Struct, array_like=True, frozen=True):
         return msgspec.msgpack.decode(sealer.open("job", bytes.fromhex(token)), type=cls)
 
 
+class Input(Struct, array_like=True, frozen=True, gc=False):
+    version: int
+    text: str
+    vector: bytes | None
+    whole_bytes: int  # of the text before it was cut; 0 in the built-in summary's form, and for a chunk
+    id: str = ""  # empty in the built-in summary's form, and for a probe
+    label: str = ""
+    chunk: int | None = None  # its place, if it is one chunk of a record
+
+
 class Leased(Struct, array_like=True):
     ticket: Ticket
     recipe: str
-    inputs: list[Chunk]
+    inputs: list[Input]
     truncated: bool
+    alone: bool = False  # its worker must get no other job with it
 
 
 class LeaseJobs(Call[list[Leased]]):
@@ -43,14 +55,69 @@ class LeaseJobs(Call[list[Leased]]):
     recipes: list[str]
     count: int
     lease_s: float
+    holder: str  # the id of the worker's token
+    is_first: bool  # the worker has been given no job yet
 
 
 class CompleteJobs(ToPrimary[list[JobStatus]]):
     results: list[tuple[Ticket, list[Chunk]]]
 
 
+class ExtendLeases(ToPrimary[list[LeaseStatus]]):
+    tickets: list[Ticket]
+    lease_s: float | None  # None: the jobs have failed
+
+
 class Condense(ToPrimary[int]):
     pass
+
+
+class QueueRefresh(ToPrimary[int]):
+    """To the tenant's first shard: text of these records has changed. The reply counts the artifacts queued."""
+
+    records: list[bytes]
+
+
+class SetAside(Struct, array_like=True):
+    tenant: bytes
+    key: bytes
+    id: str
+    recipe: str
+    chunks: tuple[int, ...] | None  # None for an artifact
+
+
+class Backlog(Struct, array_like=True):
+    waiting: int
+    set_aside_count: int
+    set_aside: list[SetAside]
+
+
+class ListBacklog(ToPrimary[Backlog]):
+    """Of every tenant if it names none. Lists what comes after a tenant and key, laid end to end."""
+
+    after: bytes
+    limit: int
+
+
+class RetryJobs(ToPrimary[int]):
+    """Of every tenant if it names none."""
+
+    keys: list[bytes] | None
+
+
+class ReembedRecords(ToPrimary[tuple[int, int]]):
+    """Of the first slots of a range. The reply is the number of records, and the slot at which to go on."""
+
+    flipped_at: int
+    first: int
+    end: int
+
+
+class ReembedArtifacts(ToPrimary[tuple[int, bytes | None]]):
+    """The reply is the number of artifacts, and the key after which to go on."""
+
+    after: bytes
+    rebuild: bool
 
 
 class Form(Struct, array_like=True, frozen=True):
@@ -58,13 +125,6 @@ class Form(Struct, array_like=True, frozen=True):
 
     text_bytes: int | None  # None: only the words that the built-in summary takes
     vectors: bool = True
-
-
-class Input(Struct, array_like=True, frozen=True, gc=False):
-    version: int
-    text: str
-    vector: bytes | None
-    whole_bytes: int  # of the text before it was cut; 0 in the built-in summary's form
 
 
 class ReadAnswer(Struct, array_like=True):

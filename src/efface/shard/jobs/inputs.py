@@ -7,8 +7,10 @@ import asyncio
 from collections.abc import Container, Iterable, Sequence
 from itertools import chain
 
+from msgspec.structs import replace
+
 from efface.api.limits import DIMENSIONS, JOB_INPUT_BYTES
-from efface.base.items import Chunk
+from efface.base.items import Body, Chunk
 from efface.shard.calls import ArtifactDraft, Described
 from efface.shard.jobs import calls, recipes
 from efface.shard.jobs.calls import Form, Input
@@ -16,6 +18,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread.describing import differences
 from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes.updates import body_of
 
 STEP_CHUNKS = 1024
 STEP_BYTES = 1 << 20
@@ -23,7 +26,7 @@ REPLY_BYTES = 16 << 20  # of stored items behind one reply
 
 
 class Inputs:
-    """Of one tenant, by key. An item that is dead, unknown, out of reach or waiting for a job has none."""
+    """Of one tenant, by key. An item that is dead, unknown, out of reach, unbuilt or unembedded has none."""
 
     def __init__(self, primary: Primary, tenant: bytes) -> None:
         self._primary, self._tenant = primary, tenant
@@ -79,6 +82,10 @@ class Inputs:
         self.unembedded.update(unembedded)
 
 
+def _named(one: Input, body: Body | None) -> Input:
+    return replace(one, id=body.id, label=body.label) if body else one
+
+
 def _version(one: Input | None) -> int:
     return one.version if one else 0
 
@@ -104,22 +111,33 @@ async def _read_stored(
         slice_ = primary.slice(tenant)
         primary.replica.pass_gate(tenant)
         some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
-        versions, pending = slice_.catalog.living(some)[0].tolist(), slice_.catalog.waiting
+        catalog = slice_.catalog
+        versions = catalog.living(some)[0].tolist()
+        pending: Container[bytes] = catalog.waiting if of_records else {k for k in some if not catalog.readable(k)}
         if (
             of_records and (known := primary.state.tenants[tenant]).flipped_at
         ):  # what has moved may have left a stand-in
             ours = set(by_shard(known, some).get(slice_.shard, ()))
             versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
         items: list[list[Chunk]] = []
+        bodies: dict[bytes, Body] = {}
         chunks = size = 0
         with primary.replica.guard(tenant):
             for key, version in zip(some, versions, strict=True):
                 if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
                     break
-                items.append(slice_.segment_store.get_chunks(key) if version and key not in pending else [])
+                if not version or key in pending:
+                    items.append([])
+                elif form.text_bytes is None:
+                    items.append(slice_.segment_store.get_chunks(key))
+                else:
+                    bodies[key] = body_of(slice_.segment_store.get(key))
+                    items.append(bodies[key].chunks)
                 chunks += len(items[-1])
                 size += slice_.segment_store.stored_bytes(key) if version else 0
         made = recipes.as_inputs(items, versions, form, of_records)
+        if bodies:
+            made = [_named(one, bodies.get(key)) for key, one in zip(some, made, strict=False)]
         inputs += [one if one.version and key not in pending else None for key, one in zip(some, made, strict=False)]
         waiting += filter(pending.__contains__, some[: len(items)]) if of_records else ()
         read_bytes += size

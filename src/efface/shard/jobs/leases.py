@@ -1,7 +1,7 @@
 """Leasing jobs and taking their results, at a shard's primary.
 
-Inputs are read from what is alive at that moment. A lease remembers exactly which versions those were, and its result
-is stored only if they all still stand; it then passes the door like any other write.
+Inputs are read from what is alive at that moment. A lease remembers which versions those were, and its result is
+stored only if their text still stands; it then passes the door like any other write.
 """
 
 import asyncio
@@ -10,58 +10,84 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from efface.api.schemas import JobStatus
+from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.errors import Unavailable
-from efface.base.items import EMBED, Chunk, Item, Kind, artifact_detail
+from efface.base.items import EMBED, Chunk, Item, Kind
 from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
+from efface.engine.catalog import Catalog
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.shard.calls import ArtifactDraft
+from efface.shard.jobs import changes, recipes
 from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Input, Ticket
+from efface.shard.jobs.failures import Course, Failures
 from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.queue import JobId, JobQueue
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.artifacts import derive, parents_of
-from efface.shard.writes.updates import body_of
+from efface.shard.writes.artifacts import derive, draft_of
+from efface.shard.writes.updates import body_of, rewritten_in
 
 PREPARE_S = 30.0
 RETRY_S = 0.5
 PARENT_PENDING_S = 10.0  # a fallback: the parent's own change hastens its children
+ASKED_S = 300.0  # for how long after a worker has asked for a recipe one is taken to be there
 LOOKS_A_CALL = 256
 BATCH_INPUTS = 8192  # of the jobs that are leased together, and share one call to each shard
 BATCH_VECTOR_BYTES = 16 << 20
+ALONE = "\0"  # before a recipe: the queue of jobs that wait for a lease of their own
+
+
+@dataclass(frozen=True)
+class Ask:
+    recipes: list[str]
+    tenant: bytes | None
+    lease_s: float
+    holder: str | None  # the id of the worker's token; None for the built-in workers
+    alone: bool = False  # for a job that must be the only one of its lease
 
 
 @dataclass
 class Lease:
     job: JobId
-    seqno: int  # of the item that waits, and then of the result
+    recipe: str
+    holder: str | None
+    seqno: int  # of the item that waits, when the lease was last found to stand
+    version: int  # of that item, and then of the result
+    course: Course
+    lease_s: float = 0.0
     expires_s: float = 0.0
+    places: list[int] = field(default_factory=list)  # of the chunks to embed
+    declared: int = 0  # a hash of an artifact's kind, recipe and parents
     draft: ArtifactDraft | None = None  # None for an embedding
     versions: list[int] = field(default_factory=list)  # of the draft's records
-    seqnos: dict[bytes, int] = field(default_factory=dict)  # of parent artifacts
+    left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
+
+    def to_read(self) -> ArtifactDraft | None:
+        if not self.draft or not self.left_out:
+            return self.draft
+        return replace(self.draft, artifacts=[each for each in self.draft.artifacts if each[0] not in self.left_out])
 
 
 @dataclass
 class Work:
     ticket: Ticket
     recipe: str
-    texts: list[str]  # of each parent, or of each chunk to embed
-    vectors: list[bytes | None]
+    inputs: list[Input]  # each parent, or each chunk to embed
     truncated: bool = False
 
 
 class Jobs:
     def __init__(self, primary: Primary, purging: Callable[[], bool]) -> None:
-        self.primary, self.queue = primary, JobQueue(purging)
+        self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self.queue)
         self._leases: dict[int, Lease] = {}
         self._holder: dict[JobId, Lease] = {}
+        self._asked_s: dict[tuple[bytes | None, str], float] = {}  # by the worker's tenant and recipe
         self._count = 0
         primary.on_job = self._changed
         for slice_ in primary.replica.slices.values():
@@ -74,16 +100,23 @@ class Jobs:
             self.queue.note_erasure(command.tenant)
             if self.primary.state.tenants[command.tenant].gone:
                 self.queue.remove_tenant(command.tenant)
+                self.failures.forget_tenant(command.tenant)
+        elif isinstance(command, c.RemoveToken):
+            for lease in [lease for lease in self._holder.values() if self._is_revoked(lease)]:
+                self._end(lease, "expired")
+
+    def _is_revoked(self, lease: Lease) -> bool:
+        return lease.holder is not None and lease.holder in self.primary.state.removed_tokens
 
     def _changed(self, slice_: Slice, key: bytes) -> None:
-        """Follows an item that may have gained or lost a job. Any lease on it is fenced."""
+        """Follows an item that may have gained or lost a job. A lease that no longer stands is fenced."""
         if not self.primary.current:
             return
         catalog, job = slice_.catalog, (slice_.tenant, key)
         head, lease = catalog.heads[key], self._holder.get(job)
         hidden = key in catalog.hidden
-        if lease and not hidden and head.seqno == lease.seqno and key in catalog.waiting:
-            return  # only rewritten where it lies
+        if lease and not hidden and not lease.outcome and self._stands(slice_, lease):
+            return
         if lease:
             lease.outcome = lease.outcome or ("erased" if hidden else "expired")
             del self._holder[job]
@@ -93,15 +126,52 @@ class Jobs:
             if hidden or not head.purged or job not in self.queue.since_s:
                 self.queue.add(job, recipe, hold=catalog.is_dead(head))
         else:
-            self.queue.remove(job)
+            self._remove(job)
+        if not recipe or (key in catalog.children and catalog.readable(key)):
             for child in catalog.children.get(key, ()):
                 if (slice_.tenant, child) not in self._holder:
                     self.queue.hasten((slice_.tenant, child))
 
+    def _stands(self, slice_: Slice, lease: Lease) -> bool:
+        """Whether the item still waits for this very work. A repeat, or a change of anything but text, leaves it so."""
+        key = lease.job[1]
+        if slice_.catalog.waiting.get(key) != lease.recipe:
+            return False
+        if (head := slice_.catalog.heads[key]).seqno != lease.seqno:
+            item = slice_.segment_store.get(key)
+            if head.kind is Kind.RECORD:
+                is_due = not lease.places or not set(lease.places).isdisjoint(changes.places_to_embed(item))
+                if not is_due or rewritten_in(item) > lease.version:
+                    return False
+            elif (head.version, _declared(item)) != (lease.version, lease.declared):
+                return False
+            lease.seqno = head.seqno
+        return True
+
+    def _remove(self, job: JobId) -> None:
+        self.queue.remove(job)
+        self.failures.forget(job)
+
+    def _end(self, lease: Lease, outcome: JobStatus, delay_s: float = 0.0) -> None:
+        """Without a result. The job is offered again."""
+        lease.outcome = lease.outcome or outcome
+        if self._holder.get(lease.job) is lease:
+            del self._holder[lease.job]
+            self.queue.put_off(lease.job, delay_s)
+
+    def _blame(self, lease: Lease) -> float:
+        """Returns how long the job should pause."""
+        if lease.holder is None or lease.course is Course.PROBE:
+            return RETRY_S
+        return self.failures.failed(lease.job, lease.places or [0], lease.course is Course.ALONE)
+
     def forget_expired(self) -> None:
         now = now_s()
         for number in [number for number, lease in self._leases.items() if lease.expires_s < now]:
+            if not (lease := self._leases[number]).outcome:
+                self._blame(lease)
             self.release(number)
+        self._asked_s = {ask: at_s for ask, at_s in self._asked_s.items() if now < at_s + ASKED_S}
 
     def release(self, number: int) -> None:
         lease = self._leases.pop(number, None)
@@ -110,55 +180,54 @@ class Jobs:
 
     # Leasing
 
-    async def lease(
-        self, recipes: list[str], tenant: bytes | None, lease_s: float, count: int, builtin: bool = False
-    ) -> AsyncGenerator[Work, None]:
+    async def lease(self, ask: Ask, count: int) -> AsyncGenerator[Work, None]:
         """The next jobs that can be done now, all of one tenant. Each one's inputs are alive when it is yielded."""
+        self._asked_s |= {(ask.tenant, recipe): now_s() for recipe in ask.recipes}
         looks, is_done = iter(range(LOOKS_A_CALL)), False
         while not is_done:
             taken: list[Lease] = []
             try:
-                await self._take(taken, recipes, tenant, count, looks)
+                await self._take(taken, ask, count, looks)
                 if not taken:
                     return
                 inputs = Inputs(self.primary, taken[0].job[0])
-                if drafts := [lease.draft for lease in taken if lease.draft]:
-                    await (inputs.read_for_builtin if builtin else inputs.read_for_outside)(drafts)
+                if drafts := list(filter(None, map(Lease.to_read, taken))):
+                    await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
-                    if work := self._hand_out(lease, inputs, lease_s):
+                    if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
                         yield work
             finally:
                 for lease in taken:
                     if not lease.expires_s:
-                        self._give_up(lease)
+                        self._end(lease, "expired", lease.delay_s)
 
     def _hand_out(self, lease: Lease, inputs: Inputs, lease_s: float) -> Work | None:
         slice_ = self.primary.slice(lease.job[0])
         self.primary.replica.pass_gate(slice_.tenant)
         with self.primary.replica.guard(slice_.tenant):
-            work = None if lease.outcome else self._work(slice_, lease, inputs)
+            work = None if lease.outcome or self._is_revoked(lease) else self._work(slice_, lease, inputs)
         if work:
-            lease.expires_s = now_s() + lease_s
             self._leases[work.ticket.lease] = lease
-            self.queue.put_off(lease.job, lease_s)
+            self._prolong(lease, lease_s)
         return work
 
-    async def _take(
-        self, taken: list[Lease], recipes: list[str], tenant: bytes | None, count: int, looks: Iterator[int]
-    ) -> None:
-        inputs = 0
+    def _prolong(self, lease: Lease, lease_s: float) -> None:
+        lease.lease_s, lease.expires_s = lease_s, now_s() + lease_s
+        self.queue.put_off(lease.job, lease_s)
+
+    async def _take(self, taken: list[Lease], ask: Ask, count: int, looks: Iterator[int]) -> None:
+        inputs, tenant, alone = 0, ask.tenant, [ALONE + recipe for recipe in ask.recipes]
+        queues = alone if ask.alone else ask.recipes if ask.holder or not self.failures else ask.recipes + alone
         for _ in looks:
-            if (job := self.queue.take(recipes, tenant)) is None:
+            if (job := self.queue.take(queues, tenant)) is None:
                 return
             slice_ = self.primary.replica.slices.get(job[0])
             if slice_ is None or job[1] not in slice_.catalog.waiting:
-                self.queue.remove(job)
+                self._remove(job)
                 continue
-            if earlier := self._holder.get(job):
-                earlier.outcome = earlier.outcome or "expired"
-            lease = self._holder[job] = Lease(job, slice_.catalog.heads[job[1]].seqno)
-            self.queue.put_off(job, PREPARE_S)
+            if (lease := self._begin(slice_, job, ask)) is None:
+                continue
             taken.append(lease)
             with self.primary.replica.guard(job[0]):
                 is_due = self._plan(slice_, lease)
@@ -169,141 +238,244 @@ class Jobs:
                 if len(taken) == count or inputs >= BATCH_INPUTS or 4 * dim * inputs >= BATCH_VECTOR_BYTES:
                     return
             else:
-                self._give_up(taken.pop())
+                self._end(taken.pop(), "expired", lease.delay_s)
             await asyncio.sleep(0)
 
-    def _give_up(self, lease: Lease) -> None:
-        if self._holder.get(lease.job) is lease:
-            del self._holder[lease.job]
-            self.queue.put_off(lease.job, lease.delay_s)
+    def _begin(self, slice_: Slice, job: JobId, ask: Ask) -> Lease | None:
+        """None if the job belongs in the other queue, to which it then goes."""
+        head, recipe = slice_.catalog.heads[job[1]], slice_.catalog.waiting[job[1]]
+        if (earlier := self._holder.pop(job, None)) and not earlier.outcome:
+            earlier.outcome = "expired"
+            if 0 < earlier.expires_s <= now_s():
+                self._blame(earlier)
+        course = self.failures.course(job, recipe) if ask.holder else Course.AS_USUAL
+        if ask.alone == (course is Course.AS_USUAL):
+            self.queue.add(job, recipe if ask.alone else ALONE + recipe, hold=False)
+            return None
+        self._holder[job] = Lease(job, recipe, ask.holder, head.seqno, head.version, course)
+        self.queue.put_off(job, PREPARE_S)
+        return self._holder[job]
 
     def _plan(self, slice_: Slice, lease: Lease) -> bool:
-        """Notes what a build is made from. False if the job cannot be done yet."""
+        """Notes what a build is made from. False if there is nothing to hand out now."""
         key, catalog = lease.job[1], slice_.catalog
-        if catalog.heads[key].kind is Kind.RECORD:
-            return not self._is_moving(lease.job)
-        if any(parent in catalog.waiting for parent in catalog.parents.get(key, ())):
+        if self._is_moving(slice_, key):
+            return False
+        if catalog.heads[key].kind is Kind.RECORD and lease.course is not Course.SET_ASIDE:
+            return True
+        if lease.recipe != EMBED and any(self._awaits(slice_, parent) for parent in catalog.parents.get(key, ())):
             lease.delay_s = PARENT_PENDING_S
             return False
         item = slice_.segment_store.get(key)
-        body = body_of(item)
-        records, artifacts = parents_of(slice_, item, body)
-        if unembedded := list(filter(catalog.waiting.__contains__, records)):
-            lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
+        lease.declared = _declared(item)
+        if lease.recipe != EMBED and lease.course is not Course.PROBE:
+            lease.draft = draft = draft_of(slice_, item, body_of(item))
+            draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
+            lease.left_out = {parent for parent, _ in draft.artifacts if _is_left_out(catalog, parent)}
+            if unembedded := list(filter(catalog.waiting.__contains__, draft.records)):
+                lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
+                return False
+        if lease.course is Course.SET_ASIDE:
+            self._set_aside(slice_, lease, self.failures.culprit(lease.job))
             return False
-        parents = [catalog.heads[parent] for parent, _ in artifacts]
-        current = [(parent.key, parent.version) for parent in parents]
-        recipe = artifact_detail(body.detail).recipe
-        lease.draft = ArtifactDraft(key, body.id, body.label, recipe, records, current, None)
-        lease.seqnos = {parent.key: parent.seqno for parent in parents}
         return True
 
-    def _is_moving(self, embedding: JobId) -> bool:
-        """The job moves with its record, and a result stored here meanwhile would be left behind."""
-        return self.primary.state.tenants[embedding[0]].writer_of(embedding[1]) != self.primary.replica.number
+    def _awaits(self, slice_: Slice, parent: bytes) -> bool:
+        """A parent that has content holds its children up only while there is a worker to improve it."""
+        if (recipe := slice_.catalog.waiting.get(parent)) is None:
+            return False
+        is_served = any((tenant, recipe) in self._asked_s for tenant in (None, slice_.tenant))
+        return is_served or not slice_.catalog.readable(parent)
+
+    def _is_moving(self, slice_: Slice, key: bytes) -> bool:
+        """A record's job moves with it, and a result stored here meanwhile would be left behind."""
+        is_record = key not in slice_.catalog.artifact_keys
+        return is_record and self.primary.state.tenants[slice_.tenant].writer_of(key) != slice_.shard
+
+    def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
+        item, draft = slice_.segment_store.get(lease.job[1]), lease.draft
+        if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
+            if not draft.records and not draft.artifacts:
+                return
+            item = derive(self.primary, slice_, draft)
+        lease.outcome = "expired"
+        changes.store(self.primary, slice_, [changes.set_aside(item, place)])
 
     def _ticket(self, lease: Lease, outputs: int) -> Ticket:
         self._count += 1
         primary = self.primary
-        return Ticket(primary.replica.number, primary.term, self._count, lease.job[0], lease.draft is None, outputs)
+        tenant, key = lease.job[0], b"" if lease.course is Course.PROBE else lease.job[1]
+        return Ticket(primary.replica.number, primary.term, self._count, tenant, key, lease.recipe == EMBED, outputs)
 
     def _work(self, slice_: Slice, lease: Lease, inputs: Inputs) -> Work | None:
-        key, catalog, draft = lease.job[1], slice_.catalog, lease.draft
-        if draft is None:
-            if self._is_moving(lease.job) or key not in catalog.waiting:
-                return None
-            texts = [chunk.text for chunk in slice_.segment_store.get_chunks(key) if chunk.vector is None]
-            return Work(self._ticket(lease, len(texts)), EMBED, texts, [None] * len(texts))
+        if lease.course is Course.PROBE:
+            self.failures.probed(lease.job)
+            dim = 0 if lease.recipe == EMBED else self.primary.state.tenants[slice_.tenant].dim
+            return Work(self._ticket(lease, 1), lease.recipe, [recipes.probe(dim)])
+        return self._build(slice_, lease, lease.draft, inputs) if lease.draft else self._embedding(slice_, lease)
+
+    def _embedding(self, slice_: Slice, lease: Lease) -> Work | None:
+        key = lease.job[1]
+        if self._is_moving(slice_, key) or not self._stands(slice_, lease):
+            return None
+        item = slice_.segment_store.get(key)
+        body, version, is_record = body_of(item), item.head.version, item.head.kind is Kind.RECORD
+        lease.version, lease.places = version, changes.places_to_embed(item)[: self.failures.width(lease.job)]
+        inputs = [
+            Input(version, body.chunks[at].text, None, 0, body.id, body.label, at if is_record else None)
+            for at in lease.places
+        ]
+        return Work(self._ticket(lease, len(inputs)), EMBED, inputs)
+
+    def _build(self, slice_: Slice, lease: Lease, draft: ArtifactDraft, inputs: Inputs) -> Work | None:
         if refusals := inputs.abroad.refusals(slice_, draft.records):
             if "unavailable" in refusals.values():
                 return None
             draft.records = [record for record in draft.records if record not in refusals]
         if not draft.records and not draft.artifacts:
-            stamped = Item(replace(slice_.segment_store.get(key).head, seqno=self.primary.last_seqno(slice_) + 1), None)
-            self.primary.put(slice_, [artifact_stub(slice_, stamped)])
+            headless = Item(slice_.segment_store.get(draft.key).head, None)
+            changes.store(self.primary, slice_, [artifact_stub(slice_, headless)])
             return None
         if unembedded := list(filter(inputs.unembedded.__contains__, draft.records)) if inputs.unembedded else []:
             lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
             return None
-        keys = [*draft.records, *lease.seqnos]
+        keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
         found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
         if len(found) < len(keys) or self._judge_parents(slice_, lease, inputs.abroad) != "stored":
             return None
-        texts, vectors = [one.text for one in found], [one.vector for one in found]
-        return Work(self._ticket(lease, 1), draft.recipe, texts, vectors, inputs.truncated)
+        if not found:  # all its parents are set aside
+            self._set_aside(slice_, lease, 0)
+            return None
+        if draft.order:
+            by_key = dict(zip(keys, found, strict=True))
+            found = [by_key[key] for key in draft.order if key in by_key]
+        return Work(self._ticket(lease, 1), draft.recipe, found, inputs.truncated)
+
+    # While it is held
+
+    def _find(self, ticket: Ticket) -> Lease | None:
+        return self._leases.get(ticket.lease) if ticket.term == self.primary.term else None
+
+    def extend(self, ticket: Ticket, lease_s: float | None) -> LeaseStatus:
+        """With no time, the worker says that the job has failed."""
+        if self.primary.state.tenants[ticket.tenant].gone:
+            return "erased"
+        lease = self._find(ticket)
+        if lease is None or lease.outcome or now_s() > lease.expires_s:
+            return "erased" if lease and lease.outcome == "erased" else "expired"
+        if lease_s is None:
+            self._end(lease, "expired", min(self._blame(lease), lease.lease_s))
+            return "released"
+        self._prolong(lease, lease_s)
+        return "extended"
 
     # Results
 
     async def complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool = False) -> JobStatus:
         """`stored` holds once the primary has committed. With `just_leased`, other shards are not asked again."""
-        primary = self.primary
+        primary, lease = self.primary, self._find(ticket)
         if primary.state.tenants[ticket.tenant].gone:
             return "erased"
-        lease = self._leases.get(ticket.lease) if ticket.term == primary.term else None
+        if ticket.key:
+            self.failures.acquit((ticket.tenant, ticket.key))
         if lease is None:
             return "expired"
+        if lease.holder:
+            self.failures.succeeded(ticket.tenant, lease.recipe)
+        if lease.course is Course.PROBE:
+            self._end(lease, "stored")
+            return lease.outcome or "stored"
         abroad = RemoteParents(primary, ticket.tenant)
         if lease.draft and not lease.outcome and not just_leased:
             await abroad.describe(lease.draft.records)
-        if lease.outcome == "stored":  # a repeat, which must not call stored what has gone since
-            catalog = primary.slice(ticket.tenant).catalog
-            head = catalog.heads.get(lease.job[1])
-            if head and catalog.is_dead(head):
-                return "erased"
-            return "stored" if head and head.seqno == lease.seqno else "expired"
-        if lease.outcome:
-            return lease.outcome
-        if abroad.unreachable:
-            raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
         slice_ = primary.slice(ticket.tenant)
-        lease.outcome = outcome = self._judge(slice_, lease, abroad)
-        if outcome != "stored":
-            self._holder.pop(lease.job, None)
-            self.queue.hasten(lease.job)
-            return outcome
+        with primary.replica.guard(ticket.tenant):
+            if lease.outcome:
+                return _repeated(slice_, lease) if lease.outcome == "stored" else lease.outcome
+            if abroad.unreachable:
+                raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
+            outcome = self._judge(slice_, lease, abroad)
+        if outcome == "stored":
+            self._store(slice_, lease, outputs)
+        else:
+            self._end(lease, outcome)
+        return outcome
+
+    def _store(self, slice_: Slice, lease: Lease, outputs: list[Chunk]) -> None:
+        lease.outcome = "stored"
         try:
-            with primary.replica.guard(ticket.tenant):
-                result = self._result(slice_, lease, outputs)
-                primary.put(slice_, [result])
+            with self.primary.replica.guard(slice_.tenant):
+                items = self._results(slice_, lease, outputs)
+            changes.store(self.primary, slice_, items)
         except Unavailable:
             lease.outcome = "expired"
             raise
-        lease.seqno, lease.draft, lease.versions, lease.seqnos = result.head.seqno, None, [], {}
-        if lease.job[1] not in slice_.catalog.waiting:
-            self.queue.remove(lease.job)
-        return outcome
+        lease.version, lease.draft, lease.versions, lease.places = items[-1].head.version, None, [], []
+        if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
+            self._remove(lease.job)
+        elif recipe != lease.recipe:
+            self.failures.forget(lease.job)
 
     def _judge(self, slice_: Slice, lease: Lease, abroad: RemoteParents) -> JobStatus:
         if (status := self._judge_parents(slice_, lease, abroad)) != "stored":
             return status
         stands = (
-            now_s() <= lease.expires_s
-            and (lease.draft is not None or not self._is_moving(lease.job))
-            and slice_.catalog.heads[lease.job[1]].seqno == lease.seqno
+            now_s() <= lease.expires_s and not self._is_moving(slice_, lease.job[1]) and self._stands(slice_, lease)
         )
         return "stored" if stands else "expired"
 
     def _judge_parents(self, slice_: Slice, lease: Lease, abroad: RemoteParents) -> JobStatus:
         if lease.draft is None:
             return "stored"
-        catalog, records = slice_.catalog, lease.draft.records
-        artifacts = [catalog.heads[key] for key in lease.seqnos]
-        if any(map(catalog.is_dead, artifacts)) or (abroad.absent and abroad.refusals(slice_, records)):
+        catalog, records, artifacts = slice_.catalog, lease.draft.records, lease.draft.artifacts
+        if any(catalog.is_dead(catalog.heads[key]) for key, _ in artifacts):
             return "erased"
         versions, numbers = catalog.living(records)
-        if not numbers.all():
+        if not numbers.all() or (abroad.absent and abroad.refusals(slice_, records)):
             return "erased"
-        stands = versions.tolist() == lease.versions and all(head.seqno == lease.seqnos[head.key] for head in artifacts)
-        return "stored" if stands else "expired"
+        for key, version in artifacts:
+            is_as_read = _is_left_out(catalog, key) if key in lease.left_out else catalog.readable(key)
+            if not is_as_read or catalog.heads[key].version != version:
+                return "expired"
+        if (current := versions.tolist()) != lease.versions:
+            for key, now, read in zip(records, current, lease.versions, strict=True):
+                if now < read or (now > read and rewritten_in(slice_.segment_store.get(key)) > read):
+                    return "expired"
+        return "stored"
 
-    def _result(self, slice_: Slice, lease: Lease, outputs: list[Chunk]) -> Item:
-        if lease.draft:
-            head = slice_.catalog.heads[lease.draft.key]
-            if slice_.catalog.is_dead(head) and head.version:
-                self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
-            return derive(self.primary, slice_, replace(lease.draft, content=outputs[0]))
-        item = slice_.segment_store.get(lease.job[1])
-        body, vectors = body_of(item), (output.vector for output in outputs)
-        chunks = [chunk if chunk.vector else Chunk(chunk.text, next(vectors)) for chunk in body.chunks]
-        return Item(replace(item.head, seqno=self.primary.last_seqno(slice_) + 1, job=""), replace(body, chunks=chunks))
+    def _results(self, slice_: Slice, lease: Lease, outputs: list[Chunk]) -> list[Item]:
+        """The item itself comes last: its children are then queued for a rebuild wherever it has been stored."""
+        key, catalog = lease.job[1], slice_.catalog
+        if lease.draft is None:
+            vectors = {at: output.vector for at, output in zip(lease.places, outputs, strict=True)}
+            return [changes.with_vectors(slice_.segment_store.get(key), vectors)]
+        head, [content] = catalog.heads[key], outputs
+        if catalog.is_dead(head) and head.version:
+            self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
+        built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.versions)
+        children = catalog.children.get(key, ()) if catalog.readable(key) else ()
+        outdated = [slice_.segment_store.get(child) for child in children if changes.can_refresh(catalog, child)]
+        return [
+            *filter(None, [changes.to_refresh(slice_, child) for child in outdated]),
+            changes.with_job(built, EMBED if content.text and content.vector is None else ""),
+        ]
+
+
+def _declared(item: Item) -> int:
+    body = body_of(item)
+    return hash((body.label, body.detail, item.head.sources))
+
+
+def _is_left_out(catalog: Catalog, parent: bytes) -> bool:
+    return parent in catalog.set_aside and not catalog.readable(parent)
+
+
+def _repeated(slice_: Slice, lease: Lease) -> JobStatus:
+    """A result that is handed in again must not call stored what has gone since."""
+    head = slice_.catalog.heads.get(lease.job[1])
+    if head and slice_.catalog.is_dead(head):
+        return "erased"
+    if head and head.kind is Kind.RECORD:
+        return "stored" if rewritten_in(slice_.segment_store.get(head.key)) <= lease.version else "expired"
+    return "stored" if head and head.chunks and head.version == lease.version else "expired"

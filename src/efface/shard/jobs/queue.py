@@ -40,7 +40,9 @@ class JobQueue:
             self._erased_s[tenant] = now_s()
 
     def add(self, job: JobId, recipe: str, hold: bool) -> None:
-        if hold and job in self._held and self._recipes[job] == recipe:
+        """One that is queued so already keeps its place, or a record that is written often would never get a turn."""
+        is_ready = job[1] in self._ready.get(recipe, {}).get(job[0], ())
+        if (job in self._held and self._recipes[job] == recipe) if hold else is_ready:
             return
         self._withdraw(job)
         self._recipes[job] = recipe
@@ -65,8 +67,11 @@ class JobQueue:
     def put_off(self, job: JobId, delay_s: float) -> None:
         if job in self._recipes:
             self._withdraw(job)
-            self._put_off[job] = until_s = now_s() + delay_s
-            heapq.heappush(self._timers, (until_s, job))
+            if delay_s:
+                self._put_off[job] = until_s = now_s() + delay_s
+                heapq.heappush(self._timers, (until_s, job))
+            else:
+                self._make_ready(job)
 
     def hasten(self, job: JobId) -> None:
         if self._put_off.pop(job, None) is not None:
@@ -75,13 +80,13 @@ class JobQueue:
     def take(self, recipes: Sequence[str], tenant: bytes | None) -> JobId | None:
         """A ready job, which the caller must then put off or remove. Recipes take turns, and so do tenants."""
         self._release()
-        self._turn += 1
         for at in range(len(recipes)):
             by_tenant = self._ready.get(recipes[(self._turn + at) % len(recipes)], {})
             if (owner := tenant or next(iter(by_tenant), None)) in by_tenant:
                 keys = by_tenant[owner] = by_tenant.pop(owner)
                 job = (owner, next(iter(keys)))
                 self._withdraw(job)
+                self._turn += at + 1
                 return job
         return None
 

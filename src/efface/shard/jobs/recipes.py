@@ -12,6 +12,7 @@ from efface.shard.jobs.calls import Form, Input
 DEFAULT_DIM = 64
 SUMMARY = "summary"
 SUMMARY_BYTES = 8000
+PROBE_TEXT = "This text checks that the worker is sound. Its result is not kept."
 
 
 def embed(text: str, dim: int) -> bytes:
@@ -19,6 +20,11 @@ def embed(text: str, dim: int) -> bytes:
     hashes = np.array([zlib.crc32(word.encode()) for word in text.casefold().split()], np.int64)
     total = np.bincount((hashes >> 1) % dim, (hashes & 1) * 2.0 - 1, dim)
     return _unit(total) or np.eye(1, dim, dtype="<f4").tobytes()
+
+
+def probe(dim: int) -> Input:
+    """An input that holds nobody's data, with a vector unless `dim` is 0."""
+    return Input(0, PROBE_TEXT, embed(PROBE_TEXT, dim) if dim else None, 0, label="probe")
 
 
 def summarise(texts: Iterable[str], vectors: Iterable[bytes | None]) -> Chunk:

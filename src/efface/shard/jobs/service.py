@@ -5,12 +5,12 @@ from collections.abc import Callable
 from contextlib import aclosing
 from typing import NoReturn
 
-from efface.api.schemas import JobStatus
+from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.items import EMBED, Chunk
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
-from efface.shard.jobs import blocked, calls, inputs, nightly, recipes
-from efface.shard.jobs.leases import Jobs, Work
+from efface.shard.jobs import backlog, blocked, calls, inputs, nightly, recipes, refresh
+from efface.shard.jobs.leases import Ask, Jobs, Work
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
 
@@ -20,6 +20,8 @@ BUILTIN_BATCH = 32
 SUMMARIES_A_STEP = 8  # they share a sync and a call to each replica
 BUILTIN_WORKERS = 4  # for each shard, so that waiting for other shards' records overlaps
 IDLE_S = 0.1
+SWITCHED_OFF_S = 1.0
+_BUILTIN = Ask([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S, None)
 
 
 class JobService:
@@ -33,11 +35,21 @@ class JobService:
         store.as_primary(calls.CompleteJobs, self._complete)
         store.as_primary(calls.ReadInputs, inputs.read_inputs)
         store.as_primary(calls.StillUnembedded, blocked.still_unembedded)
-        store.as_primary(calls.Condense, lambda primary, call: nightly.condense(primary, call.tenant))
+        store.as_primary(calls.ExtendLeases, self._extend)
+        store.as_primary(calls.Condense, _condense)
+        store.as_primary(calls.QueueRefresh, refresh.queue_refresh)
+        store.as_primary(calls.ListBacklog, backlog.list_backlog)
+        store.as_primary(calls.RetryJobs, backlog.retry_jobs)
+        store.as_primary(calls.ReembedRecords, backlog.reembed_records)
+        store.as_primary(calls.ReembedArtifacts, backlog.reembed_artifacts)
 
     def gauges(self) -> dict[str, float]:
         oldest = [next(iter(jobs.queue.since_s.values())) for jobs in self._jobs.values() if jobs.queue.since_s]
-        return {"efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0}
+        slices = [slice_ for primary in self._jobs for slice_ in primary.replica.slices.values()]
+        return {
+            "efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0,
+            "efface_jobs_set_aside": sum(len(slice_.catalog.set_aside) for slice_ in slices),
+        }
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
         for jobs in self._jobs.values():
@@ -54,7 +66,8 @@ class JobService:
             await together(
                 every(10.0, forget),
                 jobs.blocked.run(),
-                *(self._work(jobs) for _ in range(BUILTIN_WORKERS if settings.builtin_workers else 0)),
+                refresh.run_refresh(primary),
+                *(self._work(jobs) for _ in range(BUILTIN_WORKERS)),
                 *([nightly.run_nightly(primary)] if settings.nightly_at else []),
             )
         finally:
@@ -62,20 +75,20 @@ class JobService:
 
     async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
         await self._store.mirror.reach(call.position)
-        leased: list[calls.Leased] = []
-        size = 0
         self._turn += 1
         everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable]
-        for at in range(len(everyone)):
-            jobs = everyone[(self._turn + at) % len(everyone)]
-            while len(leased) < call.count and size < LEASE_BYTES:
-                if (work := await attempt(_lease_one(jobs, call))) is None:
-                    break
-                chunks = list(map(Chunk, work.texts, work.vectors))
-                leased.append(calls.Leased(work.ticket, work.recipe, chunks, work.truncated))
-                size += sum(len(given.text) + len(given.vector or b"") for given in chunks)
-                await asyncio.sleep(0)
-        return leased
+        turn = self._turn % max(len(everyone), 1)
+        everyone = everyone[turn:] + everyone[:turn]
+        # A suspect is found among the usual jobs, and then waits for a worker that has no other.
+        return (
+            await _lease_alone(everyone, call)
+            or await _lease_some(everyone, call)
+            or await _lease_alone(everyone, call)
+        )
+
+    async def _extend(self, primary: Primary, call: calls.ExtendLeases) -> list[LeaseStatus]:
+        jobs = self._jobs.get(primary)
+        return [jobs.extend(ticket, call.lease_s) if jobs else "unavailable" for ticket in call.tickets]
 
     async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
         await primary.writable()
@@ -89,7 +102,9 @@ class JobService:
 
     async def _work(self, jobs: Jobs) -> NoReturn:
         while True:
-            if not jobs.queue.since_s or not await attempt(self._work_batch(jobs)):
+            if jobs.queue.since_s and not self._env.settings.builtin_workers:
+                await asyncio.sleep(SWITCHED_OFF_S)
+            elif not jobs.queue.since_s or not await attempt(self._work_batch(jobs)):
                 await jobs.queue.stirred.wait(IDLE_S if jobs.queue.since_s else 60)
 
     async def _work_batch(self, jobs: Jobs) -> int:
@@ -98,7 +113,7 @@ class JobService:
         tickets: list[calls.Ticket] = []
         outputs = []
         try:
-            batch = jobs.lease([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S, BUILTIN_BATCH, builtin=True)
+            batch = jobs.lease(_BUILTIN, BUILTIN_BATCH)
             async with aclosing(batch):
                 async for work in batch:
                     tickets.append(work.ticket)
@@ -120,15 +135,38 @@ class JobService:
 
     async def _outputs(self, work: Work) -> list[Chunk]:
         if work.recipe != EMBED:
-            return [recipes.summarise(work.texts, work.vectors)]
+            return [recipes.summarise([one.text for one in work.inputs], [one.vector for one in work.inputs])]
         tenant = self._store.state.tenants[work.ticket.tenant]
         if not tenant.dim:
             await self._store.mirror.propose(
                 c.PutTenant(work.ticket.tenant, tenant.sealed_name, 1, recipes.DEFAULT_DIM)
             )
-        return [Chunk(text, recipes.embed(text, tenant.dim or recipes.DEFAULT_DIM)) for text in work.texts]
+        return [Chunk(one.text, recipes.embed(one.text, tenant.dim or recipes.DEFAULT_DIM)) for one in work.inputs]
 
 
-async def _lease_one(jobs: Jobs, call: calls.LeaseJobs) -> Work | None:
-    async with aclosing(jobs.lease(call.recipes, call.tenant, call.lease_s, 1)) as leased:
-        return await anext(leased, None)
+async def _condense(primary: Primary, call: calls.Condense) -> int:
+    return await refresh.report(primary, call.tenant) + await nightly.condense(primary, call.tenant)
+
+
+async def _lease_some(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
+    leased: list[calls.Leased] = []
+    size = 0
+    for jobs in everyone:
+        while len(leased) < call.count and size < LEASE_BYTES and (one := await attempt(_lease_one(jobs, call, False))):
+            leased.append(one)
+            size += sum(len(given.text) + len(given.vector or b"") for given in one.inputs)
+            await asyncio.sleep(0)
+    return leased
+
+
+async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
+    for jobs in everyone if call.is_first else ():
+        if jobs.failures and (one := await attempt(_lease_one(jobs, call, True))):
+            return [one]
+    return []
+
+
+async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
+    async with aclosing(jobs.lease(Ask(call.recipes, call.tenant, call.lease_s, call.holder, alone), 1)) as leased:
+        work = await anext(leased, None)
+    return calls.Leased(work.ticket, work.recipe, work.inputs, work.truncated, alone) if work else None

@@ -1,0 +1,71 @@
+"""`efface jobs` and `efface reembed`."""
+
+import click
+
+from efface.cli.exits import Exit, Stop
+from efface.cli.options import ID, confirm, json_option, with_client, yes_option
+from efface.cli.output import print_json, printable, say, table
+from efface.client import Client
+
+
+@click.group()
+def jobs() -> None:
+    """See what waits for workers, and queue again what was set aside."""
+
+
+@jobs.command("list")
+@click.option("--tenant", type=ID, help="Only this tenant's.")
+@json_option
+@with_client
+def list_jobs(client: Client, tenant: str | None, as_json: bool) -> None:
+    """Count the waiting jobs, and list the inputs that kept failing and were set aside."""
+    backlog = client.jobs(tenant)
+    if as_json:
+        print_json(backlog)
+        return
+    say(f"{backlog.waiting:,} waiting, {backlog.set_aside:,} set aside.")
+    rows = [
+        (one.tenant, one.recipe, one.record or "", ", ".join(map(str, one.chunks or ())), one.artifact or "")
+        for one in backlog.inputs
+    ]
+    if rows:
+        click.echo(table(["TENANT", "RECIPE", "RECORD", "CHUNKS", "ARTIFACT"], rows))
+
+
+@jobs.command()
+@click.option("--tenant", type=ID, help="Only this tenant's.")
+@click.option("--record", "records", type=ID, multiple=True, help="Only this record's chunks. Repeatable.")
+@click.option("--artifact", "artifacts", type=ID, multiple=True, help="Only this artifact. Repeatable.")
+@json_option
+@with_client
+def retry(
+    client: Client, tenant: str | None, records: tuple[str, ...], artifacts: tuple[str, ...], as_json: bool
+) -> None:
+    """Queue again the inputs that were set aside."""
+    if (records or artifacts) and tenant is None:
+        raise Stop(Exit.BAD_INPUT, "--record and --artifact need --tenant")
+    queued = client.retry_jobs(tenant, records=records or None, artifacts=artifacts or None)
+    if as_json:
+        print_json({"queued": queued})
+    else:
+        say(f"Queued {queued:,} again.")
+
+
+@click.command()
+@click.argument("tenant", type=ID)
+@click.option("--rebuild", is_flag=True, help="Also have the artifacts with a recipe built again.")
+@yes_option
+@json_option
+@with_client
+def reembed(client: Client, tenant: str, rebuild: bool, yes: bool, as_json: bool) -> None:
+    """Queue all of a tenant's text to be embedded again.
+
+    Each vector is served until a worker has replaced it. The new ones must have the same size.
+    """
+    if not yes:
+        confirm(f"Workers will replace every vector of {printable(tenant)}, also those that came with a write. Go on?")
+    queued = client.reembed(tenant, rebuild=rebuild)
+    if as_json:
+        print_json(queued)
+    else:
+        say(f"Queued {queued.records:,} records and {queued.artifacts:,} artifacts. See `efface jobs list`.")

@@ -1,0 +1,99 @@
+"""Has artifacts with a recipe rebuilt when text that they descend from has been changed or dropped.
+
+    the update marks its record -> the tenant's first shard queues the artifacts -> the mark is cleared
+
+Each step is stored before the next and may be repeated, so any primary goes on from what it finds. Marks are reported
+only now and then, by all shards at the same moments, so that many edits cost an artifact one rebuild.
+"""
+
+import asyncio
+from functools import partial
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from efface.base.errors import Unavailable
+from efface.base.items import Item, artifact_detail, record_detail
+from efface.base.tasks import attempt_all, paced
+from efface.engine.slice import Slice
+from efface.shard.jobs import calls, changes
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import ask_primary
+from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes.artifacts import parents_of, sum_of
+from efface.shard.writes.updates import body_of, revised
+
+CHECK_S = 1.0
+RECORDS_A_CALL = 4096
+TENANTS_AT_ONCE = 16
+ARTIFACTS_A_STEP = 8
+
+
+async def run_refresh(primary: Primary) -> NoReturn:
+    """Reports twice in `refresh_after_s`, which leaves half of it to the workers, and at the start of a term."""
+    env, last_period = primary.env, None
+    due: dict[bytes, None] = {}
+    while True:
+        if (period := env.wall_ms() // max(500 * env.settings.refresh_after_s, 1)) != last_period:
+            last_period = period
+            due |= {tenant: None for tenant, slice_ in primary.replica.slices.items() if slice_.catalog.unreported}
+        async for tenants in paced(list(due), TENANTS_AT_ONCE):
+            for tenant, queued in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
+                if queued is not None:
+                    del due[tenant]
+        await asyncio.sleep(CHECK_S)
+
+
+async def report(primary: Primary, tenant: bytes) -> int:
+    """At the records' shard. Returns how many artifacts it had queued."""
+    await primary.writable()
+    slice_, queued = primary.replica.slices.get(tenant), 0
+    async for records in paced(list(slice_.catalog.unreported) if slice_ else (), RECORDS_A_CALL):
+        versions = dict(zip(records, primary.slice(tenant).catalog.living(records)[0].tolist(), strict=True))
+        await primary.committed()
+        first = primary.state.tenants[tenant].shards[0]
+        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records)
+        await changes.change_all(primary, tenant, records, partial(_reported, versions))
+    return queued
+
+
+def _reported(versions: dict[bytes, int], _: Slice, record: Item) -> Item | None:
+    body = body_of(record)
+    detail = record_detail(body.detail)
+    if not detail.unreported or detail.rewritten > versions[record.head.key]:
+        return None
+    return revised(record, body.chunks, replace(detail, unreported=False))
+
+
+async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
+    """At the tenant's first shard."""
+    await primary.writable()
+    catalog = primary.slice(call.tenant).catalog
+    records = list(filter(catalog.heads.__contains__, call.records))
+    if (await RemoteParents(primary, call.tenant).describe(records)).unreachable:
+        raise Unavailable("a shard with a record that has changed cannot be reached")
+    numbers = catalog.living(records)[1]
+    reached = catalog.ancestry.reached(numbers[numbers != 0])
+    outdated: dict[bytes, None] = {}
+    # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
+    in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
+    async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
+        slice_ = primary.slice(call.tenant)
+        with primary.replica.guard(call.tenant):
+            for key in artifacts:
+                if key not in outdated and catalog.readable(key) and _is_outdated(slice_, key):
+                    outdated |= catalog.descendants(key)
+    due = [key for key in in_order if key in outdated and changes.can_refresh(catalog, key)]
+    queued = await changes.change_all(primary, call.tenant, due, changes.to_refresh)
+    await primary.committed()  # what an earlier call has queued, too
+    return queued
+
+
+def _is_outdated(slice_: Slice, artifact: bytes) -> bool:
+    """Not if it was made from its parents as they are now, which is after the change."""
+    catalog, item = slice_.catalog, slice_.segment_store.get(artifact)
+    body = body_of(item)
+    records, artifacts = parents_of(slice_, item, body)
+    return sum_of(catalog.living(records)[0]) != artifact_detail(body.detail).read or any(
+        (head := catalog.readable(key)) is None or head.version != version for key, version in artifacts
+    )
