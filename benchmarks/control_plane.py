@@ -10,8 +10,9 @@ import msgspec
 
 from efface.base.config.settings import Settings
 from efface.cluster.control import commands as c
+from efface.cluster.control.keyring import threshold_of
 from efface.cluster.control.state import ClusterState
-from efface.placement import balance, health, load, plan
+from efface.placement import balance, health, load, plan, voters
 from tests.placement.model import apply, founded, join, member, settle
 
 TENANTS = 50_000
@@ -33,10 +34,11 @@ def mirror_of(state: ClusterState) -> SimpleNamespace:
     )
 
 
-def deal(state: ClusterState, name: str) -> c.Deal:
-    secret = state.nodes[name].secret
-    earlier = state.dealings[secret].position if secret in state.dealings else 0
-    return c.Deal(secret, earlier, state.keepers, 3, (bytes(32),) * 5)
+def deal(state: ClusterState, name: str) -> None:
+    secret, keepers = state.nodes[name].secret, state.shareholders
+    follows, hashes = state.dealt_at(secret), (bytes(32),) * len(keepers)
+    apply(state, c.OpenDealing(secret, follows, not follows, keepers, threshold_of(len(keepers)), hashes))
+    apply(state, c.ConfirmDealing(secret, state.position))
 
 
 async def measure(nodes: int, shards: int) -> dict[str, float]:
@@ -44,13 +46,14 @@ async def measure(nodes: int, shards: int) -> dict[str, float]:
     found["found the cluster, ms"] = cost_ms(lambda: founded(nodes, shards), 1)
     state = founded(nodes, shards)
     for name in state.nodes:
-        apply(state, c.Restarted(name, 1, False), deal(state, name))
+        apply(state, c.Restarted(name, 1, False))
+        deal(state, name)
     apply(state, *(c.PutTenant(rng.randbytes(16), bytes(40), 1, 64) for _ in range(TENANTS)))
     found["the state, MB"] = len(state.encode()) / 1e6
     found["encode the state, ms"] = cost_ms(state.encode)
     found["apply a restart, ms"] = cost_ms(lambda: apply(state, c.Restarted("n7", rng.getrandbits(62), False)))
     found["apply a clean stop, ms"] = cost_ms(lambda: apply(state, c.Stopping("n8", 1)))
-    found["deal every key again, ms"] = cost_ms(lambda: [apply(state, deal(state, name)) for name in state.nodes], 1)
+    found["deal every key again, ms"] = cost_ms(lambda: [deal(state, name) for name in state.nodes], 1)
 
     state = founded(nodes, shards)
     watcher = health.Health(mirror_of(state))
@@ -75,7 +78,7 @@ async def measure(nodes: int, shards: int) -> dict[str, float]:
     def oversee(lost: set[str]) -> None:
         plan.replace_replicas(state, lost, lost, weights)
         plan.revocations(state, lost, lost, True)
-        plan.choose_control(state, lost, lost)
+        voters.next_change(state, dict.fromkeys(lost, voters.AWAY_S), lost)
 
     def unevenness() -> float:
         carried = balance.node_loads(state, weights).values()

@@ -68,7 +68,7 @@ def test_nodes_on_one_machine_share_its_cores(tmp_path, monkeypatch, cores, work
 
 
 @pytest.mark.parametrize(
-    ("zones", "control"), [("a", "1"), ("aa", "1"), ("aaaa", "123"), ("aabc", "134"), ("aaabbbccc", "12457")]
+    ("zones", "control"), [("a", "1"), ("aa", "1"), ("aaaa", "123"), ("aabc", "134"), ("aaaaabcc", "1234678")]
 )
 def test_control_nodes_are_spread_over_zones(tmp_path, zones, control):
     addresses = [f"{address}@{zone}" for address, zone in zip(loopback_addresses(7700, 9), zones, strict=False)]

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from efface.base.config.settings import Member
+from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.placement import balance, plan
@@ -20,7 +21,7 @@ def apply(state: ClusterState, *commands: c.Command) -> None:
 
 def founded(nodes: int, shards: int, zones: str = "abc") -> ClusterState:
     state, members = ClusterState(), [member(number, zones) for number in range(nodes)]
-    control = [one.name for one in members[: 5 if nodes >= 5 else 3 if nodes >= 3 else 1]]
+    control = [one.name for one in members[: voter_count(nodes)]]
     apply(state, c.Found(members, control, shards, b"admin"))
     return state
 

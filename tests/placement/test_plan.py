@@ -3,12 +3,12 @@
 from collections import Counter
 
 from efface.cluster.control import commands as c
-from efface.placement import plan
+from efface.placement import plan, voters
 from tests.placement.model import apply, carry_out, founded, join, member
 
 
-def settle_control(state, away=(), lost=()) -> None:
-    while change := plan.choose_control(state, away, lost):
+def settle_control(state, away=(), lost=(), away_s=3.0) -> None:
+    while change := voters.next_change(state, dict.fromkeys(away, away_s), lost):
         assert len(set(change.before) ^ set(change.after)) <= 2
         apply(state, change)
         apply(state, c.SettleControl(state.control_changed_at))
@@ -52,20 +52,29 @@ def test_a_replaced_node_leaves_only_when_its_successor_starts():
     assert set(state.control) == {"n1", "n2", "n3"}
 
 
-def test_control_nodes_follow_the_size_of_the_cluster_and_its_zones():
+def test_the_voters_follow_the_size_of_the_cluster_and_its_zones():
     state = founded(1, 1, zones="a")
-    for number in range(1, 5):
+    for number in range(1, 11):
         join(state, member(number, zones="a"))
         settle_control(state)
-        assert len(state.control) == (1, 1, 3, 3, 5)[number]
-    for number in range(5, 9):
+        assert len(state.control) == (1, 1, 3, 3, 5, 5, 7, 7, 9, 9, 9)[number]
+    for number in range(11, 19):
         join(state, member(number, zones="bc"))
     settle_control(state)
-    assert sorted(Counter(state.nodes[name].member.zone for name in state.control).values()) == [1, 2, 2]
+    assert sorted(Counter(state.nodes[name].member.zone for name in state.control).values()) == [3, 3, 3]
 
     lost = [state.control[0]]
     settle_control(state, lost, lost)
-    assert len(state.control) == 5 and lost[0] not in state.control
+    assert len(state.control) == 9 and lost[0] not in state.control
+
+
+def test_voters_that_stay_away_are_replaced_long_before_they_are_lost():
+    state = founded(21, 1)
+    away = state.control[:4]
+    settle_control(state, away)
+    assert state.control[:4] == away
+    settle_control(state, away, away_s=voters.AWAY_S)
+    assert len(state.control) == 9 and not set(away) & set(state.control)
 
 
 def test_a_stopping_node_leaves_its_shards_unless_one_copy_would_be_left():

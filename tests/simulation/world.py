@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from efface.base.config.settings import Member, NodeConfig, Settings
+from efface.base.config.voters import voter_count
 from efface.base.digests import Digests
 from efface.base.errors import Unavailable
 from efface.server.service import NodeService
@@ -28,6 +29,7 @@ CLIENT_S = 20.0
 @dataclass(frozen=True)
 class Shape:
     nodes: int = 3
+    voters: int = 0  # at the founding, if not as many as there should be
     shards: int = 2
     stores: int = 1
     workers: int = 1
@@ -70,7 +72,7 @@ class World:
             cluster_id=secret(8).hex(),
             me=members[0],
             founders=members,
-            control=[member.name for member in members[: 5 if shape.nodes > 2 else 1]],
+            control=[member.name for member in members[: shape.voters or voter_count(shape.nodes)]],
             shards=shape.shards,
             settings=Settings(**given, snapshot_interval_s=0),
             folder=Path(),

@@ -14,7 +14,7 @@ from efface.cluster.etcd.calls import SetControl
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
-from efface.placement import balance, plan
+from efface.placement import balance, plan, voters
 from efface.placement.health import Health, slowdown
 from efface.placement.load import Meter
 
@@ -131,7 +131,7 @@ class Overseer:
             changed_at = state.control_changed_at
             await self._announcer.announce(changed_at)
             commands.append(c.SettleControl(changed_at))
-        elif change := plan.choose_control(state, away, lost):
+        elif change := voters.next_change(state, away, lost):
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)

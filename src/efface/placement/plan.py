@@ -1,8 +1,8 @@
 """What the cluster should do about nodes that are lost, leaving or new. Pure functions of the state and of absences."""
 
-from collections import Counter
 from collections.abc import Collection, Sequence
 
+from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
@@ -11,7 +11,10 @@ from efface.placement.balance import node_loads
 
 
 def staying(state: ClusterState, lost: Collection[str]) -> list[str]:
-    return [name for name, node in state.nodes.items() if node.state == "active" and node.started and name not in lost]
+    """The nodes that should hold replicas. One whose key is to be rotated hands them over, if others can take them."""
+    active = [name for name in state.members if state.usable(name) and name not in lost]
+    rest = [name for name in active if not state.nodes[name].is_rotating]
+    return rest if len(rest) >= REPLICAS else active
 
 
 def replace_replicas(
@@ -41,34 +44,6 @@ def replace_replicas(
     return wants
 
 
-def control_size(state: ClusterState) -> int:
-    return 5 if state.size >= 5 else 3 if state.size >= 3 else 1
-
-
-def choose_control(state: ClusterState, away: Collection[str], lost: Collection[str]) -> c.ChangeControl | None:
-    """One step towards the right number of control nodes, all of them staying, and evenly over the zones."""
-    size, stay, control = control_size(state), staying(state, lost), state.control
-    going = [name for name in control if name not in stay]
-    beside = [state.nodes[name].member for name in control if name in stay]
-    others = [state.nodes[name].member for name in stay if name not in control and name not in away]
-    best = tuple(member.name for member in ranked(others, beside, {})[:1])
-    zones = Counter(member.zone for member in beside)
-    crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]
-    calm = not any(name in away for name in control)
-    if len(control) > size:
-        out = (going or [name for name in control if name in away] or [crowded[0].name])[-1]
-        after = tuple(name for name in control if name != out)
-    elif best and going:
-        after = tuple(name for name in control if name != going[0]) + best
-    elif best and calm and len(control) < size:
-        after = control + best
-    elif best and calm and zones[state.nodes[best[0]].member.zone] + 1 < zones[crowded[0].zone]:
-        after = tuple(name for name in control if name != crowded[0].name) + best
-    else:
-        return None
-    return c.ChangeControl(control, after)
-
-
 def revocations(state: ClusterState, away: Collection[str], lost: Collection[str], encrypt: bool) -> list[c.Revoke]:
     """An absent node's disk counts towards the copies of earlier writes, so its key stays until they are made again.
 
@@ -79,7 +54,7 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
             continue
         held = [shard for shard in state.shards if name in shard.holders]
         copies = min((sum(n != name and n not in away for n in shard.trusted) for shard in held), default=REPLICAS)
-        keeps = any(name in dealing.keepers for dealing in state.dealings.values())
+        keeps = any(name in dealing.keepers for dealing in state.kept_dealings())
         drained = node.leaving and not held and (not keeps or name in away)
         abandoned = encrypt and node.started and (name in lost or name in away) and copies >= state.min_disks
         if drained or abandoned:
@@ -148,7 +123,9 @@ def changes(state: ClusterState) -> list[str]:
             told.append(f"waiting for {name} to start")
         elif node.state == "leaving" or (node.leaving and not state.is_destroyed(node.secret)):
             told.append(f"removing {name}")
-    if state.former_control or len(state.control) != control_size(state):
+        elif node.is_rotating and not node.leaving:
+            told.append(f"rotating the data key of {name}")
+    if state.former_control or len(state.control) != voter_count(state.size):
         told.append("changing the control nodes")
     if state.spreading:
         told.append(f"spreading tenants over more shards ({len(state.spreading)} left)")

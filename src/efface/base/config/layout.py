@@ -29,6 +29,7 @@ from efface.base.config.settings import (
     parse_settings,
     save,
 )
+from efface.base.config.voters import across_zones, voter_count
 
 CLIENT_FILE = "client.toml"
 REMOVED_FILE = "removed.txt"
@@ -86,7 +87,7 @@ def init_cluster(
         cluster_id=ancestor.cluster_id if ancestor else secrets.token_hex(8),
         me=members[0],
         founders=members,
-        control=_control_nodes(members),
+        control=[member.name for member in across_zones(members, voter_count(len(members)))],
         shards=shards,
         settings=chosen,
         folder=root,
@@ -192,14 +193,3 @@ def _check_ports(members: Sequence[Member]) -> None:
             raise ConfigError(
                 f"ports {low.port} and {high.port} on {low.host} are too close: a node uses {NODE_PORTS} ports in a row"
             )
-
-
-def _control_nodes(members: Sequence[Member]) -> list[str]:
-    """Takes the zones in turn, so that losing one zone costs as few control nodes as it can."""
-    count = 5 if len(members) >= 5 else 3 if len(members) >= 3 else 1
-    seen: Counter[str] = Counter()
-    turns = []
-    for index, member in enumerate(members):
-        turns.append((seen[member.zone], index))
-        seen[member.zone] += 1
-    return [members[index].name for index in sorted(index for _, index in sorted(turns)[:count])]

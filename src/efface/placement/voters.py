@@ -1,0 +1,37 @@
+"""Which nodes should vote. A pure function of the state and of absences."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from efface.base.config.voters import voter_count
+from efface.cluster.control import commands as c
+from efface.cluster.control.placement import ranked
+from efface.cluster.control.state import ClusterState
+
+# Longer than a restart takes. Passing a vote on copies next to nothing, so it does not wait for `evict_after_s`.
+AWAY_S = 20.0
+
+
+def next_change(state: ClusterState, away_s: Mapping[str, float], lost: Collection[str]) -> c.ChangeControl | None:
+    """One step towards the right number of voters, all of them staying, and evenly over the zones."""
+    count, control = voter_count(state.size), state.control
+    stay = [name for name in state.members if state.usable(name) and name not in lost and away_s.get(name, 0) < AWAY_S]
+    going = [name for name in control if name not in stay]
+    beside = [state.nodes[name].member for name in control if name in stay]
+    others = [state.nodes[name].member for name in stay if name not in control and name not in away_s]
+    best = tuple(member.name for member in ranked(others, beside, {})[:1])
+    zones = Counter(member.zone for member in beside)
+    crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]
+    calm = not any(name in away_s for name in control)
+    if len(control) > count:
+        out = (going or [name for name in control if name in away_s] or [crowded[0].name])[-1]
+        after = tuple(name for name in control if name != out)
+    elif best and going:
+        after = tuple(name for name in control if name != going[0]) + best
+    elif best and calm and len(control) < count:
+        after = control + best
+    elif best and calm and zones[state.nodes[best[0]].member.zone] + 1 < zones[crowded[0].zone]:
+        after = tuple(name for name in control if name != crowded[0].name) + best
+    else:
+        return None
+    return c.ChangeControl(control, after)
