@@ -11,6 +11,7 @@ import time
 
 import apsw
 
+from efface.base.config.settings import Admission
 from efface.proof.certificate import issue
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
 from efface.proof.custody import Clean
@@ -28,7 +29,8 @@ def each_us(work, times):
 
 
 def main(path, leaves=30_000_000):
-    db, signer = apsw.Connection(path), Signer("cluster", os.urandom(32), os.urandom(32))
+    admission = Admission(bytes(32), 1, bytes(64))
+    db, signer = apsw.Connection(path), Signer("cluster", "n1", os.urandom(32), lambda: admission, lambda _: bytes(32))
     db.pragma("journal_mode", "wal")
     db.pragma("synchronous", "normal")
     log, burst = MerkleLog(db), [os.urandom(32) for _ in range(BURST)]

@@ -9,7 +9,6 @@ import time
 
 import pytest
 from click.testing import CliRunner
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from efface.bench.results import Fault
 from efface.cli.bench import bench
@@ -41,7 +40,7 @@ async def served(model, folder):
     server = await http.serve(model, "127.0.0.1", 0, None)
     model.url = f"http://127.0.0.1:{server.port}"
     (folder / "client.toml").write_text(f'urls = ["{model.url}"]\ntoken = "secret"\n')
-    (folder / "cluster.pub").write_bytes(model.issuer.key.public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo))
+    (folder / "cluster.pub").write_bytes(model.issuer.public_file)
     yield [*SMALL, "--cluster", folder / "client.toml"]
     await server.drain()
 

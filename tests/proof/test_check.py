@@ -3,13 +3,12 @@ import json
 
 import pytest
 from click.testing import CliRunner
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from efface.cli.verify import verify
-from efface.proof.certificate import consistency_proof, issue, signed_head
+from efface.proof.certificate import consistency_proof, signed_head
 from efface.proof.check import DOCUMENT_BYTES_MAX, Invalid, check, parse
 from efface.proof.completion import Custodian
 from efface.proof.documents import Certificate
@@ -80,7 +79,7 @@ def test_a_custodian_dropped_after_completion_is_rejected_even_if_signed_again()
     completion = ISSUER.completion()
     fewer = replace(completion, custodians=completion.custodians[1:])
     with pytest.raises(Invalid, match="log does not hold"):
-        judge(issue(fewer, GOOD["log"]["index"], ISSUER.log, ISSUER.signer()))
+        judge(ISSUER.issue(fewer, GOOD["log"]["index"]))
 
 
 BOTH = ISSUER.verified("n1", [0, 3])
@@ -155,7 +154,7 @@ def test_hostile_text_is_rejected_cleanly(text):
 @pytest.fixture
 def run(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    (tmp_path / "cluster.pub").write_bytes(ISSUER.key.public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo))
+    (tmp_path / "cluster.pub").write_bytes(ISSUER.public_file)
     (tmp_path / "audit.key").write_text(AUDIT_KEY.hex() + "\n")
 
     def run(arguments="", **documents):

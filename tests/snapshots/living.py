@@ -3,8 +3,7 @@
 import json
 import time
 
-from cryptography.hazmat.primitives.serialization import load_pem_public_key
-
+from efface.base.config import trust
 from efface.proof.check import check, parse
 from efface.proof.documents import Certificate
 
@@ -44,7 +43,7 @@ def files_with(folder, text):
 def checked(certificate, folder):
     """The certificate's custodians, by name, once it has been found valid."""
     parsed = parse(json.dumps(certificate).encode(), Certificate)
-    check(parsed, load_pem_public_key((folder / "cluster.pub").read_bytes()))
+    check(parsed, trust.decode((folder / "cluster.pub").read_bytes()))
     return {custodian.name: custodian for custodian in parsed.custodians}
 
 

@@ -5,10 +5,9 @@ from collections.abc import Iterable
 
 import msgspec
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
 from efface.api.schemas import StoredArtifact
+from efface.base.config import trust
 from efface.base.errors import Refused
 from efface.bench.crew import each
 from efface.bench.loading import built
@@ -95,12 +94,12 @@ def summary_fault(found: StoredArtifact | None, left: Ints, whole: bool) -> Faul
 async def certificates(plan: Plan, ids: list[str]) -> Evidence:
     """Signatures are checked too when the cluster's public key lies beside client.toml."""
     evidence, key_path = Evidence(), plan.client_toml.with_name("cluster.pub")
-    key = load_pem_public_key(key_path.read_bytes()) if key_path.exists() else None
+    key = trust.decode(key_path.read_bytes()) if key_path.exists() else None
 
     async def fetch(erasure: str) -> None:
         try:
             certificate = check.parse(msgspec.json.encode(await client.certificate(erasure)), Certificate)
-            if isinstance(key, Ed25519PublicKey):
+            if key:
                 check.check(certificate, key)
                 evidence.count("certificates verified")
             evidence.fault(Fault.CERTIFICATE, certificate.erasure != erasure)

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from efface.base.config import layout, pki
+from efface.base.config.exposure import unencrypted
 from efface.base.config.settings import ConfigError, load, parse_settings
 
 DEFAULT_NODES = 3
@@ -27,7 +28,10 @@ _settings = click.option(
 @_settings
 def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tuple[str, ...]) -> None:
     """Write a new cluster's settings and credentials to DIR. Starts nothing."""
-    for config in layout.init_cluster(folder, addresses, shards, split_settings(pairs)):
+    configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
+    for text in unencrypted(configs[0].settings, configs[0].founders):
+        click.echo(f"Warning: {text}.", err=True)
+    for config in configs:
         click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
     click.echo(f"Clients connect with {folder / layout.CLIENT_FILE}.")
     click.echo(f"Keep {folder / 'recovery.key'} offline: a lost cluster cannot be restored without it.")

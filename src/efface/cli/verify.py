@@ -4,10 +4,8 @@ from pathlib import Path
 from typing import BinaryIO
 
 import click
-from cryptography.exceptions import UnsupportedAlgorithm
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
+from efface.base.config import trust
 from efface.base.digests import Digests, Named
 from efface.proof import check
 from efface.proof.documents import Certificate, Consistency, SignedHead
@@ -69,6 +67,8 @@ def _summary(certificate: Certificate) -> list[str]:
         f"custodians: {custodians or 'none, as the tenant never had data'}",
         f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
     ]
+    if signers := [head.node for head in (certificate.log.head, *(certificate.log.cosigned or ())) if head.node]:
+        lines.append(f"signed by {' and '.join(signers)}")
     if abandoned := [custodian.name for custodian in certificate.custodians if custodian.outcome == "abandoned"]:
         lines.append(f"not checked, and gone only on the operator's word: {', '.join(abandoned)}")
     return lines
@@ -81,15 +81,11 @@ def _read(file: BinaryIO, kind: type[check.D]) -> check.D:
         raise check.Invalid(f"{file.name}: {error}") from error
 
 
-def _cluster_key(path: Path) -> Ed25519PublicKey:
-    wrong = click.BadParameter(f"{path} is not an Ed25519 public key in PEM form", param_hint="--key")
+def _cluster_key(path: Path) -> trust.Trust:
     try:
-        key = load_pem_public_key(path.read_bytes())
-    except (ValueError, UnsupportedAlgorithm) as error:
-        raise wrong from error
-    if not isinstance(key, Ed25519PublicKey):
-        raise wrong
-    return key
+        return trust.decode(path.read_bytes())
+    except ValueError as error:
+        raise click.BadParameter(f"{path} is {error}", param_hint="--key") from error
 
 
 def _digests(path: Path) -> Digests:

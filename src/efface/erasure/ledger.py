@@ -98,6 +98,8 @@ class Ledger:
         """The cluster state has already applied the command."""
         if isinstance(command, c.Erase) and command.by == c.BY_PROBE:
             return
+        if self.state.admissions.is_forged(command):
+            return
         tally = self.tally
         self.book.audit(entry, command)
         match command:

@@ -1,6 +1,7 @@
 """Answers about erasures, from the book."""
 
 from collections.abc import Callable
+from inspect import isawaitable
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -13,6 +14,7 @@ from efface.cluster.control.snapshots import CUSTODIAN
 from efface.erasure import calls
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import COMPLETE, STATES, counts_by_kind, decode_proof
+from efface.erasure.notary import Notary
 from efface.gate.witness import Announcer
 from efface.proof import certificate
 from efface.proof.completion import Completion
@@ -53,6 +55,7 @@ class StatusQueries:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._announcer = Announcer(mirror.env, mirror.state)
+        self._notary = Notary(mirror, ledger.book.merkle, signer, is_away)
         self._answer(calls.GetStates, lambda call: [STATES[self._find(e, None).state] for e in call.erasures])
         self._answer(calls.GetErasure, lambda call: self._describe(self._find(call.erasure, call.tenant)))
         self._answer(calls.GetCertificate, self._certificate)
@@ -65,7 +68,8 @@ class StatusQueries:
     def _answer(self, kind: type[Asked], read: Callable[[Asked], object]) -> None:
         async def handle(call: Asked) -> object:
             await self._mirror.reach(call.position)
-            position, answer = self._state.position, read(call)
+            answer = await found if isawaitable(found := read(call)) else found
+            position = self._state.position
             newest = self._newest_shown(call)
             await self._announcer.announce(position)
             await self._mirror.bundled(newest)
@@ -148,7 +152,7 @@ class StatusQueries:
             reason = "has yet to purge and verify"
         return s.Waiting(name, "node", f"{reason} (shards {', '.join(map(str, shards))})")
 
-    def _certificate(self, call: calls.GetCertificate) -> dict[str, Any]:
+    async def _certificate(self, call: calls.GetCertificate) -> dict[str, Any]:
         row = self._find(call.erasure, call.tenant)
         if row.complete_ms is None or row.first_leaf is None:
             raise Refused(409, "not_complete", f"the erasure is {STATES[row.state]}; it has no certificate yet")
@@ -160,7 +164,8 @@ class StatusQueries:
             row.complete_ms, row.reference, shards, removed, custodians,
         )  # fmt: skip
         index = row.first_leaf + row.number - row.batch
-        return certificate.issue(completion, index, self._ledger.book.merkle, self._signer)
+        cosigned = await self._notary.cosigned()
+        return certificate.issue(completion, index, self._ledger.book.merkle, self._signer, cosigned)
 
     def _list(self, call: calls.ListErasures) -> s.Erasures:
         """Newest first. The cursor is the number of the last erasure shown."""

@@ -5,8 +5,6 @@ import contextlib
 import gc
 import logging
 import mmap
-import os
-import signal
 import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -16,12 +14,13 @@ from efface.base.counters import SharedCounters
 from efface.base.disk import RealDisk
 from efface.base.environment import Environment, Reboot
 from efface.base.net.tcp import open_network
+from efface.base.tasks import together
 from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.cluster.etcd.client import EtcdStore
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
-from efface.node import roles, swap
+from efface.node import enrolment, roles, swap
 from efface.node.busy import publish_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
@@ -56,8 +55,11 @@ async def run(context: Context) -> None:
     # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.
     gc.freeze()
     gc.set_threshold(20_000, 20, 1000)
+    beside = [enrolment.report_roll(network, me.node)] if me.role == "log" else []
+    beside += [enrolment.stop_once_withdrawn(network)] if me.role == "steward" else []
     try:
-        await _run_role(context, env, network.block_until_traffic)
+        role = _run_role(context, env, network.block_until_traffic)
+        await (together(role, *beside) if beside else role)
     except Reboot as reason:
         log.warning("restarting: %s", reason.args[0])
         if reason.forget_log:
@@ -77,16 +79,11 @@ async def _run_role(context: Context, env: Environment, rest: Rest) -> None:
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)
         case "steward":
-            await roles.run_steward(env, on_removed=_stop_node)
+            await roles.run_steward(env, on_removed=enrolment.stop_node)
         case "store":
             await roles.run_store(env, IndexHeap(context.arena_fd, slot, env.disk.run))
         case "serve":
             await roles.run_serve(env, partial(IndexReader, context.arena_fd, slot), partial(_listen, rest))
-
-
-def _stop_node() -> None:
-    log.warning("this node has been removed from the cluster and its key destroyed; its folder can be deleted")
-    os.kill(os.getppid(), signal.SIGTERM)
 
 
 @contextlib.asynccontextmanager

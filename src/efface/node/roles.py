@@ -12,7 +12,8 @@ from efface.base.tasks import attempt, every, insist, together
 from efface.bundle.stores import places
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.bundling.witness import OutsideWitness
-from efface.cluster.control.calls import Stats
+from efface.cluster.control.calls import KeptItsLog, Stats
+from efface.cluster.control.doorkeeper import Doorkeeper
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log import Log
 from efface.cluster.control.state import ClusterState
@@ -31,11 +32,11 @@ from efface.erasure.custody import ReplicaCustodian
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.queries import StatusQueries
 from efface.erasure.showing import note_bundled
+from efface.erasure.signing import signer_of
 from efface.gate.witness import serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
 from efface.placement.overseer import Overseer
-from efface.proof.receipt import Signer
 from efface.server.probe import Probe
 from efface.server.service import NodeService
 from efface.shard import upkeep
@@ -61,6 +62,8 @@ async def run_log(
 ) -> None:
     log = Log(env, store, disk_is_current)
     witness = OutsideWitness(env, log, open_store)
+    kept_its_log = disk_is_current and log.state.position > 0
+    env.net.handle(KeptItsLog, lambda _: kept_its_log)
     _report(env, lambda: {"efface_log_position": log.state.position}, witness.gauges)
 
     async def show_state() -> None:
@@ -81,7 +84,7 @@ async def run_steward(
     mirror = StateFollower(env, ClusterState.decode(saved[0]) if saved else ClusterState())
     ledger = Ledger(mirror.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
     mirror.on_command.append(ledger.apply)
-    signer = Signer(config.cluster_id, config.cluster_signing_key, config.node_signing_key)
+    signer = signer_of(mirror)
     health, keeper = Health(mirror), Keeper(mirror)
     vault = Vault(mirror, health.is_lost)
     overseer, inquiries = Overseer(mirror, health, ledger, vault), StatusQueries(mirror, ledger, signer, health.is_away)
@@ -112,6 +115,7 @@ async def run_steward(
         await together(
             keeper.run(),
             hold_key_until_removed(),
+            Doorkeeper(mirror).run(),
             note_bundled(mirror, ledger),
             NodeCustodian(mirror, ledger, signer).run(),
             SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
@@ -155,6 +159,7 @@ async def run_serve(
     serve_witness(env)
     mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed()
     service = NodeService(mirror, open_index(chunks))
+    service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
     async def fetch_key() -> None:
         chunks.reader = ChunkReader(env.disk, Cipher((await _data_key(env)).key))

@@ -12,6 +12,7 @@ from efface.base.tasks import together
 from efface.cluster.etcd.binary import NoEtcd
 from efface.cluster.etcd.member import EtcdMember
 from efface.cluster.etcd.vigil import Vigil
+from efface.node import enrolment
 from efface.node.calls import Usage
 from efface.node.usage import Meter
 
@@ -20,6 +21,7 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
     """Answers each message from `parent` with whether the disk is current, or sends the text of a fatal error."""
     network = await open_network(config, Address(config.me.name, "supervisor"))
     notices = Notices(network)
+    enrolment.keep_roll(network, config)
     meter = Meter(os.getppid(), config.data)
     network.handle(Usage, lambda _: asyncio.to_thread(meter.read))
 
@@ -27,11 +29,14 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
         parent.recv()
         parent.send(member.disk_is_current)
 
-    try:
-        member = EtcdMember(config, network)
+    async def tend() -> None:
         await member.check_disk(trust=trust_disk)
         asyncio.get_running_loop().add_reader(parent.fileno(), answer)
         await together(member.run(), Vigil(config, notices, lambda: member.pid).run())
+
+    try:
+        member = EtcdMember(config, network)
+        await together(tend(), enrolment.stop_once_withdrawn(network))
     except NoEtcd as error:
         parent.send(str(error))
     finally:

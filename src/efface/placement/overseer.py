@@ -83,7 +83,7 @@ class Overseer:
                 wanted[name],
             )
             for name, node in state.nodes.items()
-            if node.state != "removed" or not state.is_destroyed(node.secret)
+            if name not in state.admissions.withdrawn
         ]
         sick = list(filter(health.is_sick, state.nodes))
         problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick)

@@ -121,7 +121,7 @@ def changes(state: ClusterState) -> list[str]:
     for name, node in state.nodes.items():
         if not node.started and not node.leaving:
             told.append(f"waiting for {name} to start")
-        elif node.state == "leaving" or (node.leaving and not state.is_destroyed(node.secret)):
+        elif node.state == "leaving" or (node.leaving and name not in state.admissions.withdrawn):
             told.append(f"removing {name}")
         elif node.is_rotating and not node.leaving:
             told.append(f"rotating the data key of {name}")

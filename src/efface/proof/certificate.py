@@ -1,5 +1,6 @@
 """Issues the documents that an auditor takes away: certificates, signed heads and consistency proofs."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -9,12 +10,15 @@ from efface.proof.documents import Certificate, Consistency, Document, Inclusion
 from efface.proof.merkle import MerkleLog
 from efface.proof.receipt import Signer
 
-__all__ = ["consistency_proof", "issue", "rfc3339", "signed_head"]
+__all__ = ["consistency_proof", "head_at", "issue", "rfc3339", "signed_head"]
 
 
-def issue(completion: Completion, index: int, log: MerkleLog, signer: Signer) -> dict[str, Any]:
-    """The certificate of the completion whose leaf is at `index`, under the log's present head."""
-    head = _head(log, signer)
+def issue(
+    completion: Completion, index: int, log: MerkleLog, signer: Signer, cosigned: Sequence[SignedHead] = ()
+) -> dict[str, Any]:
+    """The certificate of the completion whose leaf is at `index`, under the head that others signed, or the latest."""
+    head = head_at(cosigned[0].size if cosigned else log.size, log, signer)
+    path = [step.hex() for step in log.inclusion(index, head.size)]
     certificate = signer.sign(
         Certificate,
         format="efface-certificate-2",
@@ -27,13 +31,13 @@ def issue(completion: Completion, index: int, log: MerkleLog, signer: Signer) ->
         shards=completion.shards,
         removed=completion.removed,
         custodians=[custodian.document() for custodian in completion.custodians],
-        log=Inclusion(index=index, path=[step.hex() for step in log.inclusion(index, head.size)], head=head),
+        log=Inclusion(index=index, path=path, head=head, cosigned=list(cosigned)),
     )
     return _json(certificate)
 
 
 def signed_head(log: MerkleLog, signer: Signer) -> dict[str, Any]:
-    return _json(_head(log, signer))
+    return _json(head_at(log.size, log, signer))
 
 
 def consistency_proof(log: MerkleLog, first: int, second: int) -> dict[str, Any]:
@@ -41,8 +45,7 @@ def consistency_proof(log: MerkleLog, first: int, second: int) -> dict[str, Any]
     return _json(Consistency(first=first, second=second, path=[step.hex() for step in log.consistency(first, second)]))
 
 
-def _head(log: MerkleLog, signer: Signer) -> SignedHead:
-    size = log.size
+def head_at(size: int, log: MerkleLog, signer: Signer) -> SignedHead:
     return signer.sign(SignedHead, format="efface-head-1", size=size, root=log.root(size).hex())
 
 

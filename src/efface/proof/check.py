@@ -4,9 +4,12 @@ import json
 from typing import Any, TypeVar
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec import UNSET
 
+from efface.base.config.authority import is_endorsed, is_signature
+from efface.base.config.settings import Admission
+from efface.base.config.trust import Trust
 from efface.base.digests import Digests, Named
 from efface.proof import merkle
 from efface.proof.completion import claimed_leaf
@@ -42,12 +45,17 @@ def parse(text: bytes, kind: type[D]) -> D:
     return document
 
 
-def check(certificate: Certificate, cluster_key: Ed25519PublicKey) -> None:
+def check(certificate: Certificate, trust: Trust | Ed25519PublicKey) -> None:
     """Returns only if the cluster issued exactly this certificate and it shows a complete erasure."""
-    _check_signature(certificate, "the certificate", certificate.cluster, cluster_key)
-    _check_inclusion(certificate, cluster_key)
+    if not isinstance(trust, Trust):
+        trust = Trust(trust.public_bytes_raw())
+    _check_signers(certificate, trust)
+    _check_inclusion(certificate)
     for custodian in certificate.custodians:
-        _check_custodian(custodian, certificate, cluster_key)
+        _check_custodian(custodian, certificate, trust)
+    entries = {(r.position, r.log) for custodian in certificate.custodians for r in custodian.receipts if r.log}
+    if len(entries) > len({position for position, _ in entries}):
+        raise Invalid("its receipts are from different control logs")
     nodes = [c for c in certificate.custodians if c.kind == "node" and c.outcome == "verified"]
     if uncovered := set(certificate.shards).difference(*(node.shards for node in nodes)):
         raise Invalid(f"no verified node covers shard {min(uncovered)}")
@@ -59,11 +67,10 @@ def check_target(certificate: Certificate, digests: Digests, tenant: str, kind: 
         raise Invalid("it is about another target, or the audit key is another cluster's")
 
 
-def check_extension(
-    certificate: Certificate, later: SignedHead, proof: Consistency, cluster_key: Ed25519PublicKey
-) -> None:
+def check_extension(certificate: Certificate, later: SignedHead, proof: Consistency, trust: Trust) -> None:
     """Returns only if the log under the later head still holds everything under the certificate's head."""
-    _check_signature(later, "the later head", certificate.cluster, cluster_key)
+    keys = _all_keys(trust) if trust.charter.vouches_for(bytes.fromhex(later.root)) else [trust.key]
+    _check_signature(later, "the later head", certificate.cluster, keys)
     head = certificate.log.head
     if later.size < head.size:
         raise Invalid(f"the later head has {later.size} entries, fewer than the certificate's {head.size}")
@@ -74,18 +81,20 @@ def check_extension(
         raise Invalid("the later head does not extend the certificate's: the log has been rewritten")
 
 
-def _check_inclusion(certificate: Certificate, cluster_key: Ed25519PublicKey) -> None:
+def _check_inclusion(certificate: Certificate) -> None:
     head = certificate.log.head
-    _check_signature(head, "the log's head", certificate.cluster, cluster_key)
     path = [bytes.fromhex(step) for step in certificate.log.path]
     if not merkle.includes(bytes.fromhex(head.root), head.size, certificate.log.index, claimed_leaf(certificate), path):
         raise Invalid("the log does not hold this completion")
 
 
-def _check_custodian(custodian: ListedCustodian, certificate: Certificate, cluster_key: Ed25519PublicKey) -> None:
+def _check_custodian(custodian: ListedCustodian, certificate: Certificate, trust: Trust) -> None:
     name = repr(custodian.name)
     for receipt in custodian.receipts:
-        _check_signature(receipt, f"the receipt of {name}", certificate.cluster, cluster_key)
+        # The signers of the head vouch for each receipt, so the key that was in force when it was made will do.
+        _check_signature(receipt, f"the receipt of {name}", certificate.cluster, _all_keys(trust))
+        if receipt.kind == "node" and receipt.node not in (UNSET, receipt.custodian):
+            raise Invalid(f"the receipt of {name} is signed by another node")
         if (receipt.custodian, receipt.kind) != (custodian.name, custodian.kind):
             raise Invalid(f"{name} shows another custodian's receipt")
         if receipt.position < certificate.position:
@@ -102,19 +111,42 @@ def _check_custodian(custodian: ListedCustodian, certificate: Certificate, clust
         raise Invalid(f"{name} has no receipt for shard {min(uncovered)}")
 
 
-def _check_signature(document: Signed, what: str, cluster: str, cluster_key: Ed25519PublicKey) -> None:
+def _check_signers(certificate: Certificate, trust: Trust) -> None:
+    """Whoever held an earlier key could sign anything, so such a key counts only for a head that cluster.pub lists."""
+    head, cosigned = certificate.log.head, certificate.log.cosigned or []
+    is_vouched_for = trust.charter.vouches_for(bytes.fromhex(head.root))
+    keys = _all_keys(trust) if is_vouched_for else [trust.key]
+    _check_signature(certificate, "the certificate", certificate.cluster, keys)
+    for signed in (head, *cosigned):
+        _check_signature(signed, "the log's head", certificate.cluster, keys)
+        if (signed.size, signed.root) != (head.size, head.root):
+            raise Invalid("its nodes have signed different heads of the log")
+    needed = max(trust.charter.signatures, *(signed.signatures or 1 for signed in (certificate, head, *cosigned)))
+    nodes = {signed.node for signed in (head, *cosigned) if signed.node}
+    if needed > max(len(nodes), 1) and not is_vouched_for:
+        raise Invalid(f"it needs the signatures of {needed} nodes, and has {len(nodes)}")
+
+
+def _all_keys(trust: Trust) -> list[bytes]:
+    return [trust.key, *trust.charter.earlier_keys]
+
+
+def _check_signature(document: Signed, what: str, cluster: str, operator_keys: list[bytes]) -> None:
     if document.cluster != cluster:
         raise Invalid(f"{what} is from another cluster")
-    vouched = Endorsement(format="efface-endorsement-1", cluster=cluster, public_key=document.public_key)
-    try:
-        cluster_key.verify(bytes.fromhex(document.endorsement), canonical(vouched))
-    except InvalidSignature:
-        raise Invalid(f"{what} is signed by a key that this cluster key has not endorsed") from None
-    node_key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(document.public_key))
-    try:
-        node_key.verify(bytes.fromhex(document.signature), signed_part(document))
-    except InvalidSignature:
-        raise Invalid(f"{what} has been changed since it was signed") from None
+    if not any(_is_endorsed(document, key) for key in operator_keys):
+        raise Invalid(f"{what} is signed by a key that this cluster key has not endorsed")
+    if not is_signature(bytes.fromhex(document.public_key), bytes.fromhex(document.signature), signed_part(document)):
+        raise Invalid(f"{what} has been changed since it was signed")
+
+
+def _is_endorsed(document: Signed, operator_key: bytes) -> bool:
+    endorsement, node, signatures = bytes.fromhex(document.endorsement), document.node, document.signatures
+    if node is not UNSET and signatures is not UNSET:
+        admission = Admission(bytes.fromhex(document.public_key), signatures, endorsement)
+        return is_endorsed(operator_key, document.cluster, node, admission)
+    vouched = Endorsement(format="efface-endorsement-1", cluster=document.cluster, public_key=document.public_key)
+    return (node, signatures) == (UNSET, UNSET) and is_signature(operator_key, endorsement, canonical(vouched))
 
 
 def _without_duplicates(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

@@ -11,7 +11,7 @@ from typing import Annotated, Literal
 
 import msgspec
 import rfc8785
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 Count = Annotated[int, Meta(ge=0, le=2**53 - 1)]  # what every JSON reader holds exactly
 Hex16 = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
@@ -29,7 +29,7 @@ class Document(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class Endorsement(Document, frozen=True, kw_only=True):
-    """What the cluster key signs to vouch for a node's key."""
+    """What an earlier release's cluster key signed. It names no node, and every node could make one."""
 
     format: Literal["efface-endorsement-1"]
     cluster: str
@@ -41,16 +41,19 @@ class Signed(Document, frozen=True, kw_only=True):
     public_key: Hex32
     endorsement: Hex64
     signature: Hex64  # over the canonical form of every other field
+    node: str | UnsetType = UNSET  # whose key it is
+    signatures: Count | UnsetType = UNSET  # how many nodes must sign a certificate; the endorsement covers both
 
 
 class SignedReceipt(Signed, frozen=True, kw_only=True):
-    format: Literal["efface-receipt-1"]
+    format: Literal["efface-receipt-1", "efface-receipt-2"]
     custodian: str
     kind: str
     incarnation: str
     position: Count
     shards: list[Count]
     at: Time
+    log: Hex32 | UnsetType = UNSET  # the hash of the control log's entry at `position`, and so of all before it
 
 
 class SignedHead(Signed, frozen=True, kw_only=True):
@@ -73,6 +76,7 @@ class Inclusion(Document, frozen=True, kw_only=True):
     index: Count
     path: list[Hex32]
     head: SignedHead
+    cosigned: list[SignedHead] | UnsetType = UNSET  # the same head, as other nodes sign it
 
 
 class Certificate(Signed, frozen=True, kw_only=True):

@@ -1,12 +1,14 @@
 """A custodian's signed word that its shards are clean through a position of the log."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from efface.base.config.authority import is_signature, public_key_of
+from efface.base.config.settings import Admission
 from efface.proof.custody import Clean
 from efface.proof.documents import Endorsement, Signed, SignedReceipt, canonical, rfc3339, signed_part
 
@@ -26,10 +28,16 @@ class Receipt(Struct, frozen=True):
     public_key: bytes
     endorsement: bytes
     signature: bytes
+    node: str = ""  # that signed it
+    signatures: int = 0  # as in its endorsement; 0 in one that names no node
+    log: bytes = b""
+
+    def is_signed(self) -> bool:
+        return is_signature(self.public_key, self.signature, signed_part(self.document()))
 
     def document(self) -> SignedReceipt:
         return SignedReceipt(
-            format="efface-receipt-1",
+            format="efface-receipt-2" if self.log else "efface-receipt-1",
             cluster=self.cluster,
             custodian=self.custodian,
             kind=self.kind,
@@ -40,18 +48,30 @@ class Receipt(Struct, frozen=True):
             public_key=self.public_key.hex(),
             endorsement=self.endorsement.hex(),
             signature=self.signature.hex(),
+            node=self.node if self.signatures else UNSET,
+            signatures=self.signatures or UNSET,
+            log=self.log.hex() or UNSET,
         )
 
 
-class Signer:
-    """Signs with one node's key, and attaches the cluster key's endorsement of it."""
+def shared_admission(cluster_id: str, cluster_signing_key: bytes, node_signing_key: bytes) -> Admission:
+    """How a node of an earlier release endorses itself, until the cluster's keys are rotated."""
+    public_key = public_key_of(node_signing_key)
+    vouched = Endorsement(format="efface-endorsement-1", cluster=cluster_id, public_key=public_key.hex())
+    return Admission(public_key, 0, Ed25519PrivateKey.from_private_bytes(cluster_signing_key).sign(canonical(vouched)))
 
-    def __init__(self, cluster_id: str, cluster_signing_key: bytes, node_signing_key: bytes) -> None:
-        self.cluster = cluster_id
-        self._key = Ed25519PrivateKey.from_private_bytes(node_signing_key)
-        self._public_key = self._key.public_key().public_bytes_raw()
-        vouched = Endorsement(format="efface-endorsement-1", cluster=cluster_id, public_key=self._public_key.hex())
-        self._endorsement = Ed25519PrivateKey.from_private_bytes(cluster_signing_key).sign(canonical(vouched))
+
+class Signer:
+    """Signs with one node's key, and attaches the endorsement that `admission` gives at the time.
+
+    `link` gives the hash of the control log's entry at a position.
+    """
+
+    def __init__(
+        self, cluster_id: str, node: str, seed: bytes, admission: Callable[[], Admission], link: Callable[[int], bytes]
+    ) -> None:
+        self.cluster, self._node, self._admission, self._link = cluster_id, node, admission, link
+        self._key = Ed25519PrivateKey.from_private_bytes(seed)
 
     def receipt(
         self,
@@ -65,19 +85,23 @@ class Signer:
         """For the shards that were found clean, and no further than all of them were, or than `through`."""
         position, shards = min(each.position for each in clean), sorted({each.shard for each in clean})
         position = position if through is None else min(position, through)
+        admission = self._admission()
         unsigned = Receipt(
             self.cluster, custodian, kind, incarnation, position, shards, at_ms,
-            self._public_key, self._endorsement, b"",
+            admission.public_key, admission.endorsement, b"", self._node, admission.signatures, self._link(position),
         )  # fmt: skip
         return replace(unsigned, signature=self._key.sign(signed_part(unsigned.document())))
 
     def sign(self, kind: type[S], **fields: object) -> S:
         """Makes a document of this kind from its own fields."""
+        admission = self._admission()
         unsigned = kind(
             cluster=self.cluster,
-            public_key=self._public_key.hex(),
-            endorsement=self._endorsement.hex(),
+            public_key=admission.public_key.hex(),
+            endorsement=admission.endorsement.hex(),
             signature="",
+            node=self._node if admission.signatures else UNSET,
+            signatures=admission.signatures or UNSET,
             **fields,
         )
         return replace(unsigned, signature=self._key.sign(signed_part(unsigned)).hex())

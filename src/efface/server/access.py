@@ -16,20 +16,22 @@ class Access(Front):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
+        self.kept_its_log = False
         mirror.on_command.append(self._forget_grants)
 
     def _forget_grants(self, _: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.RemoveToken):
+        if isinstance(command, c.RemoveToken | c.Restored):
             self._grants.clear()
 
     def grant(self, token: bytes) -> s.Grant | None:
         if grant := self._grants.get(token):
             return grant
-        if known := self.state.tokens.get(hashlib.sha256(token).digest()):
-            return self._grants.setdefault(token, self._describe(known))
-        if not self.mirror.booted:
+        known = self.state.tokens.get(hashlib.sha256(token).digest())
+        # A replay passes through every token that there ever was. A node that only waits for a majority may go by
+        # what it last knew, so that it can still be asked what is wrong.
+        if not self.mirror.booted and not (known and self.kept_its_log):
             raise Unavailable("this node is starting")
-        return None
+        return self._grants.setdefault(token, self._describe(known)) if known else None
 
     def _describe(self, token: Token) -> s.Grant:
         tenant = self.sealer.open_name(token.sealed_tenant) if token.sealed_tenant else None

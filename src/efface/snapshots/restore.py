@@ -23,6 +23,7 @@ from efface.bundle import succession
 from efface.bundle.stores.places import open_store
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
+from efface.cluster.control.admissions import entrusting
 from efface.cluster.control.state import ClusterState
 from efface.snapshots import seed
 from efface.snapshots.archive import Site, for_each
@@ -79,6 +80,7 @@ async def restore(
             first, marker = nodes[0], await leave_marker(site)
             restored = c.Restored(first.founders, first.control, first.admin_token_hash, chosen, whole, marker)
             commands: list[c.Command] = [restored, c.ClaimBundle(tail.origin, tail.generation)]
+            commands += [*entrusting(first, state.admissions), *map(c.Withdraw, state.nodes)]
             entry = c.Entry(c.FORMAT, state.position + 1, c.link_of(last), time.time_ns() // 1_000_000, 0, commands)
             seed.write_page(log_file, [c.encode(entry)])
             for node in nodes:

@@ -1,6 +1,8 @@
 """The operator's signing key. No node holds it: it endorses each node's own key, for that node's name alone."""
 
+from collections.abc import Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import rfc8785
 from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlgorithm
@@ -16,11 +18,6 @@ _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM
 _SEALED = b"efface-signing-key-1"
 
 
-def signatures_for(nodes: int) -> int:
-    """How many nodes must sign a certificate. A majority of three or more is at least two."""
-    return 2 if nodes >= 3 else 1
-
-
 def public_key_of(seed: bytes) -> bytes:
     return Ed25519PrivateKey.from_private_bytes(seed).public_key().public_bytes_raw()
 
@@ -33,8 +30,14 @@ def is_signature(public_key: bytes, signature: bytes, message: bytes) -> bool:
     return True
 
 
-def endorse(key: Ed25519PrivateKey, cluster: str, node: str, public_key: bytes, signatures: int) -> Admission:
-    return Admission(public_key, signatures, key.sign(_endorsed(cluster, node, public_key, signatures)))
+def endorse(key: Ed25519PrivateKey, cluster: str, seeds: Mapping[str, bytes], nodes: int) -> dict[str, Admission]:
+    """Admissions for the named nodes' own keys, in a cluster of so many."""
+    signatures = 2 if nodes >= 3 else 1  # which any majority can give
+    public_keys = {node: public_key_of(seed) for node, seed in seeds.items()}
+    return {
+        node: Admission(public_key, signatures, key.sign(_endorsed(cluster, node, public_key, signatures)))
+        for node, public_key in public_keys.items()
+    }
 
 
 def is_endorsed(operator_key: bytes, cluster: str, node: str, admission: Admission) -> bool:
@@ -53,11 +56,29 @@ def describe(key: Ed25519PrivateKey, recovery_public_key: bytes, earlier_keys: t
     return Authority(key.public_key().public_bytes_raw(), sealed, earlier_keys)
 
 
-def recover(authority: Authority, recovery_key: X25519PrivateKey) -> Ed25519PrivateKey:
+class Heritage(NamedTuple):
+    """The signing key that a cluster begins with."""
+
+    key: Ed25519PrivateKey
+    earlier_keys: tuple[bytes, ...] = ()
+    was_shared: bool = False
+
+
+def inherit(lost: Authority | None, shared_seed: bytes, recovery_key: X25519PrivateKey, *, drill: bool) -> Heritage:
+    """A restored cluster goes on under the same cluster.pub. A drill must never speak for it, and gets a new key.
+
+    `shared_seed` is the key of a cluster that had no other than the one that its nodes held.
+    """
+    if drill:
+        earlier = (*lost.earlier_keys, lost.public_key) if lost else (public_key_of(shared_seed),)
+        return Heritage(Ed25519PrivateKey.generate(), earlier)
+    if lost is None:
+        return Heritage(Ed25519PrivateKey.from_private_bytes(shared_seed), was_shared=True)
     try:
-        return Ed25519PrivateKey.from_private_bytes(_SUITE.decrypt(authority.sealed_key, recovery_key, _SEALED))
-    except (InvalidTag, ValueError):
+        seed = _SUITE.decrypt(lost.sealed_key, recovery_key, _SEALED)
+    except InvalidTag:
         raise ConfigError("the cluster's signing key was sealed to another recovery key") from None
+    return Heritage(Ed25519PrivateKey.from_private_bytes(seed), lost.earlier_keys, lost.was_shared)
 
 
 def read_key(path: Path) -> Ed25519PrivateKey:

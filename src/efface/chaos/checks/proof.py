@@ -45,6 +45,8 @@ def _is_signature(key: bytes, signature: str, message: bytes) -> bool:
 
 def _is_signed(signed: Json, cluster: str, cluster_key: bytes) -> bool:
     endorsed = {"format": "efface-endorsement-1", "cluster": cluster, "public_key": signed["public_key"]}
+    if "node" in signed:
+        endorsed |= {"format": "efface-endorsement-2", "node": signed["node"], "signatures": signed["signatures"]}
     message = canonical({field: value for field, value in signed.items() if field != "signature"})
     return _is_signature(cluster_key, signed["endorsement"], canonical(endorsed)) and _is_signature(
         bytes.fromhex(signed["public_key"]), signed["signature"], message
@@ -96,7 +98,10 @@ def extends(first: int, first_root: str, second: int, second_root: str, proof: l
 
 def _flaws(certificate: Json, erasure: str, cluster_key: bytes) -> Iterator[str]:
     receipts = [receipt for custodian in certificate["custodians"] for receipt in custodian["receipts"]]
-    for signed in (certificate, certificate["log"]["head"], *receipts):
+    heads = [certificate["log"]["head"], *certificate["log"].get("cosigned", ())]
+    if len({head.get("node") for head in heads if head["root"] == heads[0]["root"]}) < certificate.get("signatures", 1):
+        yield "too few nodes have signed it"
+    for signed in (certificate, *heads, *receipts):
         if not _is_signed(signed, certificate["cluster"], cluster_key):
             yield "a signature is wrong"
     if certificate["erasure"] != erasure:

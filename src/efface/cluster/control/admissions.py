@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from efface.base.config.settings import Admission, Authority
+from efface.base.config.settings import Admission, Authority, NodeConfig
 from efface.base.net.roll import Roll
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node
@@ -28,6 +28,24 @@ class Admissions(Struct):
         keys = {name: admission.public_key for name, admission in self.by_node.items()}
         return Roll(self.operator_key, keys, {name: self.serials.get(name, b"") for name in self.withdrawn})
 
+    @property
+    def members(self) -> dict[str, Admission]:
+        return {name: admission for name, admission in self.by_node.items() if name not in self.withdrawn}
+
+    @property
+    def signatures(self) -> int:
+        """How many nodes must sign a certificate."""
+        return max((admission.signatures for admission in self.members.values()), default=1)
+
+    def is_forged(self, command: c.Command) -> bool:
+        """A node signs for itself, or for the snapshots, and only with the key that was admitted for it."""
+        if self.authority is None or not isinstance(command, c.Receipted | c.Release | c.CloseArchive):
+            return False
+        receipt, members = command.receipt, self.members
+        signers = [receipt.custodian] if receipt.kind == "node" or receipt.custodian in self.by_node else members
+        is_theirs = any(name in members and members[name].public_key == receipt.public_key for name in signers)
+        return not (is_theirs and receipt.is_signed())
+
     def apply(self, command: c.Command, nodes: Mapping[str, Node]) -> None:
         """The nodes are as the command has left them."""
         match command:
@@ -41,3 +59,8 @@ class Admissions(Struct):
             case c.Withdraw() if command.node in nodes and command.node not in self.withdrawn:
                 if nodes[command.node].state == "removed":
                     self.withdrawn.append(command.node)
+
+
+def entrusting(config: NodeConfig, before: Admissions) -> list[c.Command]:
+    """What admits the founders' keys, beside the command that founds or restores their cluster."""
+    return [c.Entrust(before.operator_key, config.authority, config.admissions)] if config.authority else []

@@ -10,6 +10,12 @@ class GetState(Call[bytes]):
     own_node_only = True
 
 
+class KeptItsLog(Call[bool]):
+    """Whether the node started with its own latest copy of the log, and so has nothing to replay that it once knew."""
+
+    own_node_only = True
+
+
 class Follow(Call[list[bytes]]):
     """The entries past a position, waiting up to `wait_s` for one."""
 

@@ -19,6 +19,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
 from efface.cluster.control import calls, local_log
 from efface.cluster.control import commands as c
+from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.marks import Marks, position_of
@@ -118,7 +119,9 @@ class Log:
                 tip = Tip(entry.position, c.link_of(raw))
         if taken:
             # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
-            self.archive.append(taken, sync=len(self.state.control) <= 1)
+            # And a node that starts with no majority judges tokens by its own copy.
+            revokes = any(isinstance(command, c.RemoveToken) for entry, _ in taken for command in entry.commands)
+            self.archive.append(taken, sync=revokes or len(self.state.control) <= 1)
             self.tip = tip
             for entry, raw in taken:
                 self._apply(entry)
@@ -210,6 +213,9 @@ class Log:
             raise Unavailable("the control log cannot be written now") from None
 
     async def _forwarded(self, call: calls.Forward) -> calls.Appended:
+        node = self.state.nodes.get(self._env.node)
+        if node is None or node.boot != self._env.boot:  # until then the caller may be a node that has been withdrawn
+            raise Unavailable("this node is starting")
         position = await self.propose(call.commands, here=True)
         return calls.Appended(position, self.archive.read(call.after))
 
@@ -291,7 +297,8 @@ class Log:
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)
-            commands: list[c.Command] = [found, restarted] if controls and not self.state.shards else [restarted]
+            founding = [found, *entrusting(config, Admissions())] if controls and not self.state.shards else []
+            commands: list[c.Command] = [*founding, restarted]
             if self.state.settings.wants_seed(env.node, offered := shared.in_file(config)):
                 commands.insert(-1, c.SeedSettings(env.node, offered))
             return await self.propose(commands, here=controls)

@@ -86,6 +86,8 @@ class ClusterState(Keyring, Struct):
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
+            case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):
+                pass
             case c.Release():
                 shard, node = self.shards[command.shard], command.receipt.custodian
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:

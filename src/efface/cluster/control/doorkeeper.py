@@ -1,0 +1,55 @@
+"""Withdraws the key of a node whose removal is over, and tells the operator of any door that stands open."""
+
+from efface.base.config.exposure import unencrypted
+from efface.base.net.rpc import Address
+from efface.base.tasks import every, now_s
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.etcd.calls import SetControl
+
+STEP_S = 0.5
+GRACE_S = 4.0  # in which a removed node that is running hears of it, and wipes its replicas and its shares
+SHARED_KEY = (
+    "the cluster's signing key is one that every node has held, so a removed node's folder can sign certificates"
+    " and open ports; run `efface cluster rotate-keys DIR`"
+)
+
+
+class Doorkeeper:
+    def __init__(self, mirror: StateFollower) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._done_since_s: dict[str, float] = {}
+
+    async def run(self) -> None:
+        await every(STEP_S, self._step)
+
+    async def _step(self) -> None:
+        self._warn()
+        state, me = self._state, self._env.node
+        self._done_since_s = {
+            name: self._done_since_s.get(name, now_s()) for name in state.nodes if self._is_done(name)
+        }
+        due = [name for name, since_s in self._done_since_s.items() if now_s() >= since_s + GRACE_S]
+        if due and me in state.control:
+            # Its member of etcd may be needed for the vote that removes it.
+            wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
+            if await self._env.net.call(Address(me, "supervisor"), wanted, 2.0):
+                await self._mirror.propose(*map(c.Withdraw, due))
+
+    def _is_done(self, name: str) -> bool:
+        state, node = self._state, self._state.nodes[name]
+        if node.state != "removed" or name in state.admissions.withdrawn:
+            return False
+        return state.is_destroyed(node.secret) and name not in (*state.control, *state.former_control)
+
+    def _warn(self) -> None:
+        authority, notices = self._state.admissions.authority, self._env.notices
+        members = [node.member for node in self._state.nodes.values() if node.state != "removed"]
+        for name, text in (
+            ("shared_signing_key", SHARED_KEY if authority is None or authority.was_shared else ""),
+            ("unencrypted_traffic", "; ".join(unencrypted(self._env.settings, members))),
+        ):
+            if text:
+                notices.warning(name, text)
+            else:
+                notices.clear(name)

@@ -1,0 +1,70 @@
+"""Carries the roll of members from the log to the warden, the disk and etcd, and stops a node that is off it."""
+
+import asyncio
+import logging
+import os
+import signal
+from functools import partial
+
+from efface.base.config.settings import NodeConfig
+from efface.base.errors import Unavailable
+from efface.base.net.roll import Roll, read_roll, write_roll
+from efface.base.net.rpc import Address, Call
+from efface.base.net.tcp import TcpNetwork
+from efface.base.tasks import insist
+from efface.cluster.etcd.process import bar_withdrawn
+
+LOOK_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+class Enrol(Call[None]):
+    """To the warden, which follows no log."""
+
+    own_node_only = True
+    roll: Roll
+
+
+async def report_roll(network: TcpNetwork, node: str) -> None:
+    """In the log process."""
+    while True:
+        told = network.roll
+        await insist(partial(network.call, Address(node, "supervisor"), Enrol(told), 10.0))
+        while network.roll is told:
+            await network.roll_changed.wait(60)
+
+
+def keep_roll(network: TcpNetwork, config: NodeConfig) -> None:
+    """In the warden."""
+    turn = asyncio.Lock()
+
+    def store(roll: Roll) -> None:
+        if roll != read_roll(config.data):
+            write_roll(config.data, roll)
+        if roll.withdrawn:
+            bar_withdrawn(config)
+
+    async def enrol(call: Enrol) -> None:
+        network.admit(call.roll)
+        try:
+            async with turn:
+                await asyncio.to_thread(store, network.roll)
+        except OSError as error:
+            raise Unavailable(f"the roll of members cannot be stored: {error.strerror}") from error
+
+    network.handle(Enrol, enrol)
+
+
+async def stop_once_withdrawn(network: TcpNetwork) -> None:
+    """For a node that was down or cut off during its removal, and can no longer read the log."""
+    while True:
+        await asyncio.sleep(LOOK_S)
+        if network.is_withdrawn:
+            stop_node()
+            return
+
+
+def stop_node() -> None:
+    log.warning("this node has been removed from the cluster and its key destroyed; its folder can be deleted")
+    os.kill(os.getppid(), signal.SIGTERM)
