@@ -56,3 +56,14 @@ store process. In a sample of it, the largest single cost was verification's wal
 
 The example runs all-MiniLM-L6-v2 through ONNX Runtime. That extra is about 93 MB installed and needs no PyTorch. The
 first draft used the `tokenizers` calls from before its version 1.0 and failed at once, which is why a test runs the example.
+
+## Forks and second event loops
+
+Four forked workers that shared a used `Client` read each other's replies, since all had the parent's sockets: up to 49 of
+120 searches gave another tenant's hits. The manual's "a forked process needs its own" was no protection, as web servers
+fork without telling the code that made the client.
+
+`os.register_at_fork` was the first idea, but it does not run for a server that forks in C. The blocking transport compares
+`os.getpid()` before each call and forgets its pool. An `AsyncClient` cannot do the same: a child shares the parent's epoll
+set, and closing a transport there would unregister the parent's socket. So it raises, unless its old loop is closed, as
+between two calls of `asyncio.run`. All three tests in `tests/client/test_moved.py` fail on e2178d0.

@@ -45,3 +45,30 @@ JSON array was refused with a parser's words, where it now names the command tha
 
 Two cases cannot be seen in a file. In a one-column list, a cell that was emptied is a blank row. And `00123` saved as
 `123` is caught only because it matches nothing; if both people exist, the wrong one is previewed.
+
+## Damaged ids
+
+A trial on a real mailing list imported `8052.0`, `NULL` and `undefined` as people with exit code 0, and a later erasure of
+`8052` left a ticket. The importer knew only the upper-case exponent form, and the erasure list had a second, different
+set of rules, which even had a test that `NULL` is an id. `importing/ids.py` is now the only set.
+
+- **Repairing** (`8052.0` to `8052`) was rejected. It is right for that form alone: an exponent form has lost digits, and a
+  column that went through floats has also lost its leading zeros, so the one visible symptom should stop the whole column
+  from being believed.
+- **Asking the cluster,** as the erasure list does for other doubts, was rejected for these. If an earlier import stored a
+  thousand tickets under `NULL`, the cluster knows that id, and erasing it takes a thousand strangers' tickets.
+- **Long numbers that end in zeros** (a spreadsheet keeps 15 digits) are not flagged. One in a thousand true 18-digit ids
+  ends so, which would put false bad rows in every large file.
+
+A value is "several people" in every format now. Before, only a CSV cell was, so a mail header in JSON Lines became one
+person. The price is that `"Doe, Jo"` in JSON needs `--subject-separator ''`.
+
+## A mistyped field
+
+In JSON Lines a field may be absent from most lines, so a mistyped one was noticed only at the end of the file, after every
+ticket had been stored without those people. The reader now looks ahead until it has seen each field once, which is
+usually the first line. A file is rewound; a pipe is held in memory, since a spool file would be a copy that no erasure
+reaches. A whole first pass was the other choice, and would double the reading time of every import to catch only faults
+(a stray quote) that store no wrong ticket.
+
+Of 111 ways of saving three sample files, none was silently misread; 14 were refused with a message.

@@ -1,9 +1,14 @@
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from efface.cluster.etcd import binary
 from efface.cluster.etcd.binary import NoEtcd, find_etcd
+from efface.cluster.etcd.process import Folder
+from efface.node.local import LocalCluster
+from tests.snapshots.living import until
 
 
 def fake_etcd(path, says):
@@ -66,6 +71,18 @@ def test_a_step_back_or_a_jump_is_refused_or_passed_over(tmp_path, monkeypatch, 
     )
     assert find_etcd(None, (3, 5)) == (str(tmp_path / "efface" / "etcd-3.5"), (3, 5))
     assert find_etcd(fake_etcd(tmp_path / "next", "etcd Version: 3.6.1"), (3, 5)).version == (3, 6)
+
+
+def test_a_node_given_an_etcd_that_jumps_stops_and_keeps_its_folder(tmp_path):
+    with LocalCluster(tmp_path / "cluster", nodes=1, shards=1, workers=1, stores=1) as nodes:
+        until((nodes.data(0) / "etcd" / "version").exists)
+        nodes.stop(0)
+        file = nodes.configs[0].folder / "node.toml"
+        later = fake_etcd(tmp_path / "later", "etcd Version: 3.99.0")
+        file.write_text(file.read_text().replace("[settings]", f'[settings]\netcd_bin = "{later}"'))
+        ran = subprocess.run([sys.executable, "-m", "efface", "node", file.parent], capture_output=True, timeout=60)
+        assert (ran.returncode, b"is etcd 3.99.0, and this cluster runs 3." in ran.stderr) == (1, True)
+        assert Folder(nodes.configs[0]).has_log()
 
 
 def test_a_failed_fetch_says_what_to_install(tmp_path, monkeypatch):

@@ -11,7 +11,15 @@ from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
 from efface.base.net.rpc import Address
 from efface.base.notices import Notices
-from efface.cluster.etcd.calls import BootWitnessed, DiskRecovered, GetStanding, SetControl, ShowBundle, Standing
+from efface.cluster.etcd.calls import (
+    BootWitnessed,
+    DiskRecovered,
+    GetStanding,
+    LacksVote,
+    SetControl,
+    ShowBundle,
+    Standing,
+)
 from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
@@ -74,6 +82,7 @@ class Machine:
         warden = self._endpoint(Address(self.name, "supervisor"))
         Notices(warden)
         warden.handle(SetControl, lambda call: self.world.etcd.set_control(self.name, call))
+        warden.handle(LacksVote, lambda _: False)
         warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
         warden.handle(GetStanding, lambda _: self.standing)
         warden.handle(BootWitnessed, lambda _: setattr(self, "standing", Standing()))

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.etcd.calls import LacksVote
 from efface.engine.index.reader import IndexReader
 from efface.gate.rounds import Rounds
 from efface.server import metrics
@@ -43,7 +45,7 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
                 self.env.notices.problem("no_rounds", "it answers no read, since no freshness round succeeds")
             if not self.mirror.booted:
                 return
-            self._caught_up = self._caught_up or self._has_caught_up()
+            self._caught_up = self._caught_up or (self._has_caught_up() and await self._votes_if_wanted())
             if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
                 await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
 
@@ -56,6 +58,9 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HAND_OVER_S):
                     await attempt(self.decide(c.Stopping(self.env.node, self.env.boot)))
+
+    async def _votes_if_wanted(self) -> bool:
+        return not await self.env.net.call(Address(self.env.node, "supervisor"), LacksVote(), READY_ROUND_S)
 
     def _has_caught_up(self) -> bool:
         me = self.env.node

@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from efface.base import resources
 from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import (
@@ -169,13 +170,9 @@ def _write_node(root: Path, template: NodeConfig, member: Member) -> NodeConfig:
     return load(folder)
 
 
-def _machine(member: Member) -> str:
-    return "localhost" if member.is_loopback else member.host
-
-
 def _defaults(members: Sequence[Member], shards: int) -> dict[str, Any]:
     """The settings whose defaults depend on the nodes. Their machines are taken to be like this one."""
-    cores = len(os.sched_getaffinity(0)) / max(Counter(map(_machine, members)).values())
+    cores = resources.cores() / max(Counter(member.machine for member in members).values())
     return {
         "tls": not all(member.is_loopback for member in members),
         # Few and busy: a search costs about half as much in a process that is seldom woken for it alone.

@@ -22,6 +22,12 @@ class SetControl(Call[bool]):
     position: int  # of the log state that they were read from, so that a lagging steward undoes nothing
 
 
+class LacksVote(Call[bool]):
+    """Whether this node should vote in etcd and does not."""
+
+    own_node_only = True
+
+
 class DiskRecovered(Call[None]):
     """The log now knows that this disk was old. Until this call, that verdict survives restarts."""
 

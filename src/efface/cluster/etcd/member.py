@@ -14,14 +14,15 @@ from efface.base.config import pki
 from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Network
-from efface.cluster.etcd.binary import Binary, find_etcd
-from efface.cluster.etcd.calls import ControlSet, SetControl
+from efface.cluster.etcd.binary import Binary
+from efface.cluster.etcd.calls import ControlSet, LacksVote, SetControl
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.notes import Notebook, Seat
 from efface.cluster.etcd.process import Ending, Folder, Running, diagnose, run_etcd
 from efface.cluster.etcd.roster import Registrar, Roster, client_url, peer_url
 from efface.cluster.etcd.stamps import Stamper
 from efface.cluster.etcd.upkeep import Upkeep
+from efface.cluster.etcd.version import Program
 
 log = logging.getLogger(__name__)
 
@@ -50,11 +51,12 @@ class EtcdMember:
         self._notes = self._notebook.notes
         self._stamper = Stamper(config, net, self._notebook)
         self._folder = Folder(config)
-        self._binary: Binary | None = None
+        self._program = Program(config)
         self._crashes: collections.deque[float] = collections.deque(maxlen=CRASHES_TO_GIVE_UP)
         self._voters: set[str] = set()  # peer URLs; empty while this node is not sure
         self._remind_at = 0.0
         self.pid: int | None = None  # of the etcd process, while one runs
+        net.handle(LacksVote, lambda _: self._lacks_vote())
         net.handle(SetControl, self._on_set_control)
 
     @property
@@ -194,6 +196,7 @@ class EtcdMember:
                 else:
                     roster = await registrar.glance([url])
                     self._note_voters(roster)
+                    await self._program.note()
                     is_settled = self._voters == self._wanted()
                     if status.is_leader:
                         await upkeep.step(status, roster, self._wanted())
@@ -236,10 +239,11 @@ class EtcdMember:
         await self._notebook.save()
 
     async def _find_binary(self) -> Binary:
-        if self._binary is None:
-            path = self._config.settings.etcd_bin
-            self._binary = await asyncio.to_thread(find_etcd, None if path is None else str(path))
-        return self._binary
+        return await self._program.find(self._others())
+
+    def _lacks_vote(self) -> bool:
+        runs_etcd = self._is_wanted() and not self._config.settings.etcd_endpoints
+        return runs_etcd and peer_url(self._config.me) not in self._voters
 
     def _note_voters(self, roster: Roster) -> None:
         self._voters = {member.peer_url for member in roster.members if not member.is_learner}
