@@ -101,7 +101,7 @@ async def call_out():
 
 HELLO = wire.frame(0, wire.VERSION, bytes(wire.NONCE_BYTES))
 CALL = wire.frame(1, wire.codec(Pair).code, wire.encode(Pair([1, 300], "text")))
-REPLIES = [wire.frame(1, wire.OK, wire.encode([(1, "a")])), wire.failure_frame(1, Refused(400, "a", "b"))]
+REPLIES = [wire.frame(1, wire.OK, wire.encode([(1, "a")])), wire.frame(1, *wire.encode_failure(Refused(400, "a", "b")))]
 
 
 @fuzz

@@ -12,7 +12,7 @@ import pytest
 import uvloop
 
 from efface.base.config.layout import init_cluster
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net import connection as link
 from efface.base.net import wire
 from efface.base.net.rpc import ANY, Address, Call
@@ -147,7 +147,7 @@ async def test_a_failure_keeps_its_meaning(rig, error):
 async def test_a_bug_in_a_handler_leaks_its_message_nowhere(rig, caplog):
     caller, peer = await rig.pair()
     peer.handle(Ask, lambda _: {}["ada@example.com"])
-    with pytest.raises(Unavailable) as caught:
+    with pytest.raises(Internal) as caught:
         await caller.call(PEER, Ask(), 30)
     logged = JsonFormatter("n2", "log").format(caplog.records[-1])
     assert "KeyError" in logged and "<lambda>" in logged and "ada@" not in logged + str(caught.value)

@@ -5,16 +5,14 @@ import random
 import zlib
 from collections.abc import Callable
 from functools import partial
-from types import CoroutineType
 from typing import Any
 
-from efface.base.errors import Refused, Unavailable
 from efface.base.net import wire
+from efface.base.net.handlers import Answer, Handlers
 from efface.base.net.roll import Roll
 from efface.base.net.rpc import ANY, Address, Call
 from tests.simulation.loop import Process, VirtualLoop
 
-Answer = Callable[[int, bytes], None]
 Tap = Callable[[Address, Address, Call[Any]], float | None]  # sees each call, and may return a delay for it
 
 
@@ -53,11 +51,11 @@ class Wires:
         listening = [end for slot in slots if (end := self.endpoints.get(Address(to.node, to.role, slot)))]
         if listening:
             end = self._random.choice(listening)
-            if sender.node != to.node and (kind.own_node_only or sender.node in end.roll.withdrawn):
+            if sender.node != to.node and sender.node in end.roll.withdrawn:
                 answer(wire.UNAVAILABLE, wire.encode("refused"))
                 return
             end.answering[answer] = None
-            self.loop.call_soon(end.receive, kind, body, answer, context=end.process.context)
+            self.loop.call_soon(end.receive, sender, kind, body, answer, context=end.process.context)
         elif to.node not in self.unpowered:
             answer(wire.UNAVAILABLE, wire.encode("cannot connect"))
 
@@ -67,7 +65,8 @@ class Endpoint:
 
     def __init__(self, wires: Wires, me: Address, process: Process) -> None:
         self._wires, self._loop, self.me, self.process = wires, wires.loop, me, process
-        self._handlers: dict[type, Callable[[Any], Any]] = {}
+        self._handlers = Handlers(process.name)
+        self.handlers: dict[type, Callable[[Any], Any]] = {}  # for a test that calls one with no network
         self.answering: dict[Answer, None] = {}
         self.roll = Roll()
         wires.endpoints[me] = self
@@ -86,7 +85,8 @@ class Endpoint:
         self.roll = self.roll.including(roll)
 
     def handle(self, kind: type, handler: Callable[[Any], Any]) -> None:
-        self._handlers[kind] = handler
+        self._handlers.handle(kind, handler)
+        self.handlers[kind] = handler
 
     def call(self, to: Address, request: Call[Any], timeout_s: float) -> asyncio.Future[Any]:
         wires, loop, kind, body = self._wires, self._loop, type(request), wire.encode(request)
@@ -112,28 +112,13 @@ class Endpoint:
         wires.carry(self.me, to, partial(wires.deliver, self.me, to, kind, body, answer), delay_s)
         return reply
 
-    def receive(self, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
-        self._answer(answer, partial(self._handlers.get(kind, _unhandled), wire.codec(kind).request.decode(body)))
+    def receive(self, sender: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
+        def answer_if_alive(outcome: int, answered: bytes) -> None:
+            if not self.process.dead:
+                del self.answering[answer]
+                answer(outcome, answered)
 
-    def _answer(self, answer: Answer, result: Callable[[], Any]) -> None:
-        try:
-            reply = result()
-            if isinstance(reply, CoroutineType | asyncio.Future):
-                asyncio.ensure_future(reply).add_done_callback(lambda task: self._answer(answer, task.result))
-                return
-            outcome, body = wire.OK, wire.encode(reply)
-        except (Refused, Unavailable) as error:
-            frame = wire.failure_frame(0, error)
-            outcome, body = wire.HEADER.unpack_from(frame)[2], frame[wire.HEADER.size :]
-        except (OSError, asyncio.CancelledError):  # a fault of the disk, which the real listener reports so too
-            outcome, body = wire.UNAVAILABLE, wire.encode("the handler failed")
-        if not self.process.dead:
-            del self.answering[answer]
-            answer(outcome, body)
+        self._handlers.take(wire.codec(kind).code, body, sender.node == self.me.node, answer_if_alive)
 
 
 _TIMED_OUT = wire.encode("no answer in time")
-
-
-def _unhandled(_: object) -> None:
-    raise Unavailable("the process does not take this call now")

@@ -51,5 +51,5 @@ async def test_a_store_answers_a_get_before_it_takes_the_next(clients):
     world, record = clients.world, await write(clients)
     tenant = world.digests.tenant(TENANT)
     call = GetRecord(0, 0, tenant, world.digests.of(tenant, "record", record))
-    handler = world.machines["n1"].ends[Address("n1", "store")]._handlers[GetRecord]
+    handler = world.machines["n1"].ends[Address("n1", "store")].handlers[GetRecord]
     assert handler(call).body.id == record

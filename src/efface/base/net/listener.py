@@ -2,22 +2,11 @@
 
 import asyncio
 import functools
-import logging
 import os
-from collections.abc import Callable
-from types import CoroutineType
-from typing import Any
 
-import msgspec
-
-from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.net import wire
+from efface.base.net.handlers import Handlers
 from efface.base.net.handshake import Greeting, Identity, Stranger, Withdrawn
-from efface.base.net.rpc import Call
-
-logger = logging.getLogger(__name__)
-
-_AWAITABLES = (CoroutineType, asyncio.Future)
 
 
 class Listener:
@@ -25,15 +14,9 @@ class Listener:
 
     def __init__(self, name: str, identity: Identity) -> None:
         self.name, self.identity = name, identity
-        self.handlers: dict[int, tuple[type[Call[Any]], msgspec.msgpack.Decoder[Any], Callable[[Any], Any]]] = {}
+        self.handlers = Handlers(name)
+        self.handle, self.running = self.handlers.handle, self.handlers.running
         self.connections: set[_Connection] = set()
-        self.running: set[asyncio.Future[Any]] = set()
-
-    def handle(self, kind: type[Call[Any]], handler: Callable[[Any], Any]) -> None:
-        code, decoder, _ = wire.codec(kind)
-        if code in self.handlers and self.handlers[code][0] is not kind:
-            raise ValueError(f"{kind} and {self.handlers[code][0]} have the same name on the wire")
-        self.handlers[code] = (kind, decoder, handler)
 
     def accept(self) -> asyncio.Protocol:
         return _Connection(self)
@@ -77,26 +60,10 @@ class _Connection(wire.Framed):
             self._greet(code, body)
         elif code == wire.PING:
             self._send(wire.frame(wire.PING, wire.OK))
-        elif code not in listener.handlers:
-            self._send(wire.failure_frame(number, Unavailable(f"{listener.name} does not take this call now")))
-        elif len(listener.running) >= wire.MAX_OPEN_CALLS or (
-            self.transport.get_write_buffer_size() > wire.MAX_UNSENT_BYTES
-        ):
-            self._send(wire.failure_frame(number, Overloaded(f"{listener.name} has too many calls to answer")))
         else:
-            kind, decoder, handler = listener.handlers[code]
-            try:
-                if kind.own_node_only and self._caller.node != listener.identity.node:
-                    raise Unavailable(f"{listener.name} takes {kind.__name__} only from its own node")
-                reply = handler(decoder.decode(body))
-                if isinstance(reply, _AWAITABLES):
-                    task = asyncio.ensure_future(reply)
-                    listener.running.add(task)
-                    task.add_done_callback(functools.partial(self._finish, number, kind))
-                else:
-                    self._reply(number, reply)
-            except Exception as error:
-                self._fail(number, kind, error)
+            is_own = self._caller.node == listener.identity.node
+            has_room = self.transport.get_write_buffer_size() <= wire.MAX_UNSENT_BYTES
+            listener.handlers.take(code, body, is_own, functools.partial(self._answer, number), has_room)
 
     def _greet(self, version: int, body: bytes) -> None:
         identity, name = self._listener.identity, self._listener.name
@@ -130,26 +97,8 @@ class _Connection(wire.Framed):
         else:
             self.transport.abort()
 
-    def _finish(self, number: int, kind: type, task: asyncio.Future[Any]) -> None:
-        self._listener.running.discard(task)
-        try:
-            if task.cancelled():
-                raise Unavailable(f"{self._listener.name} gave up on {kind.__name__}")
-            self._reply(number, task.result())
-        except Exception as error:
-            self._fail(number, kind, error)
-
-    def _reply(self, number: int, reply: object) -> None:
-        body = wire.encode(reply)
-        if len(body) > wire.MAX_FRAME_BYTES:
-            raise Unavailable(f"the reply is over {wire.MAX_FRAME_BYTES} bytes")
-        self._send(wire.frame(number, wire.OK, body))
-
-    def _fail(self, number: int, kind: type, error: Exception) -> None:
-        if not isinstance(error, Refused | Unavailable):
-            logger.error("the handler of %s failed", kind.__name__, exc_info=error)
-            error = Unavailable(f"{self._listener.name} failed in {kind.__name__} ({type(error).__name__})")
-        self._send(wire.failure_frame(number, error))
+    def _answer(self, number: int, outcome: int, body: bytes) -> None:
+        self._send(wire.frame(number, outcome, body))
 
     def _send(self, frame: bytes) -> None:
         if not self.transport.is_closing():

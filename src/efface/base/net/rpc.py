@@ -37,8 +37,8 @@ class Network(Protocol):
     def call(self, to: Address, request: Call[Reply], timeout_s: float) -> Awaitable[Reply]:
         """Sends at once and returns a future.
 
-        The handler's Refused, Overloaded or Unavailable is raised here. Any other failure, and the
-        time-out, raise Unavailable: the handler may have run, or may yet run. Calls are not ordered.
+        The handler's Refused, Overloaded or Unavailable is raised here, and a bug in it as Internal. Any other failure,
+        and the time-out, raise Unavailable: the handler may have run, or may yet run. Calls are not ordered.
         """
 
     def handle(self, kind: type[C], handler: Callable[[C], Any]) -> None:

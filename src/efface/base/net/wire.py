@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, cast, get_args, get_origin
 
 import msgspec
 
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import Call
 
 VERSION = 0xEFFA_0003
@@ -29,8 +29,10 @@ MAX_UNSENT_BYTES = 128 << 20  # a connection with more than this waiting takes n
 MAX_OPEN_CALLS = 65_536
 
 PING = 0  # as a call number and as a request's code: belongs to no call, and only shows that the peer is there
-OK, REFUSED, OVERLOADED, UNAVAILABLE = range(4)
-DISMISSED = 4  # belongs to no call either: the listener's last word to a node that has been removed
+OK, REFUSED, OVERLOADED, UNAVAILABLE, INTERNAL = range(5)
+DISMISSED = 5  # belongs to no call either: the listener's last word to a node that has been removed
+
+_FAILURES: dict[int, type[Unavailable]] = {OVERLOADED: Overloaded, INTERNAL: Internal}
 
 encode = msgspec.msgpack.Encoder().encode
 _decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str]).decode
@@ -56,16 +58,17 @@ def frame(number: int, code: int, body: bytes = b"") -> bytes:
     return HEADER.pack(len(body), number, code) + body
 
 
-def failure_frame(number: int, error: Refused | Unavailable) -> bytes:
+def encode_failure(error: Refused | Unavailable) -> tuple[int, bytes]:
     if isinstance(error, Refused):
-        return frame(number, REFUSED, encode((error.status, error.code, error.message)))
-    return frame(number, OVERLOADED if isinstance(error, Overloaded) else UNAVAILABLE, encode(str(error)))
+        return REFUSED, encode((error.status, error.code, error.message))
+    outcome = next((outcome for outcome, kind in _FAILURES.items() if isinstance(error, kind)), UNAVAILABLE)
+    return outcome, encode(str(error))
 
 
 def decode_failure(outcome: int, body: bytes) -> Refused | Unavailable:
     if outcome == REFUSED:
         return Refused(*_decode_refusal(body))
-    return (Overloaded if outcome == OVERLOADED else Unavailable)(_decode_text(body))
+    return _FAILURES.get(outcome, Unavailable)(_decode_text(body))
 
 
 class Framed(asyncio.Protocol):

@@ -205,5 +205,5 @@ def _response_to(error: Exception) -> Response:
     if isinstance(error, Overloaded):
         return OVERLOADED
     if isinstance(error, Internal):
-        return failure(500, "internal", str(error))
+        return failure(500, "internal", str(error) or "a bug in efface; the node's log says where")
     return failure(503, "unavailable", str(error) or "no answer now; try again, on any node")

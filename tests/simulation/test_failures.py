@@ -1,0 +1,55 @@
+"""A bug of ours is a 500 wherever it is met, and a fault of a machine never is."""
+
+import asyncio
+import errno
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Internal, Unavailable
+from efface.engine.index.reader import IndexReader
+from efface.engine.slice import Slice
+from efface.engine.storage.segment_store import SegmentStore
+from tests.simulation.clients import Clients
+from tests.simulation.schedule import simulate
+from tests.simulation.world import Shape
+
+RECORDS = s.WriteRecords([s.Record("r", ["ada"], [s.Chunk("hello")])])
+REQUESTS = {
+    "a primary": ([(Slice, "admit")], ("write_records", "t", RECORDS)),
+    "every replica": ([(SegmentStore, "get")], ("get_record", "t", None, "r")),
+    "another node's search": (
+        [(IndexReader, "search"), (IndexReader, "gather")],
+        ("search", "t", s.Search(text="hello")),
+    ),
+}
+
+
+@pytest.mark.parametrize("error", [KeyError("ada"), OSError(errno.EIO, "ada"), MemoryError()])
+@pytest.mark.parametrize("where", REQUESTS)
+def test_a_failure_in_another_process_keeps_its_kind(where, error):
+    def fail(*_):
+        raise error
+
+    async def script(clients: Clients) -> None:
+        world, (broken, request) = clients.world, REQUESTS[where]
+        await world.ask("write_records", "t", RECORDS)
+        await asyncio.sleep(1)
+        [outsider, *_] = (name for name in world.machines if name not in world.etcd.state.shards[0].holders)
+        world.expects_bugs = isinstance(error, KeyError)
+        for owner, method in broken:
+            setattr(owner, method, fail)
+        with pytest.raises(Unavailable) as caught:
+            await world.ask(*request, node=outsider)
+        assert isinstance(caught.value, Internal) == isinstance(error, KeyError)
+        assert "ada" not in str(caught.value)
+
+    assert simulate(1, script, Shape(nodes=4, shards=1, builtin_workers=False)).failure is None
+
+
+def test_a_bug_ends_a_simulation_that_does_not_expect_one():
+    async def script(clients: Clients) -> None:
+        Slice.admit = lambda *_: {}["missing"]
+        await clients.world.ask("write_records", "t", RECORDS)
+
+    assert "KeyError" in simulate(1, script, Shape(shards=1)).failure
