@@ -336,12 +336,14 @@ async def test_unread_replies_are_bounded_in_bytes_and_crowd_out_no_small_one(si
     assert (await readers[1].ask(search("large"))).status == 200
 
 
-async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(site):
-    async def send_and_reset(data, has_arrived):
+@pytest.mark.parametrize("resets", [True, False], ids=["a reset", "end of input"])
+async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(site, resets):
+    async def send_and_leave(data, has_arrived, resets=resets):
         wire = await site.connect()
         wire.send(data)
         await until(has_arrived)
-        wire.writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        linger = struct.pack("ii", resets, 0)
+        wire.writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
         wire.writer.transport.abort()
         await until(lambda: not site.server._connections)
 
@@ -350,9 +352,9 @@ async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(si
         await asyncio.Event().wait()
 
     site.service.write_records, site.service.rounds = write_for_ever, []
-    await send_and_reset(padded_write(20), lambda: site.service.rounds)
-    await send_and_reset(erasure(), lambda: len(site.service.rounds) == 2)
+    await send_and_leave(padded_write(20), lambda: site.service.rounds)
+    await send_and_leave(erasure(), lambda: len(site.service.rounds) == 2, resets=True)
     site.service.end_rounds()
     assert [call[0] for call in site.service.calls] == ["erase"]
-    await send_and_reset(padded_write(20), lambda: len(site.service.calls) == 2)
+    await send_and_leave(padded_write(20), lambda: len(site.service.calls) == 2)
     await until(lambda: site.server.reply_counts().get(("write_records", 408)) == 2)

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
+from efface.base.tasks import attempt
 from efface.proof import check
 from efface.proof.documents import Certificate
 from tests.simulation import inspection
@@ -18,8 +19,9 @@ from tests.simulation.archive import words_in_snapshots
 from tests.simulation.history import NEVER, Erasure, History, Post
 from tests.simulation.loop import Violation
 from tests.simulation.machine import Machine
+from tests.simulation.order import Call, WriteOrder
 from tests.simulation.words import words_in
-from tests.simulation.world import World
+from tests.simulation.world import CLIENT_S, World
 
 DIM = 8
 COMMON = "common"  # a word in every text, so that one search finds them all
@@ -35,6 +37,8 @@ class Clients:
 
     def __init__(self, world: World) -> None:
         self.world, self.history = world, History()
+        self.order = WriteOrder(self.history.tick)
+        self.seen: dict[str, str] = {}  # by tenant
         self.counts: Counter[str] = Counter()
         self.damaged: dict[str, None] = {}  # machines that have lost something, and are not yet known to be repaired
         self._looked_for: set[str] = set()
@@ -63,6 +67,20 @@ class Clients:
         self.history.saw(words_in(msgspec.json.encode(reply)), began, name)
         return reply
 
+    async def _write(self, name: str, tenant: str, request: Any, call: Call, node: str, held_s: float | None) -> Any:
+        """With `held_s` it gives `seen`, and a proxy passes a second copy of it on after that time, unless it is 0."""
+        world, began_s = self.world, self.world.loop.now_s
+        if held_s is not None:
+            request.seen = self.seen.get(tenant, "")
+        if held_s:
+            world.later(held_s, lambda: world.spawn(attempt(self._ask(name, tenant, request))))
+        try:
+            reply = await self._ask(name, tenant, request, node=node)
+        finally:
+            call.is_bounded = held_s is not None or world.loop.now_s < began_s + CLIENT_S - 1
+        self.seen[tenant] = reply.seen
+        return reply
+
     async def put_tenant(self, tenant: str, shards: int) -> None:
         await self._ask("put_tenant", tenant, s.TenantSettings(shards, DIM))
 
@@ -74,14 +92,17 @@ class Clients:
         chunks = [s.Chunk(f"{word} {COMMON}", vector_of(word) if embedded else None), s.Chunk(word, vector_of(name))]
         return s.Record(name, list(subjects), chunks, [word], **fields)
 
-    async def write(self, records: Sequence[s.Record], node: str = "") -> list[s.WriteResult]:
+    async def write(
+        self, records: Sequence[s.Record], node: str = "", held_s: float | None = None
+    ) -> list[s.WriteResult]:
         history, began = self.history, self.history.tick()
         tenant = history.tenants[records[0].id]
         for record in records:
             history.records[record.id].perhaps_subjects |= dict.fromkeys(record.subjects)
         disks, machines = self.world.etcd.state.min_disks, list(self.world.machines.values())
         removals = [machine.disk.slices_destroyed for machine in machines]
-        reply = await self._ask("write_records", tenant, s.WriteRecords(list(records)), node=node)
+        with self.order.calling([(record.id, record.chunks[0].text) for record in records]) as call:
+            reply = await self._write("write_records", tenant, s.WriteRecords(list(records)), call, node, held_s)
         # While the reply travels, a replica that two others make needless may be emptied on purpose.
         emptied = sum(
             machine.disk.slices_destroyed != before for machine, before in zip(machines, removals, strict=True)
@@ -92,6 +113,7 @@ class Clients:
             history.wrote(record, result, began)
             if result.status == "stored":
                 self.counts["stored"] += 1
+                self.order.stored(call, record.id, record.chunks[0].text)
                 inspection.check_durable(self.world, tenant, record.id, result.version, disks - len(self.damaged))
         return reply.results
 
@@ -99,6 +121,8 @@ class Clients:
         began = self.history.tick()
         found = await self.read("get_record", self.history.tenants[name], id=name, node=node)
         self.history.saw_record(name, found, began)
+        if found:
+            self.order.saw(name, found.chunks[0].text, began)
         return found
 
     async def search(self, tenant: str, node: str = "", by_vector: bool = False) -> s.Hits:
@@ -111,7 +135,10 @@ class Clients:
     # Artifacts and jobs
 
     async def get_artifact(self, name: str, node: str = "") -> s.StoredArtifact | None:
-        return await self.read("get_artifact", self.history.tenants[name], id=name, node=node)
+        began = self.history.tick()
+        if found := await self.read("get_artifact", self.history.tenants[name], id=name, node=node):
+            self.order.saw(name, found.text, began)
+        return found
 
     async def post(
         self,
@@ -120,6 +147,7 @@ class Clients:
         artifacts: Sequence[s.StoredArtifact] = (),
         recipe: str | None = None,
         with_content: bool = True,
+        held_s: float | None = None,
     ) -> str:
         history, tenant = self.history, self.history.tenants[name]
         parents = [s.Parent(record=record) for record in records]
@@ -131,8 +159,12 @@ class Clients:
         posts, began = history.posts.setdefault(name, []), history.tick()
         posts.append(post)
         history.attempts[name] += 1
-        [result] = (await self._ask("write_artifacts", tenant, s.WriteArtifacts([post.artifact]))).results
+        with self.order.calling([(name, text or "")]) as call:
+            reply = await self._write("write_artifacts", tenant, s.WriteArtifacts([post.artifact]), call, "", held_s)
+        [result] = reply.results
         if result.status == "stored":
+            if text:  # asking for a build may leave the content that is there
+                self.order.stored(call, name, text)
             if history.blocked(word) < began:
                 raise Violation(f"door: {name} was stored with an erased parent")
             post.acknowledged = history.tick()

@@ -17,6 +17,7 @@ from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
 from efface.shard.replica import Replica
 from efface.shard.writes import artifacts
+from efface.shard.writes.fence import Fence
 
 
 class Bug(NamedTuple):
@@ -105,9 +106,14 @@ def _key_kept_on_a_new_disk() -> None:
     _replace(ClusterState, "_restarted", lambda self, command: restarted(self, replace(command, stray_key=False)))
 
 
+def _no_fence() -> None:
+    _replace(Fence, "refuses", lambda *_: False)
+
+
 BUGS = {
     "a stale gate": Bug(_stale_gate, ("leak", "door", "status", "lost write")),
     "an ungated cache": Bug(_ungated_cache, ("leak",)),
+    "no fence for late writes": Bug(_no_fence, ("late write",)),
     "a skipped door": Bug(_skipped_door, ("door", "leak", "remains", "verification")),
     "a missed nested summary": Bug(_missed_nested_summary, ("leak", "door", "remains")),
     "an acknowledgement before fsync": Bug(_acknowledgement_before_fsync, ("durability",)),

@@ -7,6 +7,7 @@ import numpy as np
 
 from efface.api import limits
 from efface.api import schemas as s
+from efface.base.items import Kind
 from efface.base.net import wire
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
@@ -100,7 +101,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
     summary = s.Artifact("a", "summary", [s.Parent(record.id) for record in records], "other")
     await world.ask("write_artifacts", LARGE, s.WriteArtifacts([summary]))
 
-    read = SegmentStore.get_chunks
+    read = SegmentStore.get
     erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
     slices = []
     prepare = Jobs._plan
@@ -110,15 +111,18 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
         return prepare(jobs, held, lease)
 
     def read_then_erase(segment_store, key):
-        asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
-        return read(segment_store, key)
+        item = read(segment_store, key)
+        if item.head.kind is Kind.RECORD:
+            asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
+        return item
 
     with (
         patch.object(Jobs, "_plan", prepare_noting_the_slice),
-        patch.object(SegmentStore, "get_chunks", read_then_erase),
+        patch.object(SegmentStore, "get", read_then_erase),
     ):
         [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs
-    assert job.inputs == [s.JobInput("\n".join([word] * 2048), [0.5, 0.5]) for word in ("w1", "w2")]
+    given = [(each.text, each.vector) for each in job.inputs]
+    assert given == [("\n".join([word] * 2048), [0.5, 0.5]) for word in ("w1", "w2")]
     await erase_tenant(clients)
 
 

@@ -42,6 +42,7 @@ class Workload:
             self._erase: 2.5,
             self._follow: 10,
             self._condense: 0.5,
+            self._embed_again: 0.2,
             self._replace_tenant: 0.3,
         }
         if self._random.random() < 0.4:
@@ -92,10 +93,17 @@ class Workload:
             condition = rng.choice(versions or [0]) if rng.random() < 0.2 else None
             subjects = self._subjects_of(tenant, name)
             drafts.append(self._clients.draft(name, subjects, embedded=rng.random() < 0.75, if_version=condition))
-        results = await attempt(self._clients.write(drafts))
-        if results is None or rng.random() < 0.1:
+        held_s = self._held_s()
+        results = await attempt(self._clients.write(drafts, held_s=held_s))
+        if results and any(result.status == "unavailable" for result in results):
+            await self._clients.write(drafts, held_s=held_s)
+        elif results is None or rng.random() < 0.1:
             await asyncio.sleep(3 * rng.random() ** 2)
-            await self._clients.write(drafts)
+            await self._clients.write(drafts, held_s=held_s)
+
+    def _held_s(self) -> float | None:
+        """Some callers leave `seen` to the node. Of the others, some are behind a proxy that holds a try."""
+        return self._random.choice((None, None, 0.0, 2 * self._random.random()))
 
     async def _add_subject_and_erase(self, tenant: Tenant) -> None:
         [name], subject = self._some(tenant.records, 6), self._history.word("u", tenant.name)
@@ -114,7 +122,8 @@ class Workload:
         await asyncio.sleep(rng.choice((0, 0, 0, 2)) * rng.random())
         recipe = rng.choice((None, "summary", "summary", OUTSIDE_RECIPE))
         if parents or records:
-            await self._clients.post(name, records, parents, recipe, with_content=not recipe or rng.random() < 0.5)
+            with_content = not recipe or rng.random() < 0.5
+            await self._clients.post(name, records, parents, recipe, with_content, self._held_s())
 
     async def _work(self, _: Tenant) -> None:
         for job in await self._clients.lease(self.recipes, self._random.choice((1, 8))):
@@ -126,6 +135,11 @@ class Workload:
 
     async def _condense(self, tenant: Tenant) -> None:
         await self._clients.read("condense", tenant.name)
+
+    async def _embed_again(self, tenant: Tenant) -> None:
+        request = s.Reembed(rebuild=self._random.random() < 0.5)
+        while (page := await self._clients.read("reembed", tenant.name, request)) and page.next:
+            request.cursor = page.next
 
     async def _read(self, tenant: Tenant, node: str = "") -> None:
         clients, rng = self._clients, self._random

@@ -22,7 +22,7 @@ from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 from efface.node.local import LocalCluster
 
-SETTINGS = {"workers": "2", "stores": "2", "purge_interval_s": "1", "evict_after_s": "12"}
+SETTINGS = {"workers": "2", "stores": "2", "purge_interval_s": "1", "evict_after_s": "12", "builtin_workers": "true"}
 # libfaketime 0.9.10 shifts the deadline of time.sleep() although it leaves the monotonic clock alone.
 _SLEEP = "import select, time\n\ndef sleep(seconds):\n    select.select((), (), (), seconds)\n\ntime.sleep = sleep\n"
 

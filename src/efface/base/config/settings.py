@@ -49,7 +49,9 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
-    builtin_workers: bool = True
+    # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
+    # nothing beside a real model's (journal/jobs.md).
+    builtin_workers: bool = False
     refresh_after_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 600.0
     nightly_at: str = "02:00"  # UTC; empty: only on request
     workers: Annotated[int, Meta(ge=1, le=64)] = 1

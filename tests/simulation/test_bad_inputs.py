@@ -1,0 +1,181 @@
+"""Jobs that fail, workers that fail, and leases."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Refused
+from tests.simulation.gateway import Gateway
+from tests.simulation.plain import Plain, record, summary
+from tests.simulation.scenarios import TENANT, scenario
+
+POISON = "poison"
+
+
+def dies_of(recipe):
+    return lambda jobs: not any(POISON in given.text for job in jobs if job.recipe == recipe for given in job.inputs)
+
+
+async def backlog(plain, **query):
+    return await plain.ask("list_jobs", s.JobsQuery(**query))
+
+
+@pytest.mark.parametrize("others", [0, 30], ids=["with no other work", "leased with others"])
+@pytest.mark.parametrize("chunks", [1, 9])
+def test_a_chunk_that_kills_its_worker_is_set_aside_alone_and_its_summary_comes_back(chunks, others):
+    @scenario(shards=2, builtin_workers=False)
+    async def script(clients):
+        plain, texts = Plain(clients), [f"text {at}" for at in range(chunks)]
+        bad, texts[chunks // 2] = plain.named_in(1, "bad"), POISON
+        await plain.store(record(bad), record("gone", "gone"))
+        await plain.store(summary("s", [bad, "gone"], "posted"))
+        bystanders = [record(f"r{number}", f"other {number}", embedded=False) for number in range(others)]
+        await plain.store(record(bad, *texts, embedded=False), *bystanders)
+        await plain.erase("of gone")
+        await plain.work(35, dies_of("embed"))
+        whole = "\n".join(texts)
+        hits = (await plain.ask("search", s.Search([1.0] * 8, k=100, kinds=["chunk"]))).hits
+        assert {hit.text for hit in hits} == {*texts, *(each.chunks[0].text for each in bystanders)} - {POISON}
+        assert await plain.text("s") == whole
+        await plain.fail_over(1)
+        await plain.store(record(bad, *texts, embedded=False, meta={"status": "closed"}))
+        assert await backlog(plain) == s.Backlog(0, 1, [s.SetAside(TENANT, "embed", bad, [chunks // 2])], None)
+        assert await plain.work(3) == []
+        assert (await plain.ask("retry_jobs", s.RetryJobs(TENANT, ["another"]))).queued == 0
+        assert (await plain.ask("retry_jobs", s.RetryJobs(TENANT, [bad]))).queued == 1
+        assert [given.text for job in await plain.work(1) for given in job.inputs] == [POISON]
+        assert await backlog(plain) == s.Backlog(0, 0, [], None)
+
+    script()
+
+
+@scenario(shards=2, builtin_workers=False)
+async def test_an_outage_of_all_workers_sets_nothing_aside_and_leaves_batches_whole(clients):
+    plain, names = Plain(clients), [f"r{number}" for number in range(40)]
+    await plain.store(*(record(name, name, f"{name} again", embedded=False) for name in names), record("p", "p"))
+    await plain.store(summary("s", ["p"]))
+    await plain.work(200, lambda _: False)
+    assert (await backlog(plain)).set_aside == 0
+    done = await plain.work(5)
+    assert {len(job.inputs) for job in done if job.inputs[0].kind == "chunk"} == {2}
+    assert (len(await plain.embedded()), await backlog(plain)) == (81, s.Backlog(0, 0, [], None))
+
+
+@scenario(builtin_workers=False)
+async def test_a_worker_that_is_only_too_slow_sets_nothing_aside(clients):
+    plain = Plain(clients)
+    await plain.store(record("slow", "slow", embedded=False))
+    for number in range(12):
+        late = await plain.lease(lease_s=1)
+        await asyncio.sleep(1.5)
+        await plain.store(record(f"r{number}", "quick", embedded=False))
+        for _ in range(2):
+            await plain.complete(*(job for job in await plain.lease(lease_s=1) if job.inputs[0].text != "slow"))
+        await plain.complete(*late)
+        await asyncio.sleep(1.5)
+    assert (await backlog(plain)).set_aside == 0
+
+
+@scenario(builtin_workers=False)
+async def test_a_rebuild_that_keeps_failing_is_set_aside_and_its_roll_up_goes_on_without_it(clients):
+    plain = Plain(clients)
+    await plain.store(record("bad", POISON), record("good", "good"), record("gone", "gone"))
+    versions = await plain.store(summary("a", ["bad", "gone"], "posted"), summary("b", ["good", "gone"], "posted"))
+    a, b = (s.Parent(artifact=name, version=version) for name, version in zip("ab", versions, strict=True))
+    await plain.store(summary("top", [], "posted", a, b), summary("only", [], "posted", a))
+    await plain.erase("of gone")
+    await plain.work(30, dies_of("summary"))
+    assert [await plain.text(name) for name in ("a", "only", "top")] == [None, None, "good"]
+    await plain.fail_over(0)
+    first = await backlog(plain, limit=1)
+    second = await backlog(plain, limit=1, cursor=first.next)
+    assert (first.set_aside, second.next) == (2, None)
+    assert {each.artifact for each in first.inputs + second.inputs} == {"a", "only"}
+    assert (await plain.ask("retry_jobs", s.RetryJobs())).queued == 2
+    await plain.work(3)
+    assert [await plain.text(name) for name in ("only", "top")] == [POISON, f"{POISON} + good"]
+
+
+@scenario(builtin_workers=False)
+async def test_an_erasure_takes_what_is_set_aside_off_the_list_and_queues_its_summary(clients):
+    plain = Plain(clients)
+    await plain.store(record("bad", POISON, embedded=False), record("good", "good"))
+    await plain.store(summary("s", ["bad", "good"]))
+    await plain.work(40, lambda jobs: dies_of("embed")(jobs) and dies_of("summary")(jobs))
+    assert (await backlog(plain)).set_aside == 2
+    await plain.erase("of bad")
+    assert (await backlog(plain)).inputs == []
+    await plain.work(5)
+    assert await plain.text("s") == "good"
+
+
+async def statuses(plain, name, request):
+    return [outcome.status for outcome in (await plain.ask(name, request)).results]
+
+
+@scenario(builtin_workers=False)
+async def test_a_lease_can_be_extended_until_it_is_lost_or_given_back(clients):
+    plain = Plain(clients)
+    await plain.store(*(record(name, name, embedded=False) for name in ("kept", "lapsed", "erased", "failed")))
+    kept, *rest = jobs = await plain.lease(lease_s=20)
+    await plain.erase("of erased")
+    assert await statuses(plain, "fail_jobs", s.FailJobs([jobs[3].token])) == ["released"]
+    await asyncio.sleep(1.5)
+    assert await plain.complete(*await plain.lease()) == ["stored"]
+    for _ in range(4):
+        assert await statuses(plain, "extend_leases", s.ExtendLeases([kept.token], 20)) == ["extended"]
+        await asyncio.sleep(15)
+    lost = await statuses(plain, "extend_leases", s.ExtendLeases([job.token for job in rest]))
+    assert "extended" not in lost
+    assert [job.inputs[0].text for job in await plain.lease(lease_s=1)] == ["lapsed"]
+    assert await plain.complete(kept) == ["stored"]
+    with pytest.raises(Refused, match="3600"):
+        await plain.ask("extend_leases", s.ExtendLeases([kept.token], 3601))
+
+
+@scenario(shards=2, builtin_workers=False)
+async def test_revoking_a_token_ends_its_leases_and_no_others(clients):
+    world, plain = clients.world, Plain(clients)
+    await plain.store(*(record(f"r{number}", "text", embedded=False) for number in range(20)))
+    issued, others = await plain.ask("create_token", s.NewToken("worker")), await plain.lease(lease_s=3600)
+    process, service = next(iter(world.machines["n1"].services.values()))
+    asking = Gateway(service).ask("lease_jobs", issued.token.encode(), "", "", s.Lease(["embed"], 16, 3600))
+    theirs = (await world.loop.start(process, asking)).jobs
+    await plain.ask("revoke_token", id=issued.id)
+    again = await plain.lease()
+    assert await plain.complete(*theirs) == ["expired"] * 4
+    assert await plain.complete(*again, *others) == ["stored"] * 20
+
+
+@scenario(builtin_workers=False)
+async def test_a_result_with_only_text_is_served_and_then_embedded(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "text"))
+    await plain.store(summary("s", ["r"]))
+    [job] = await plain.lease("summary")
+    await plain.ask("complete_jobs", s.CompleteJobs([s.JobResult(job.token, [s.JobOutput("only text")])]))
+    built = await plain.ask("get_artifact", id="s")
+    await plain.store(summary("top", [], None, s.Parent(artifact="s", version=built.version)))
+    assert await plain.complete(*await plain.lease("summary")) == ["stored"]  # no embedder runs, so it does not wait
+    [job] = await plain.work(1)
+    assert job.inputs == [s.JobInput("only text", None, "summary", artifact="s", version=built.version)]
+    embedded = await plain.ask("get_artifact", id="s")
+    assert (built.vector, embedded.version, len(embedded.vector)) == (None, built.version, 8)
+
+
+@scenario(shards=2, builtin_workers=False)
+async def test_inputs_come_in_the_declared_order_with_their_ids_and_kinds(clients):
+    plain = Plain(clients)
+    await plain.store(*(record(name, name) for name in "123456789"))
+    versions = await plain.store(summary("x", ["1"], "x"), summary("y", ["2"], "y"))
+    x, y = (s.Parent(artifact=name, version=version) for name, version in zip("xy", versions, strict=True))
+    nine, three, seven, five = (s.Parent(record=name) for name in "9375")
+    for parents in [nine, three, five, seven], [y, nine, five, three, x, seven]:
+        await plain.store(s.Artifact(f"s{len(parents)}", "summary", parents, "summary"))
+        [job] = await plain.work(1)
+        assert [(given.record, given.artifact) for given in job.inputs] == [(p.record, p.artifact) for p in parents]
+    assert [given.kind for given in job.inputs[:2]] == ["summary", "record"]
+    await plain.erase("of 5")
+    await plain.work(5)
+    assert (await plain.text("s4"), await plain.text("s6")) == ("9 + 3 + 7", "y + 9 + 3 + x + 7")
