@@ -11,7 +11,6 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
 from efface.base.net.rpc import Address, Call
-from efface.cluster.control.model import majority
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
 from tests.simulation.storage import Databases, Drive
@@ -69,14 +68,14 @@ class Faults:
         await asyncio.sleep(self._random.choice((0.1, 1.0, 4.0, 9.0)) * self._random.uniform(0.3, 1.3))
 
     def _may_damage(self, machine: Machine) -> bool:
-        """A revoked node is a lost disk too, until it has been dealt its shares again."""
+        """A node that a key has yet to be dealt to counts as a lost disk too."""
         state = self._world.etcd.state
-        keeping = min((len(dealing.keepers) for dealing in state.dealings.values() if dealing.keepers), default=0)
-        keeping = min(keeping, len(state.keepers)) if self._world.shape.encrypt else len(state.control)
-        spare_disks = min(state.min_disks - 1, (len(self._present()) - 1) // 2, keeping - majority(len(state.control)))
+        spare_disks = min(state.min_disks - 1, (len(self._present()) - 1) // 2)
         if any(state.usable(name) and m.gone for name, m in self._world.machines.items()):
             spare_disks = min(spare_disks, 1)  # one replica can never be merged
-        if allowed := len({*self._damaged, machine.name}) <= spare_disks:
+        damaged = {*self._damaged, machine.name}
+        lost = damaged.union(state.undealt(), (name for name, m in self._world.machines.items() if m.gone))
+        if allowed := len(damaged) <= spare_disks and 2 * len(lost) < state.size:
             self._damaged[machine.name] = None
             self._world.note(f"{machine.name} is damaged")
         return allowed

@@ -3,7 +3,6 @@
 import errno
 import os
 from collections.abc import Iterable, Iterator
-from itertools import combinations
 
 import msgspec
 
@@ -87,14 +86,12 @@ def shares_on(disk: Drive) -> list[keeper.Share]:
 
 
 def keys_from(disks: Iterable[Drive], secret: str) -> Iterator[bytes]:
-    """What any few shares on these disks combine to, for each secret whose name begins so."""
+    """What each dealing's shares on these disks combine to, for each secret whose name begins so."""
     dealings: dict[tuple[str, int], dict[keeper.Share, None]] = {}
     for share in (share for disk in disks for share in shares_on(disk) if f"{share.secret}/".startswith(f"{secret}/")):
         dealings.setdefault((share.secret, share.replaces), {})[share] = None
     for shares in dealings.values():
-        for some in (some for size in (1, 2, 3) for some in combinations(shares, size)):
-            if len({share.index for share in some}) == len(some):
-                yield vault.combine(some)
+        yield vault.combine(list({share.index: share for share in shares}.values()))
 
 
 def check_unopenable(revoked: Machine, secret: str, machines: Iterable[Machine]) -> None:

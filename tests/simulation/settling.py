@@ -49,8 +49,8 @@ def unwhole(world: World) -> str | None:
         node = state.nodes.get(name)
         if node is None or node.state not in (("revoked", "removed") if machine.gone else ("active",)):
             return f"{name} is {node and node.state}"
-        if node.stray_key:
-            return f"{name} still has the key of its earlier disk"
+        if node.stray_key or node.is_rotating:
+            return f"{name} still has the key of its earlier disk, or one to rotate"
         ready = machine.disk_is_current and machine.services and all(s.ready() for _, s in machine.services.values())
         if not ready and not machine.gone:
             return f"{name} is not ready"
@@ -66,11 +66,20 @@ def unwhole(world: World) -> str | None:
     if state.snapshots.taking or state.snapshots.rebuilding or state.snapshots.trouble:
         return f"the snapshots are {state.snapshots}"
     held = {share.hash for name in present for share in inspection.shares_on(world.machines[name].disk)}
-    for name, dealing in state.dealings.items():
-        if dealing.keepers and (dealing.keepers != state.keepers or not held.issuperset(dealing.share_hashes)):
+    keepers = set(state.shareholders).intersection(present)
+    for name in filter(state.living, state.dealings):
+        if len(keepers) == len(state.shareholders) and not state.is_settled(name, keepers):
+            return f"{name} has yet to be dealt to all"
+        if not any(
+            keepers <= state.sound_keepers(dealing)
+            and all(
+                share in held
+                for who, share in zip(dealing.keepers, dealing.share_hashes, strict=True)
+                if who in keepers
+            )
+            for dealing in state.living(name)
+        ):
             return f"a keeper lacks its share of {name}"
-        if any(state.has_stray_share(keeper, dealing.position) for keeper in dealing.keepers):
-            return f"a share of {name} is on a disk that was taken out"
     return None
 
 

@@ -140,8 +140,9 @@ async def test_a_node_whose_key_is_beyond_recall_starts_again_as_new(clients):
     await write(clients)
     async with faults.down(world.machines["n2"]):
         await asyncio.sleep(12)
-        assert world.etcd.state.dealings["node/n1/1"].keepers == ("n1", "n3")
-        clients.damaged["n1"] = None  # one loss more than the failure model allows
+        assert world.etcd.state.nodes["n2"].revoked_at
+        clients.damaged["n1"] = None
+        world.machines["n2"].disk.remove_tree("keys")  # one loss more than the failure model allows
         async with faults.down(world.machines["n1"]):
             world.machines["n1"].swap_disk()
 

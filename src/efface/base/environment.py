@@ -17,6 +17,7 @@ from efface.base.notices import Notices
 from efface.base.pace import Pace
 from efface.base.sealing import Sealer
 from efface.base.tasks import now_s
+from efface.base.versions import SPOKEN, Versions
 
 
 @dataclass
@@ -31,6 +32,7 @@ class Environment:
     open_database: Callable[[str], apsw.Connection]
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    speaks: Versions = SPOKEN
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

@@ -19,6 +19,7 @@ from efface.cluster.control.log import Log
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import DiskRecovered
+from efface.cluster.keys import lease
 from efface.cluster.keys.data_key import DataKey, DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
 from efface.cluster.keys.vault import Vault
@@ -86,8 +87,8 @@ async def run_steward(
     mirror.on_command.append(ledger.apply)
     signer = signer_of(mirror)
     health, keeper = Health(mirror), Keeper(mirror)
-    vault = Vault(mirror, health.is_lost)
-    overseer, inquiries = Overseer(mirror, health, ledger, vault), StatusQueries(mirror, ledger, signer, health.is_away)
+    vault = Vault(mirror, lambda: health.leads)
+    overseer, inquiries = Overseer(mirror, health, ledger), StatusQueries(mirror, ledger, signer, health.is_away)
     supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
 
     async def stats(_: Stats) -> dict[str, float]:
@@ -105,7 +106,7 @@ async def run_steward(
             erasures.checkpoint(mirror.state.encode(), msgspec.msgpack.encode(ledger.tally))
 
     async def hold_key_until_removed() -> None:
-        await DataKeyHolder(mirror, vault).run()
+        await DataKeyHolder(mirror, vault).run(lambda: health.in_touch)
         await overseer.left_etcd()
         on_removed()
 
@@ -114,6 +115,7 @@ async def run_steward(
         await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
         await together(
             keeper.run(),
+            vault.run(),
             hold_key_until_removed(),
             Doorkeeper(mirror).run(),
             note_bundled(mirror, ledger),
@@ -138,7 +140,8 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     SnapshotService(store)
     Mover(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
-    await together(mirror.run(), store.run(), custody.run(), upkeep.build_indexes(store), upkeep.sweep(store))
+    chores = upkeep.build_indexes(store), upkeep.sweep(store)
+    await together(mirror.run(), store.run(), custody.run(), lease.hold(mirror), *chores)
 
 
 class _ChunksOnceKeyed:

@@ -1,4 +1,4 @@
-"""Carries out the plan on whichever control node leads, and keeps every node's etcd and keys in step with the log."""
+"""Carries out the plan on whichever control node leads, and keeps every node's etcd in step with the log."""
 
 import asyncio
 import logging
@@ -11,11 +11,10 @@ from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import SetControl
-from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
-from efface.placement.health import Health, slowdown
+from efface.placement.health import Health
 from efface.placement.load import Meter
 
 log = logging.getLogger(__name__)
@@ -34,15 +33,15 @@ class GetCluster(Call[s.Cluster]):
 
 
 class Overseer:
-    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
+    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._health, self._ledger, self._vault = health, ledger, vault
+        self._health, self._ledger = health, ledger
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, int, int], float] = {}
         self._etcd_in_step = False
         self._meter = Meter(mirror, health)
         self._weights: list[float] = []  # of the shards, at the last survey
-        self._stirred_at = self._looks = 0
+        self._stirred_at = 0
         self._avoided_s = -AVOID_S
         self._yielded_s = self._rejoin_by_s = 0.0
         self._moved_at = 0  # the position of the latest change to where replicas should be
@@ -102,14 +101,7 @@ class Overseer:
         if self._mirror.booted:
             wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
             self._etcd_in_step = bool(await attempt(self._env.net.call(Address(me, "supervisor"), wanted, 2.0)))
-            self._looks += 1
-            if self._env.settings.encrypt and self._looks % slowdown(state) == 0:
-                await attempt(self._vault.mend(everyones=self._health.leads))
         notices = self._env.notices
-        if undealt := ", ".join(self._vault.incomplete):
-            notices.problem("keys_undealt", f"key shares have yet to be dealt to {undealt}")
-        else:
-            notices.clear("keys_undealt")
         if self._etcd_in_step or not self._mirror.booted or me not in state.control:
             notices.clear("etcd_members")
         else:

@@ -93,7 +93,8 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
     stray = [
         f"{name} has yet to replace its earlier disk's key" for name, node in state.nodes.items() if node.stray_key
     ]
-    return _with_shards(found) + stray
+    undealt = [f"key shares have yet to be dealt to {', '.join(names)}"] if (names := state.undealt()) else []
+    return _with_shards(found) + stray + undealt
 
 
 def _lack(name: str, shard: Shard) -> str:

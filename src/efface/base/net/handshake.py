@@ -16,6 +16,7 @@ from efface.base.config.authority import is_endorsed, is_signature
 from efface.base.config.settings import Admission
 from efface.base.net import wire
 from efface.base.net.roll import Roll
+from efface.base.versions import SPOKEN, Versions
 
 
 class Stranger(Exception):
@@ -31,6 +32,7 @@ class Greeting(Struct, frozen=True):
     admission: Admission  # with no endorsement, unless the node's folder came with one
     proof: bytes  # of the cluster's secret
     signature: bytes
+    speaks: Versions
 
 
 _decode = msgspec.msgpack.Decoder(Greeting).decode
@@ -38,14 +40,14 @@ _decode = msgspec.msgpack.Decoder(Greeting).decode
 
 class Identity:
     def __init__(self, cluster: str, secret: bytes, node: str, seed: bytes, admission: Admission | None) -> None:
-        self.node, self.roll = node, Roll()
+        self.node, self.roll, self.speaks = node, Roll(), SPOKEN
         self._cluster, self._secret, self._key = cluster, secret, Ed25519PrivateKey.from_private_bytes(seed)
         self._admission = admission or Admission(self._key.public_key().public_bytes_raw(), 0, b"")
 
     def greet(self, side: bytes, listener: str, nonces: bytes) -> bytes:
-        message = _transcript(side, self.node, listener, nonces)
+        message = _transcript(side, self.node, self.speaks, listener, nonces)
         proof = hmac.digest(self._secret, message, "sha256")
-        return wire.encode(Greeting(self.node, self._admission, proof, self._key.sign(message)))
+        return wire.encode(Greeting(self.node, self._admission, proof, self._key.sign(message), self.speaks))
 
     def hear(self, side: bytes, listener: str, nonces: bytes, body: bytes, transport: asyncio.Transport) -> Greeting:
         """Returns only if the greeting is a member's."""
@@ -53,7 +55,7 @@ class Identity:
             greeting = _decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise Stranger("it is no node") from None
-        node, message = greeting.node, _transcript(side, greeting.node, listener, nonces)
+        node, message = greeting.node, _transcript(side, greeting.node, greeting.speaks, listener, nonces)
         if not hmac.compare_digest(greeting.proof, hmac.digest(self._secret, message, "sha256")):
             raise Stranger("another node or another cluster answers at its address")
         if side == b"listener" and node != listener.partition("/")[0]:
@@ -64,6 +66,8 @@ class Identity:
             raise Stranger("it shows another node's TLS certificate")
         if not is_signature(greeting.admission.public_key, greeting.signature, message):
             raise Stranger("its signature is wrong")
+        if not greeting.speaks.meets(self.speaks):
+            raise Stranger(f"it speaks {greeting.speaks}, and this release speaks {self.speaks}")
         self.check(side, greeting)
         return greeting
 
@@ -85,5 +89,5 @@ class Identity:
             raise Stranger("the operator has not endorsed its key")
 
 
-def _transcript(side: bytes, node: str, listener: str, nonces: bytes) -> bytes:
-    return b"efface-greeting\0%b\0%b\0%b\0%b" % (side, node.encode(), listener.encode(), nonces)
+def _transcript(side: bytes, node: str, speaks: Versions, listener: str, nonces: bytes) -> bytes:
+    return b"efface-greeting\0%b\0%b\0%d\0%d\0%b\0%b" % (side, node.encode(), *speaks, listener.encode(), nonces)

@@ -5,7 +5,7 @@ state that it expects and does nothing in any other.
 """
 
 import hashlib
-from typing import Literal
+from typing import ClassVar, Literal
 
 import msgspec
 from msgspec import Struct
@@ -13,17 +13,18 @@ from msgspec import Struct
 from efface.base.config.settings import Admission, Authority, Member
 from efface.base.config.shared import Value
 from efface.base.spellings import SubjectMatch
+from efface.base.versions import SPOKEN
 from efface.cluster.control.model import Move
 from efface.proof.receipt import Receipt
 
-FORMAT = 2
+FORMAT = SPOKEN.newest  # an entry's format is the cluster's version when it was written
 BY_PROBE = "probe"  # in place of a token: the erasure of a canary, which has no status and no certificate
 
 TARGET_KINDS: tuple[Literal["subject", "record", "everything"], ...] = ("subject", "record", "everything")
 
 
 class Base(Struct, tag=True, array_like=True):
-    pass
+    since: ClassVar[int] = 1  # no node appends it before all speak this version
 
 
 class Found(Base):

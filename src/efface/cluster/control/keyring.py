@@ -84,7 +84,8 @@ class Keyring(Membership, Struct):
     def undealt(self) -> list[str]:
         """The nodes that count as lost to some key, because of a share that they lack or have left on another disk."""
         keepers = self.shareholders
-        lost: set[str] = set()
+        encrypted = self.dealings or self.open_dealings
+        lost = {name for name in keepers if encrypted and self.nodes[name].secret not in self.dealings}
         for secret, dealing in self.dealings.items():
             if dealing.keepers and not self.is_settled(secret, keepers):
                 lost.update(set(keepers) - self.sound_keepers(dealing) or keepers)

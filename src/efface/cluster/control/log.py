@@ -193,10 +193,16 @@ class Log:
 
     # Appending
 
+    @property
+    def _version(self) -> int:
+        return max(self.state.version, self._env.speaks.oldest)
+
     async def propose(self, commands: list[c.Command], here: bool = False) -> int:
         """Returns the commands' position. With `here`, this node appends them itself."""
         if not self._admitted:  # one entry on top of an old log would begin a second history
             raise Unavailable("this node has yet to compare its log with the recovery bundle")
+        if (needed := max((command.since for command in commands), default=0)) > self._version:
+            raise Unavailable(f"this needs version {needed}, and some nodes have yet to be upgraded")
         if not here and (position := await self._forward(commands)):
             return position
         if len(self._queue) >= QUEUED_PROPOSALS:
@@ -263,7 +269,7 @@ class Log:
         while True:
             after = self.tip
             raw = c.encode(
-                c.Entry(c.FORMAT, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands)
+                c.Entry(self._version, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands)
             )
             ours = Tip(after.position + 1, c.link_of(raw))
             tip = await self._store.append(after, raw, ours.link)
@@ -293,7 +299,7 @@ class Log:
             await insist(partial(self.propose, [erase], here=True))
         replaced = not self._disk_is_current
         old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
-        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, unvouched=standing.unvouched)
+        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, standing.unvouched)
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)

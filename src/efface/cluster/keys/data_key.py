@@ -1,10 +1,12 @@
 """The key to this node's replicas. A node that finds itself revoked wipes them, and starts again as new.
 
 A node that comes back with an empty or an old disk revokes itself, since its key also opens the disk that it had. If
-the cluster cannot spare it yet, it serves under that key meanwhile and signs nothing.
+the cluster cannot spare it yet, it serves under that key meanwhile and signs nothing. A node whose key the operator
+wants rotated revokes itself too, once its replicas are elsewhere.
 """
 
 import asyncio
+from collections.abc import Callable, Collection
 from functools import partial
 
 from msgspec import Struct
@@ -12,10 +14,11 @@ from msgspec import Struct
 from efface.base.environment import Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt
+from efface.base.tasks import attempt, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.keys import keeper
+from efface.cluster.control.placement import REPLICAS
+from efface.cluster.keys import keeper, lease
 from efface.cluster.keys.vault import Vault
 
 FOLDER = "shards"
@@ -39,13 +42,13 @@ class DataKeyHolder:
         self._mirror, self._env, self._vault = mirror, mirror.env, vault
         self._node = mirror.state.nodes[self._env.node]
 
-    async def run(self) -> None:
+    async def run(self, is_heard: Callable[[], bool]) -> None:
         """Returns only when the node has been removed, its key is destroyed, and it keeps no share of another."""
         mirror, node, disk = self._mirror, self._node, self._env.disk
         key = None
         while key is None:
             if node.stray_key:
-                await attempt(self._give_up_stray_key())
+                await attempt(self._give_up_key())
             if node.revoked_at:
                 await disk.run(lambda: disk.remove_tree(FOLDER))
                 if node.leaving:
@@ -56,12 +59,15 @@ class DataKeyHolder:
                 await self._rejoin()
             elif (key := await attempt(self._fetch())) is None:
                 await asyncio.sleep(RETRY_S)
-        incarnation = node.incarnation
         self._env.net.handle(GetDataKey, lambda _: key)
+        await together(self._use_key(node.incarnation), lease.hold(mirror, is_heard))
+
+    async def _use_key(self, incarnation: int) -> None:
+        mirror, node = self._mirror, self._node
         while not node.revoked_at and node.incarnation == incarnation:
-            if node.stray_key:
+            if node.stray_key or node.is_rotating:
                 await asyncio.sleep(LOOK_AGAIN_S)
-                await attempt(self._give_up_stray_key())
+                await attempt(self._give_up_key())
             else:
                 await mirror.changed.wait(1.0)
         raise Reboot("this node has been revoked")
@@ -88,12 +94,21 @@ class DataKeyHolder:
             raise
         return None if node.revoked_at or node.incarnation != incarnation else DataKey(key, f"{FOLDER}/{incarnation}")
 
-    async def _give_up_stray_key(self) -> None:
+    async def _give_up_key(self) -> None:
         """Only while the replicas that remain answer, and a new key could be dealt at once."""
         state, node, me = self._mirror.state, self._node, self._env.node
         if not state.can_revoke(me) or (node.leaving and me in state.control):
             return
         others = sorted({name for shard in state.shards if me in shard.holders for name in shard.trusted})
-        absent, can_deal = await asyncio.gather(self._vault.silent(others), self._vault.can_deal_afresh())
-        if node.stray_key and can_deal and state.can_revoke(me, absent):
+        absent, can_deal = await asyncio.gather(self._vault.silent(others), self._vault.can_deal())
+        if can_deal and state.can_revoke(me, absent) and (node.stray_key or self._may_rotate(absent)):
             await self._mirror.propose(c.Revoke(me, node.incarnation))
+
+    def _may_rotate(self, absent: Collection[str]) -> bool:
+        """A rotation is in no hurry, so it waits until the other nodes have as many copies as they can hold."""
+        state, me = self._mirror.state, self._env.node
+        return self._node.is_rotating and all(
+            sum(name != me and name not in absent for name in shard.trusted) >= min(REPLICAS, state.size - 1)
+            for shard in state.shards
+            if me in shard.holders
+        )

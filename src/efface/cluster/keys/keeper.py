@@ -1,4 +1,4 @@
-"""A control node's shares of the cluster's secrets. They live in files, since etcd keeps deleted values."""
+"""A node's shares of the cluster's secrets. They live in files, since etcd keeps deleted values."""
 
 import hashlib
 
@@ -6,13 +6,17 @@ import msgspec
 from msgspec import Struct
 
 from efface.base.errors import Unavailable
-from efface.base.net.rpc import Call
-from efface.base.tasks import every
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import every, together
+from efface.cluster.bundling.calls import Keep
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 
 FORMAT = 1
 FOLDER = "keys"
+SWEEP_S = 0.25
+REREAD_S = 2.0
+SYNC_S = 5.0
 
 
 class Share(Struct, array_like=True, frozen=True):
@@ -28,6 +32,8 @@ class Share(Struct, array_like=True, frozen=True):
 
 
 class KeepShare(Call[None]):
+    """Answered once the share is synced. Its dealing was opened at this position."""
+
     position: int
     share: Share
 
@@ -43,22 +49,21 @@ class MissingShares(Call[list[bytes]]):
 class Keeper:
     def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._shares: dict[bytes, Share] = {}  # less their values, which are read from the disk each time
+        self._secrets: dict[bytes, str] = {}  # by the hash of each share, whose value is read from the disk each time
+        self._swept_at = 0
         net = self._env.net
         net.handle(KeepShare, self._keep)
         net.handle(GetShare, self._give)
         net.handle(MissingShares, lambda call: [wanted for wanted in call.hashes if not self._read(wanted.hex())])
         for name in self._env.disk.listdir(FOLDER):
             if share := self._read(name):
-                self._remember(share)
+                self._secrets[share.hash] = share.secret
             else:
                 self._env.disk.shred_file(f"{FOLDER}/{name}")
 
     async def run(self) -> None:
-        await every(0.25, self._sweep)
-
-    def _remember(self, share: Share) -> None:
-        self._shares[share.hash] = msgspec.structs.replace(share, value=b"")
+        """The state must know of this boot, and so of every dealing that the disk has a share of."""
+        await together(every(SWEEP_S, self._sweep), every(REREAD_S, self._report_losses))
 
     def _read(self, name: str) -> Share | None:
         """A file is named by its hash, so a torn or corrupt one is simply missing."""
@@ -70,32 +75,50 @@ class Keeper:
             raise ValueError(f"a key share has format {share.format}, and this version reads only {FORMAT}")
         return share
 
-    def _is_obsolete(self, share_hash: bytes, share: Share) -> bool:
-        """A share whose dealing may yet be committed is kept."""
-        dealing = self._state.dealings.get(share.secret)
-        if dealing is None:
-            return False
-        return not dealing.keepers or (dealing.position > share.replaces and share_hash not in dealing.share_hashes)
+    def _is_wanted(self, share_hash: bytes, secret: str) -> bool:
+        dealings = (*self._state.living(secret), self._state.open_dealings.get(secret))
+        return any(dealing and share_hash in dealing.share_hashes for dealing in dealings)
 
     async def _keep(self, call: KeepShare) -> None:
         await self._mirror.reach(call.position)
         share = call.share
-        if self._is_obsolete(share.hash, share):
+        if not self._is_wanted(share.hash, share.secret):
             raise Unavailable("the secret has been dealt again or destroyed meanwhile")
-        self._remember(share)
+        self._secrets[share.hash] = share.secret
         self._env.disk.write_file(f"{FOLDER}/{share.hash.hex()}", msgspec.msgpack.encode(share))
 
     def _give(self, call: GetShare) -> Share:
         share = self._read(call.hash.hex())
-        if share is None or self._is_obsolete(call.hash, share):
+        if share is None or (share.secret in self._state.dealings and not self._state.living(share.secret)):
             raise Unavailable(f"{self._env.node} does not hold that share")
         return share
 
     async def _sweep(self) -> None:
+        state, env, position = self._state, self._env, self._state.position
+        if position == self._swept_at:
+            return
+        unwanted = [
+            share_hash for share_hash, secret in self._secrets.items() if not self._is_wanted(share_hash, secret)
+        ]
+        if any(state.living(self._secrets[share_hash]) for share_hash in unwanted):
+            # The control store may have to be made again from the nodes' logs, which must then name the later dealing.
+            await env.net.call(Address(env.node, "log"), Keep(position), SYNC_S)
+        for share_hash in unwanted:
+            env.disk.shred_file(f"{FOLDER}/{share_hash.hex()}")
+            del self._secrets[share_hash]
+        swept = state.swept.get(env.node, 0)
+        if any(env.node in old.dealing.keepers and swept < old.since <= position for old in state.obsolete):
+            await self._mirror.propose(c.Swept(env.node, position))
+        self._swept_at = position
+
+    async def _report_losses(self) -> None:
         state, me = self._state, self._env.node
-        for share_hash, share in list(self._shares.items()):
-            if self._is_obsolete(share_hash, share):
-                self._env.disk.shred_file(f"{FOLDER}/{share_hash.hex()}")
-                del self._shares[share_hash]
-        if any(me in old.dealing.keepers and state.swept.get(me, 0) < old.since for old in state.obsolete):
-            await self._mirror.propose(c.Swept(me, state.position))
+        mine = [
+            dealing.share_hashes[dealing.keepers.index(me)]
+            for secret in state.dealings
+            for dealing in state.living(secret)
+            if me in state.sound_keepers(dealing)
+        ]
+        if not all(self._read(share_hash.hex()) for share_hash in mine):
+            # Past every dealing so far, and short of the next.
+            await self._mirror.propose(c.SharesLost(me, state.position + 1))

@@ -1,25 +1,28 @@
-"""Deals secrets to the keepers and gathers them again.
+"""Deals secrets to the keepers and gathers them again. cluster/control/keyring.py has the rules.
 
-A dealing is written to every keeper, then committed in the log, and only then are the shares before it deleted. A
-crash at any point leaves one whole dealing.
+A secret is dealt to the keepers that are present, if they are a majority, and again whenever that would reach one more.
 """
 
 import asyncio
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from Crypto.Protocol.SecretSharing import Shamir
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, attempt_all
+from efface.base.tasks import attempt, attempt_all, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.keyring import threshold_of
 from efface.cluster.control.model import Dealing, majority
 from efface.cluster.keys.keeper import FORMAT, GetShare, KeepShare, MissingShares, Share
 
 KEY_BYTES = 32
 KEEPER_S = 2.0
+LOOK_S = 0.5
+TURN_S = 3.0  # how long a dealing is left to the node whose turn it is
+SHUN_S = 10.0  # how long a keeper that answers, and yet could not keep its share, counts as absent
 _BLOCK = 16
 
 
@@ -37,35 +40,62 @@ def combine(shares: Sequence[Share]) -> bytes:
 
 
 class Vault:
-    def __init__(self, mirror: StateFollower, is_lost: Callable[[str], bool]) -> None:
-        self._is_lost = is_lost
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, mirror: StateFollower, leads: Callable[[], bool]) -> None:
+        self._mirror, self._env, self._state, self._leads = mirror, mirror.env, mirror.state, leads
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
-        self.incomplete: list[str] = []  # keepers that lacked a share at the last look
+        self._shunned_until_s: dict[str, float] = {}
+        self._opened: dict[str, int] = {}  # the position of this node's latest dealing of each secret
+        self._due_s: dict[tuple[str, int], float] = {}  # since when each has needed a dealing to follow that position
+
+    async def run(self) -> None:
+        await every(LOOK_S, self._mend)
 
     async def key(self, name: str) -> bytes:
-        """The key of this name, made if there is none. It is returned only once its dealing is committed."""
+        """The key of this name, made if there is none. It is returned only once a dealing of it is living."""
         if name not in self._own:
             if name not in self._state.dealings:
-                await self._deal(name, os.urandom(KEY_BYTES), replaces=0)
-                if name not in self._state.dealings:
-                    raise Unavailable("a keeper's disk was replaced while the key was dealt")
-            self._own[name] = await self._gather(self._state.dealings[name])
+                await self.adopt(name, os.urandom(KEY_BYTES))
+            self._own[name] = await self.open(name)
         return self._own[name]
+
+    async def adopt(self, name: str, key: bytes) -> None:
+        """Deals this key under the name, unless the name has one already."""
+        if name not in self._state.dealings:
+            await self._deal(name, key, await self._present(), is_new=True)
+        if name not in self._state.dealings:
+            raise Unavailable("a key's dealing was given up")
+
+    async def open(self, name: str) -> bytes:
+        """A living secret, from whichever of its dealings has enough keepers up."""
+        living = self._state.living(name)
+        asked = [
+            asyncio.ensure_future(attempt(self._fetch(dealing, keeper, wanted)))
+            for dealing in living
+            for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
+        ]
+        given: dict[Dealing, list[Share]] = {dealing: [] for dealing in living}
+        for answer in asyncio.as_completed(asked):
+            if found := await answer:
+                dealing, share = found
+                given[dealing].append(share)
+                if len(given[dealing]) == dealing.threshold:
+                    return combine(given[dealing])
+        raise Unavailable("too few keepers gave their share of a key")
 
     async def is_beyond_recall(self, name: str) -> bool:
         """Whether so many keepers say that they lack their share that the rest can never give the key back."""
-        if (dealing := self._state.dealings.get(name)) is None:
+        if not (living := self._state.living(name)):
             return False
-        answers = await attempt_all(
-            self._env.net.call(Address(keeper, "steward"), MissingShares([wanted]), KEEPER_S)
-            for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
-        )
+        for dealing in living:
+            answers = await attempt_all(
+                self._env.net.call(Address(keeper, "steward"), MissingShares([wanted]), KEEPER_S)
+                for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
+            )
+            if sum(not missing for missing in answers) >= dealing.threshold:
+                return False
         # Shares are also missing once they have been replaced, and the log would say so.
-        if sum(not missing for missing in answers) < dealing.threshold:
-            await self._mirror.propose()
-            return self._state.dealings[name] is dealing
-        return False
+        await self._mirror.propose()
+        return self._state.living(name) == living
 
     async def silent(self, nodes: Iterable[str]) -> set[str]:
         names = list(nodes)
@@ -74,70 +104,62 @@ class Vault:
         )
         return {name for name, answer in zip(names, answers, strict=True) if answer is None}
 
-    async def can_deal_afresh(self) -> bool:
-        return not await self.silent(self._first_keepers())
+    async def can_deal(self) -> bool:
+        return len(await self._present()) >= majority(len(self._state.shareholders))
 
-    def _first_keepers(self) -> tuple[str, ...]:
-        """A lost keeper may be revoked only once this node has copied its shards, for which this node needs a key."""
-        present = tuple(keeper for keeper in self._state.keepers if not self._is_lost(keeper))
-        return present if len(present) >= majority(len(self._state.control)) else self._state.keepers
+    async def _present(self) -> tuple[str, ...]:
+        asked = [name for name in self._state.shareholders if now_s() >= self._shunned_until_s.get(name, 0)]
+        if len(asked) < majority(len(self._state.shareholders)):
+            asked = list(self._state.shareholders)
+        silent = await self.silent(asked)
+        return tuple(name for name in asked if name not in silent)
 
-    async def adopt(self, name: str, key: bytes) -> None:
-        """Deals a key that comes from outside, as in a restore."""
-        current = self._state.dealings.get(name)
-        await self._deal(name, key, current.position if current else 0)
+    async def _fetch(self, dealing: Dealing, keeper: str, wanted: bytes) -> tuple[Dealing, Share] | None:
+        share = await self._env.net.call(Address(keeper, "steward"), GetShare(wanted), KEEPER_S)
+        return (dealing, share) if share.hash == wanted else None
 
-    async def _gather(self, dealing: Dealing) -> bytes:
-        asked = [
-            asyncio.ensure_future(attempt(self._env.net.call(Address(keeper, "steward"), GetShare(wanted), KEEPER_S)))
-            for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
-        ]
-        shares: list[Share] = []
-        for answer in asyncio.as_completed(asked):
-            if (share := await answer) and share.hash in dealing.share_hashes:
-                shares.append(share)
-                if len(shares) == dealing.threshold:
-                    return combine(shares)
-        raise Unavailable("too few keepers gave their share of a key")
-
-    async def _deal(self, name: str, key: bytes, replaces: int) -> None:
-        state = self._state
-        keepers = state.keepers if replaces else self._first_keepers()
-        threshold, begun_at = majority(len(state.control)), state.position
-        values = split(key, threshold, len(keepers))
-        shares = [Share(FORMAT, name, replaces, index, value) for index, value in enumerate(values, 1)]
-        # Asking first keeps a keeper's absence from piling up unused shares at the others.
-        if await self.silent(keepers):
-            raise Unavailable("a key can be dealt only while every keeper is up")
-        for keeper, share in zip(keepers, shares, strict=True):
-            await self._env.net.call(Address(keeper, "steward"), KeepShare(state.position, share), KEEPER_S)
+    async def _deal(self, name: str, key: bytes, present: tuple[str, ...], *, is_new: bool) -> None:
+        state, net = self._state, self._env.net
+        keepers, follows = state.shareholders, state.dealt_at(name)
+        present = tuple(keeper for keeper in present if keeper in keepers)
+        if len(present) < majority(len(keepers)):
+            raise Unavailable("a key can be dealt only while a majority of the nodes is up")
+        threshold = threshold_of(len(keepers))
+        values = split(key, threshold, len(present))
+        shares = [Share(FORMAT, name, follows, index, value) for index, value in enumerate(values, 1)]
         hashes = tuple(share.hash for share in shares)
-        await self._mirror.propose(c.Deal(name, replaces, keepers, threshold, hashes, begun_at))
+        await self._mirror.propose(c.OpenDealing(name, follows, is_new, present, threshold, hashes))
+        if (dealing := state.open_dealings.get(name)) is None or dealing.share_hashes != hashes:
+            raise Unavailable("another node is dealing the key, or it has been destroyed")
+        self._opened[name] = dealing.position
 
-    async def mend(self, everyones: bool) -> None:
-        """Deals again each key of which a keeper has lost its share or its disk, or whose keepers have changed."""
-        state = self._state
-        names: Iterable[str] = state.dealings if everyones else self._own
-        dealings = {name: state.dealings[name] for name in names if state.dealings[name].keepers}
+        async def send(keeper: str, share: Share) -> str:
+            await net.call(Address(keeper, "steward"), KeepShare(dealing.position, share), KEEPER_S)
+            return keeper
 
-        async def missing(keeper: str) -> list[bytes]:
-            hashes = [d.share_hashes[d.keepers.index(keeper)] for d in dealings.values() if keeper in d.keepers]
-            return await self._env.net.call(Address(keeper, "steward"), MissingShares(hashes), KEEPER_S)
+        if failed := set(present).difference(await attempt_all(map(send, present, shares))):
+            if state.open_dealings.get(name) == dealing:
+                self._shunned_until_s |= dict.fromkeys(failed, now_s() + SHUN_S)
+            raise Unavailable(f"{', '.join(sorted(failed))} could not keep a key share")
+        await self._mirror.propose(c.ConfirmDealing(name, dealing.position))
 
-        keepers = state.keepers
-        answers = await attempt_all(map(missing, keepers))
-        lost = {share_hash for answer in answers for share_hash in answer or ()}
-        alive = [*dealings.values(), *(old.dealing for old in state.obsolete)]
-        stray = {keeper for dealing in alive for keeper in self._stray_keepers(dealing)}
-        self.incomplete = [
-            keeper
-            for keeper, answer in zip(keepers, answers, strict=True)
-            if answer or keeper in stray or any(keeper not in dealing.keepers for dealing in dealings.values())
-        ]
-        for name, dealing in dealings.items():
-            due = dealing.keepers != keepers or lost.intersection(dealing.share_hashes) or self._stray_keepers(dealing)
-            if due and None not in answers and (key := self._own.get(name) or await attempt(self._gather(dealing))):
-                await self._deal(name, key, dealing.position)
+    async def _mend(self) -> None:
+        """A node sees to the keys that it uses, and the leader to those that have been left undone."""
+        state, now, keepers = self._state, now_s(), self._state.shareholders
+        names = state.dealings if self._leads() else self._own
+        unsettled = [name for name in names if state.living(name) and not state.is_settled(name, keepers)]
+        present = await self._present() if unsettled else ()
+        due = [(name, state.dealt_at(name)) for name in unsettled if self._would_gain(name, present, keepers)]
+        self._due_s = {each: self._due_s.get(each, now) for each in due}
+        for (name, follows), since_s in self._due_s.items():
+            others_deal = name in state.open_dealings and follows != self._opened.get(name)
+            if now >= since_s + TURN_S or (name in self._own and not others_deal):
+                key = self._own.get(name) or await attempt(self.open(name))
+                if key and state.dealt_at(name) == follows:
+                    await self._deal(name, key, present, is_new=False)
 
-    def _stray_keepers(self, dealing: Dealing) -> list[str]:
-        return [keeper for keeper in dealing.keepers if self._state.has_stray_share(keeper, dealing.position)]
+    def _would_gain(self, name: str, present: Collection[str], keepers: Collection[str]) -> bool:
+        return set(present) == set(keepers) or not any(
+            dealing.threshold <= threshold_of(len(keepers)) and self._state.sound_keepers(dealing).issuperset(present)
+            for dealing in self._state.living(name)
+        )

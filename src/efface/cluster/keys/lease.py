@@ -1,0 +1,60 @@
+"""A process holds a data key, or what it opens, only while it would learn of the node's revocation.
+
+A node is revoked once it has been away for `evict_after_s`, and a certificate then says that its copies cannot be read.
+So a node that is out of touch for nearly that long ends its processes, and its key and index go with their memory. They
+start again without either, and get the key back from the keepers unless it has been destroyed.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import NoReturn
+
+from efface.base.environment import Reboot
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, insist, now_s
+from efface.cluster.control.calls import Follow
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.model import majority
+
+SHARE_OF_EVICTION = 0.9
+RENEWALS = 20  # in one lease, at least
+LONGEST_PAUSE_S = 5.0
+VOTER_S = 2.0
+
+
+async def hold(mirror: StateFollower, is_heard: Callable[[], bool] = lambda: True) -> NoReturn:
+    """Raises Reboot when the key must go. `is_heard` says whether the voters hear this node's heartbeats."""
+    env = mirror.env
+    node = mirror.state.nodes[env.node]
+    incarnation, renewed_s = node.incarnation, now_s()
+
+    async def renew() -> float:
+        began_s = now_s()
+        await mirror.reach(await _head(mirror))
+        if not is_heard():
+            raise Unavailable("the voters do not hear this node")
+        return began_s
+
+    while not node.revoked_at and node.incarnation == incarnation:
+        lease_s = SHARE_OF_EVICTION * env.settings.evict_after_s
+        await asyncio.sleep(pause_s := min(lease_s / RENEWALS, LONGEST_PAUSE_S))
+        if env.settings.encrypt:  # or else no node that holds anything is ever revoked
+            try:
+                async with asyncio.timeout_at(renewed_s + lease_s):
+                    renewed_s = await insist(renew, pause_s / 2)
+            except TimeoutError:
+                raise Reboot("this node has been out of touch for so long that it may be revoked") from None
+    raise Reboot("this node has been revoked")
+
+
+async def _head(mirror: StateFollower) -> int:
+    """The furthest that any of some majority of the voters has come in the log."""
+    voters, known, pages = mirror.state.control, mirror.state.position, []
+    asked = [attempt(mirror.env.net.call(Address(name, "log"), Follow(known, 0), VOTER_S)) for name in voters]
+    for answer in asyncio.as_completed(asked):
+        if (page := await answer) is not None:
+            pages.append(page)
+            if len(pages) == majority(len(voters)):
+                return known + max(map(len, pages))
+    raise Unavailable("a majority of the voters cannot be reached")
