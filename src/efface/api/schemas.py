@@ -9,9 +9,10 @@ from collections.abc import Iterable
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from efface.api import limits
+from efface.api.conditions import check_conditions
 from efface.base.spellings import SubjectMatch, holds_address
 
 Role = Literal["read", "write", "erase", "worker", "audit", "admin"]
@@ -413,15 +414,21 @@ class Reembedding(Reply):
 
 
 class Filter(Request):
-    """Keeps only chunks of records that have this subject and all these `meta` values."""
+    """Keeps only chunks of records that have this subject and meet every condition in `meta`.
 
-    subject: Id | None = None
-    meta: Annotated[dict[str, Any], Meta(max_length=limits.FILTER_FIELDS)] | None = None
+    A condition is a value, `{"$in": [values]}`, or a range of `$gt`, `$gte`, `$lt` and `$lte` over numbers or text. A
+    stored list meets it if an element does. A null or empty filter is refused, since it would keep everything."""
+
+    subject: Id | UnsetType = UNSET
+    meta: Annotated[dict[str, Any], Meta(max_length=limits.FILTER_FIELDS)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
-        check_size("`subject`", self.subject, limits.ID_BYTES)
-        if self.meta:
+        check_size("`subject`", self.subject or None, limits.ID_BYTES)
+        if self.meta is not UNSET:
             _check_meta(self.meta)
+            check_conditions(self.meta)
+        elif self.subject is UNSET:
+            raise ValueError("the filter is empty; leave it out to search everything")
 
 
 class Search(Request):
@@ -432,7 +439,8 @@ class Search(Request):
     k: HitCount = 10
     candidates: HitCount = 100
     kinds: Labels | None = None
-    filter: Filter | None = None
+    filter: Filter | UnsetType = UNSET
+    with_meta: bool = False
 
     def __post_init__(self) -> None:
         if self.text is not None:
@@ -444,7 +452,7 @@ class Search(Request):
 
 
 class Hit(Reply, omit_defaults=True):
-    """A chunk's hit has `record` and `chunk`; an artifact's has `artifact` and `version`."""
+    """A chunk's hit has `record`, `chunk` and, if asked for, `meta`; an artifact's has `artifact` and `version`."""
 
     kind: str
     score: float

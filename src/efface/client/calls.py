@@ -119,7 +119,7 @@ class AsyncClient:
         if kinds is not None:
             query["kinds"] = kinds
         if subject is not None or meta:
-            query["filter"] = schemas.Filter(subject, dict(meta) if meta else None)
+            query["filter"] = ({} if subject is None else {"subject": subject}) | ({"meta": meta} if meta else {})
         return await self._session.call(
             b"POST",
             tenant_path(tenant, "/search"),

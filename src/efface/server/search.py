@@ -80,7 +80,7 @@ class Searcher:
         query = Query(vector, request.text, request.k, request.candidates, request.kinds)
         if narrowing := request.filter:
             query.subject = front.digests.of(key, "subject", narrowing.subject) if narrowing.subject else None
-            query.meta = narrowing.meta
+            query.meta = narrowing.meta or None
         search = _Search(key, known, query, self._loop.create_future())
         return self._begin(search) or search.reply
 
