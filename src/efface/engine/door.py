@@ -10,7 +10,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.digests import DIGEST_BYTES, united, unpack
 from efface.base.items import Body, Head, Item, Kind, artifact_detail
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
@@ -22,6 +22,7 @@ class Surroundings(Protocol):
     """What the door must know of the slice behind it."""
 
     tenant: bytes
+    shard: int
     dead_numbers: DeadNumbers
 
     def has_future(self, artifact: bytes) -> bool:
@@ -30,7 +31,7 @@ class Surroundings(Protocol):
 
 class Door:
     def __init__(self, state: ClusterState, tombstones: Tombstones) -> None:
-        self._state, self._tombstones = state, tombstones
+        self._state, self.logged = state, tombstones
 
     def tombstones(self, tenant: bytes, heads: Sequence[Head]) -> set[bytes]:
         """The erased ones among these records and their subjects."""
@@ -42,11 +43,40 @@ class Door:
             digests.update((head.subjects,) if len(head.subjects) == DIGEST_BYTES else unpack(head.subjects))
         if known.gone:
             return digests
-        erased, links = self._tombstones.among(list(digests), self._state.position), self._state.links.get(tenant)
+        erased, links = self.logged.among(list(digests), self._state.position), self._state.links.get(tenant)
+        if self._state.losses.latest_at:
+            erased |= self.logged.reached([head.key for head in heads], self._state.position)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
+    def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head]) -> set[bytes]:
+        """Those of the records that had a subject before a restore who is erased now."""
+        subjects = self._logged_subjects(heads, self._state.losses.reloaded_at.get(inside.shard, 0))
+        erased = self._erased_among(subjects)
+        return {key for key, packed in subjects.items() if not erased.isdisjoint(unpack(packed))}
+
+    def forgotten_subjects(self, heads: Sequence[Head]) -> dict[bytes, bytes]:
+        """By record, the living subjects that writes which may be lost have given it."""
+        subjects = self._logged_subjects(heads, self._state.losses.latest_at)
+        erased = self._erased_among(subjects)
+        return {key: b"".join(s for s in unpack(packed) if s not in erased) for key, packed in subjects.items()}
+
+    def _logged_subjects(self, heads: Sequence[Head], through: int) -> dict[bytes, bytes]:
+        found: dict[bytes, list[bytes]] = {}
+        for key, subject, _ in self.logged.subjects([head.key for head in heads], through) if through else ():
+            found.setdefault(key, []).append(subject)
+        return {key: b"".join(subjects) for key, subjects in found.items()}
+
+    def _erased_among(self, subjects: dict[bytes, bytes]) -> set[bytes]:
+        return self.logged.among([s for packed in subjects.values() for s in unpack(packed)], self._state.position)
+
     def screen(self, inside: Surroundings, items: Sequence[Item]) -> list[Item]:
-        """Each item as it may be kept: itself, or its purged form if an erasure covers it."""
+        """Each item as it may be kept: itself, or its purged form if an erasure covers it.
+
+        A record from a snapshot gets back the subjects that it had gained since, so that all else sees them as its own.
+        """
+        if reloaded_at := self._state.losses.reloaded_at.get(inside.shard):
+            gained = self._logged_subjects([item.head for item in items if not item.head.purged], reloaded_at)
+            items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
         erased = self.tombstones(inside.tenant, [item.head for item in items])
         if not erased and not inside.dead_numbers:
             return list(items)
@@ -58,6 +88,12 @@ class Door:
             tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
             return artifact_stub(inside, item) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
+
+
+def _with_subjects(item: Item, more: bytes) -> Item:
+    if not more or item.head.purged or (subjects := united(item.head.subjects, more)) == item.head.subjects:
+        return item
+    return Item(replace(item.head, subjects=subjects), item.body)
 
 
 def covers(erased: set[bytes], head: Head) -> bool:

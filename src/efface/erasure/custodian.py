@@ -134,6 +134,8 @@ class NodeCustodian:
         for number in range(len(state.shards)):
             shard = state.shards[number]
             unneeded = me not in shard.members and me not in shard.wanted and len(shard.trusted) >= state.min_disks
-            if me in shard.holders and unneeded and not state.nodes[me].stray_key:
+            merged = me not in state.losses.unmerged.get(number, ())
+            if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:
+                await self._mirror.published(state.position)
                 discharged = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
                 await self._mirror.propose(c.Release(number, shard.epoch, self._receipt(discharged)))

@@ -15,9 +15,11 @@ from efface.engine.slice import Slice
 from efface.engine.verify import find_leftovers
 from efface.erasure import calls
 from efface.erasure.driver import Discharged, Removed, discharge, report
+from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
+from efface.shard.calls import LogReached
 from efface.shard.replica import Replica
-from efface.shard.routing import flush
+from efface.shard.routing import ask_primary, flush
 from efface.shard.store import Store
 
 AUDIT_BYTES_PER_S = 4 << 20
@@ -34,6 +36,7 @@ class ReplicaCustodian:
         self._stages: dict[str, int] = {}  # how far each is known to have begun
         self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run_purge(self._discharge(call)))
         FormerReplicaCustodian(store)
+        ReachedRecords(store)
 
     async def run(self) -> None:
         await together(self._count(), self._audit_forever())
@@ -85,6 +88,8 @@ class ReplicaCustodian:
     async def mark(self, debt: Debt) -> int:
         self._replica(debt)
         await flush(self._store.mirror, debt.shard)
+        if self._state.needs_bundle:
+            await ask_primary(self._store.mirror, debt.shard, LogReached, b"", debt.position, debt.erasures)
         return self._replica(debt).shard.term
 
     async def purge(self, debt: Debt) -> Removed:

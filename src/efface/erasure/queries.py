@@ -82,7 +82,7 @@ class StatusQueries:
         if isinstance(call, calls.GetErasure):
             return self._find(call.erasure, call.tenant).position
         of_complete = isinstance(call, calls.GetCertificate | calls.GetProofHead | calls.GetConsistency)
-        return 0 if of_complete else self._state.bundle.irrevocable_at
+        return 0 if of_complete else self._state.bundle.irrevocable_at or self._state.position
 
     def gauges(self) -> dict[str, float]:
         batches = [batch for batches in self._ledger.tally.open.values() for batch in batches]

@@ -148,6 +148,19 @@ class SettleLinks(ToPrimary[int]):
     records: list[bytes]
 
 
+class FindSources(ToPrimary[list[bytes]]):
+    """To the tenant's first shard. The reply is those of the records that it has a source for."""
+
+    records: list[bytes]
+
+
+class LogReached(ToPrimary[None]):
+    """Returns once the log has the records that these erasures reach in the shard. Any tenant."""
+
+    through: int  # they are all up to this position that the asker has not signed for
+    erasures: dict[bytes, bytes]  # by tenant
+
+
 class Flush(ToPrimary[int]):
     """Returns the primary's position, once every member has all that was admitted before the call's. Any tenant."""
 

@@ -25,7 +25,7 @@ from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
-from efface.shard.writes import artifacts, records
+from efface.shard.writes import artifacts, records, subjects
 
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
@@ -67,6 +67,7 @@ class Store:
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, records.write_records)
+        self.as_primary(calls.FindSources, subjects.find_sources)
         self.as_primary(calls.Flush, records.flush)
         self.as_primary(calls.Describe, describing.describe)
         self.as_primary(calls.WriteArtifacts, artifacts.write_artifacts)

@@ -11,7 +11,7 @@ class BundleState(Struct):
     seen_by: tuple[str, ...] = ()  # nodes that have seen it there
     generation: int = 0
     holds: int = 0  # the log through this position, at least
-    irrevocable_at: int = 0  # the position of the latest erasure or revocation of a token
+    irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
 
     @property
     def shared(self) -> bool:
@@ -21,8 +21,10 @@ class BundleState(Struct):
         match command:
             case c.ShareBundle() if command.decided_at == self.decided_at:
                 self.decided_at, self.origin, self.seen_by = position, command.origin, command.seen_by
-            case c.Bundled():
+            case c.Bundled() if self.shared:
                 self.holds = max(self.holds, command.position)
             case c.ClaimBundle():
                 self.decided_at, self.origin, self.seen_by = position, command.origin, ()
                 self.generation = command.generation
+        if self.decided_at == position:
+            self.irrevocable_at = position

@@ -19,6 +19,10 @@ PAGE_BYTES = 1 << 20
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS tombstones (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS subjects (
+    record BLOB, subject BLOB, position INTEGER NOT NULL, PRIMARY KEY (record, subject)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
 
@@ -42,11 +46,22 @@ class LocalLog:
             for entry, raw in entries:
                 self._db.execute("INSERT INTO entries VALUES (?, ?)", (entry.position, raw))
                 for command in entry.commands:
-                    if isinstance(command, c.Erase):
-                        self._db.execute(
-                            "INSERT OR IGNORE INTO tombstones SELECT value, ? FROM carray(?)",
-                            (entry.position, apsw.carray(tuple(sorted(unpack(command.digests))))),
-                        )
+                    match command:
+                        case c.Erase():
+                            self._insert("tombstones", command.digests, entry.position)
+                        case c.LogReached():
+                            self._insert("reached", command.records, entry.position)
+                        case c.LogSubjects():
+                            rows = [
+                                (r, s, entry.position) for r, all_ in command.subjects.items() for s in unpack(all_)
+                            ]
+                            self._db.executemany("INSERT OR IGNORE INTO subjects VALUES (?, ?, ?)", rows)
+
+    def _insert(self, table: str, digests: bytes, position: int) -> None:
+        self._db.execute(
+            f"INSERT OR IGNORE INTO {table} SELECT value, ? FROM carray(?)",
+            (position, apsw.carray(tuple(sorted(unpack(digests))))),
+        )
 
     def read(self, after: int) -> list[bytes]:
         """About a page of the entries past a position."""
@@ -93,10 +108,31 @@ class Tombstones:
 
     def among(self, digests: Sequence[bytes], through: int) -> set[bytes]:
         """Those of the digests that were erased at or before a position."""
+        return self._among("tombstones", digests, through)
+
+    def reached(self, records: Sequence[bytes], through: int) -> set[bytes]:
+        """Those of the records that an erasure of one of their subjects had reached by then."""
+        return self._among("reached", records, through)
+
+    def subjects(self, records: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
+        """Each record with each of its logged subjects, and the position of that.
+
+        A subject that was erased first is left out: the write that named it was refused.
+        """
+        if not records:
+            return []
+        rows = self._db.execute(
+            "SELECT record, subject, position FROM carray(?) JOIN subjects ON record = value WHERE position <= ?"
+            " AND NOT EXISTS (SELECT 1 FROM tombstones WHERE digest = subject AND position <= subjects.position)",
+            (apsw.carray(tuple(records)), through),
+        )
+        return list(rows)
+
+    def _among(self, table: str, digests: Sequence[bytes], through: int) -> set[bytes]:
         if not digests:
             return set()
         rows = self._db.execute(
-            "SELECT digest FROM carray(?) JOIN tombstones ON digest = value WHERE position <= ?",
+            f"SELECT digest FROM carray(?) JOIN {table} ON digest = value WHERE position <= ?",
             (apsw.carray(tuple(digests)), through),
         )
         return {digest for (digest,) in rows}

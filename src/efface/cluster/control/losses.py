@@ -1,11 +1,11 @@
 """What the cluster state knows of times at which replicas may have lost acknowledged writes.
 
 While none has, a record's own head is the whole truth about its subjects and its erasure. The log repeats both
-(`LogSubjects`, `LogReached`), and the door heeds what it said before the latest loss (models/subjects.py). So a change
-of subjects that was logged and then refused does nothing in a cluster that has lost nothing.
+(`LogSubjects`, `LogReached`), and the door heeds what it said before a loss (models/subjects.py). So a change of
+subjects that was logged and then refused does nothing in a cluster that has lost nothing.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
@@ -14,7 +14,14 @@ from efface.cluster.control.model import Shard, without
 
 class Losses(Struct):
     latest_at: int = 0  # a position
+    reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
+
+    def reload(self, shards: Iterable[int], position: int) -> None:
+        self.latest_at = position
+        for shard in shards:
+            self.reloaded_at[shard] = position
+            self.unmerged.pop(shard, None)
 
     def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
         """The node's disk may be old. So the other holders are merged when they are back, and never overwritten."""

@@ -130,6 +130,8 @@ class ClusterState(Keyring, Struct):
                 self._stopping(command.node)
             case c.ShareBundle() | c.ClaimBundle() | c.Bundled():
                 self.bundle.apply(command, self.position)
+                if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
+                    self.losses.reload(range(len(self.shards)), self.position)
             case c.Merged() if command.term == self.shards[command.shard].term:
                 self.losses.merged(command.shard, command.node)
             case c.Restored():
@@ -145,7 +147,7 @@ class ClusterState(Keyring, Struct):
                 self.snapshots.apply(command)
         if isinstance(command, CHANGES):
             self.admissions.apply(command, self.nodes)
-        if isinstance(command, c.Erase | c.RemoveToken):
+        if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:
             self.bundle.irrevocable_at = self.position
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
             self.count_members()
@@ -169,7 +171,6 @@ class ClusterState(Keyring, Struct):
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term += TERMS_LOST_AT_MOST
-        self.losses = Losses(self.position)
         self.shards = [
             Shard(
                 old.epoch + 1, self.last_term, nodes[0], nodes, joining=(), suspect=nodes, holders=nodes, wanted=nodes

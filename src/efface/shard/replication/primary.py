@@ -7,14 +7,17 @@ until they are level. A deposed primary cannot commit: its successor was a membe
 import asyncio
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NoReturn
 
 from efface.base.errors import Overloaded, Unavailable
-from efface.base.items import Item
+from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
+from efface.cluster.control import commands as c
 from efface.cluster.control.placement import ranked, spare_order
 from efface.engine.catalog import TERM_SHIFT
+from efface.engine.lineage.encoding import decode
 from efface.engine.slice import Slice, size_of, steps
 from efface.gate.witness import Announcer
 from efface.shard import calls
@@ -119,6 +122,9 @@ class Primary:
             self._progress.notify()
         while not self._whole:
             await self._progress.wait(1.0)
+        if link.node in self._unmerged() and not link.merged:
+            for artifacts in False, True:  # an artifact is judged by its sources
+                await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
         while True:
             self.env.metrics["efface_items_levelled_total"] += await insist(link.make_level)
             self._progress.notify()
@@ -136,23 +142,48 @@ class Primary:
                 slice_.admit(newer)
             self._send(slice_, calls.Change(tenant, [], []), 0)
 
-    async def _steer(self) -> NoReturn:
+    def _unmerged(self) -> list[str]:
+        """After a start with a bare majority (cluster/control/losses.py)."""
+        nodes = self.state.losses.unmerged.get(self.replica.number, ())
+        return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
+
+    def _adopt_late(self, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
+        """Life has gone on without these. A range may have moved, and an id may have been given another number."""
+        known, catalog = self.state.tenants[tenant], self.slice(tenant).catalog
+
+        def fits(item: Item) -> bool:
+            head = item.head
+            if head.kind is Kind.ARTIFACT:
+                return artifacts and catalog.knows_all(decode(head.sources))
+            return head.kind is Kind.SOURCE or known.shard_of(head.key) == self.replica.number
+
+        self._adopt(tenant, list(filter(fits, items)))
+
+    async def _report_merged(self) -> None:
+        level = [node for node, (link, _) in self._links.items() if link.level] + [self.env.node] * self._whole
+        if merged := [node for node in self._unmerged() if node in level]:
+            await self.committed()
+            await self.mirror.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
+
+    async def _steer(self) -> None:
         async def step() -> None:
             shard, links = self.replica.shard, [link for link, _ in self._links.values()]
             silent = [link.node for link in links if link.tick()]
             available = await self._available(len(shard.members) - len(silent))
             level = [link.node for link in links if link.level] + [self.env.node] * self._whole
             me, unfit = self.env.node, self.env.notices.unfit
-            change = steer(self.replica.number, shard, me, self.state.min_disks, silent, level, available, unfit)
+            change = steer(
+                self.replica.number, shard, me, self.state.min_disks, silent, level, available, unfit, self._unmerged()
+            )
             if change and self.current and shard.epoch == self._epoch:
                 await self.mirror.propose(change)
 
-        await every(TICK_S, step)
+        await together(every(TICK_S, step), every(1.0, self._report_merged))
 
     async def _available(self, answering: int) -> list[str]:
         """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
         shard, nodes = self.replica.shard, self.state.nodes
-        needed = dict.fromkeys([*shard.wanted, *self._to_merge()])
+        needed = dict.fromkeys([*shard.wanted, *self._to_merge(), *self._unmerged()])
         considered = nodes if answering < self.state.min_disks else needed
         outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
         candidates = [name for name in needed if name in outside]
@@ -268,3 +299,4 @@ class Primary:
             self.check()
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)
+        await self.mirror.published(self._configured_at)  # or a rebuilt control store might revoke these members

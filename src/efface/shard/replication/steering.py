@@ -15,11 +15,13 @@ def steer(
     level: Collection[str],
     available: Sequence[str],
     unfit: Collection[str] = (),
+    unmerged: Collection[str] = (),
 ) -> Configure | None:
     """The members that `me` wants as the primary, or None for no change.
 
     `silent` members do not answer. `level` ones, `me` among them, are known to have every acknowledged write.
     `available` nodes are not members and could be, the best first. `unfit` ones are not handed the lead.
+    `unmerged` ones may have writes that the members lack, and join until those are taken, wanted or not.
     """
     caught_up = [node for node in shard.joining if node in level and node not in silent]
     joining = [node for node in shard.joining if node not in level and node not in silent]
@@ -33,7 +35,7 @@ def steer(
         elif node in suspect and trusted:
             suspect.remove(node)
 
-    joining += [node for node in available if node in shard.wanted or node in merged_from(shard, min_disks)]
+    joining += [node for node in available if node in (*shard.wanted, *merged_from(shard, min_disks), *unmerged)]
     for node in available:
         answering = sum(member not in silent for member in (*trusted, *suspect, *joining))
         if answering < min_disks and node not in joining:
@@ -41,7 +43,7 @@ def steer(
 
     primary, first = me, shard.wanted[0]
     if all(node in trusted and node in level and node not in silent for node in shard.wanted):
-        if len(shard.wanted) >= min_disks:
+        if len(shard.wanted) >= min_disks and not any(node in unmerged for node in (*trusted, *suspect, *joining)):
             trusted, suspect, joining = list(shard.wanted), [], []
             primary = min(shard.wanted, key=lambda node: (node in unfit, node not in (first, me)))
     elif first in shard.trusted and first in level and first not in silent and first not in unfit:

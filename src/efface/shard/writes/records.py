@@ -1,12 +1,13 @@
 """Writing records, at the primary of their shard."""
 
 import asyncio
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from efface.api.limits import SUBJECTS_IN_ALL
-from efface.base.digests import DIGEST_BYTES, united
-from efface.base.errors import Overloaded
+from efface.base.digests import DIGEST_BYTES, united, unpack
+from efface.base.errors import Overloaded, Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
@@ -16,9 +17,19 @@ from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
+from efface.shard.writes.subjects import bundle_subjects, outlived
 from efface.shard.writes.updates import over
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
+
+
+@dataclass
+class _Learnt:
+    """What one step of a write has found out from the bundle and from the tenant's first shard."""
+
+    outlived: set[bytes]
+    bundled: dict[bytes, bytes] = field(default_factory=dict)  # subjects, by record
+    withheld: set[bytes] = field(default_factory=set)  # records whose subjects the bundle could not be given
 
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
@@ -50,15 +61,24 @@ async def _write(
         if state.tenants[call.tenant].gone:
             return [("erased", None)] * len(call.drafts), {}
         drafts = list(zip(call.drafts[step], call.terms[step], strict=True))
-        async with primary.slice(call.tenant).writing:
-            plan, began_at = _Plan(primary, call.tenant, drafts, fence), state.position
-            while links := plan.unlinked(began_at):
-                places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
-                linked |= {step.start + at: plan.outcomes[at] for at in places}
-                await _link(primary, call.tenant, links)
-                plan = _Plan(primary, call.tenant, drafts, fence)
-            primary.put(plan.held, list(plan.changed.values()))
-            fence.passed(plan.changed.values())
+        learnt = _Learnt(await outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts]))
+        while True:
+            async with primary.slice(call.tenant).writing:
+                plan, began_at = _Plan(primary, call.tenant, drafts, fence, learnt), state.position
+                while not plan.unbundled and (links := plan.unlinked(began_at)):
+                    places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
+                    linked |= {step.start + at: plan.outcomes[at] for at in places}
+                    await _link(primary, call.tenant, links)
+                    plan = _Plan(primary, call.tenant, drafts, fence, learnt)
+                if not plan.unbundled:
+                    primary.put(plan.held, list(plan.changed.values()))
+                    fence.passed(plan.changed.values())
+                    break
+            try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
+                await bundle_subjects(primary, call.tenant, plan.unbundled)
+                learnt.bundled |= plan.unbundled
+            except Unavailable:
+                learnt.withheld.update(plan.unbundled)
         outcomes += plan.outcomes
     return outcomes, linked
 
@@ -94,13 +114,19 @@ async def flush(primary: Primary, _: calls.Flush) -> int:
 class _Plan:
     """What some drafts would do to a slice as it is now."""
 
-    def __init__(self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, calls.Terms]], fence: Fence) -> None:
+    def __init__(
+        self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, calls.Terms]], fence: Fence, learnt: _Learnt
+    ) -> None:
         self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
         self.held: Slice = primary.slice(tenant)
         self.changed: dict[bytes, Item] = {}
+        self.unbundled: dict[bytes, bytes] = {}  # all the subjects of records that are written with another list
+        self._learnt = learnt
         self._gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self._seqno, self._number = primary.last_seqno(self.held), primary.last_number(self.held)
-        self._erased = self.held.context.door.tombstones(tenant, [draft.head for draft, _ in drafts])
+        door, heads = self.held.context.door, [draft.head for draft, _ in drafts]
+        self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.held, heads)
+        self._forgotten = door.forgotten_subjects(heads)
         with primary.replica.guard(tenant):
             self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
 
@@ -122,6 +148,8 @@ class _Plan:
         known, is_covered = catalog.heads.get(head.key), self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and catalog.is_dead(known)):
             return "merged" if terms.merge and is_covered else "erased", None
+        if head.key in self._learnt.withheld:
+            return "unavailable", None
         if self._fence.refuses(known):
             return calls.FENCED
         old = self.changed.get(head.key) or (known and self.held.segment_store.get(head.key))
@@ -131,6 +159,9 @@ class _Plan:
         if terms.if_version is not None and terms.if_version != version:
             return "conflict", version or None
         version = self._primary.next_version(self.held.tenant, version)
+        listed = head.subjects
+        if forgotten := self._forgotten.get(head.key):
+            draft = Item(head := replace(head, subjects=united(listed, forgotten)), draft.body)
         if old:
             may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.held.shard
             draft = over(old, draft, version, may_have_descendants)
@@ -141,7 +172,18 @@ class _Plan:
                 self._gained[head.key] = self._gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
         else:
             number = self._number = self._number + 1
+            if head.key in self._learnt.outlived:
+                self._gained[head.key] = head.subjects
+        if listed != head.subjects or (old and listed != old.head.subjects):
+            self._note_subjects(head, listed, old.head.subjects if old else listed)
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
         head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
         self.changed[head.key] = Item(head, draft.body)
         return "stored", version
+
+    def _note_subjects(self, head: Head, listed: bytes, before: bytes) -> None:
+        every = set(unpack(head.subjects))
+        differs = not set(unpack(listed)) == set(unpack(before)) == every
+        bundled = self._learnt.bundled.get(head.key, b"")
+        if differs and self._primary.state.needs_bundle and not every.issubset(unpack(bundled)):
+            self.unbundled[head.key] = head.subjects

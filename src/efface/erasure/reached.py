@@ -1,0 +1,58 @@
+"""Logs the records that erasures have reached, before any replica signs for them.
+
+An erased id stays erased. A replica knows that from the record's stub, which a snapshot from before the record lacks.
+"""
+
+import asyncio
+from collections import defaultdict
+
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.items import Kind
+from efface.base.tasks import paced
+from efface.cluster.control import commands as c
+from efface.shard import calls
+from efface.shard.replication.primary import Primary
+from efface.shard.store import Store
+
+TARGETS_A_STEP = 64
+RECORDS_AN_ENTRY = 2048  # each log process stores them in one step, which an erasure may have to wait for
+
+
+class ReachedRecords:
+    """At the primary, so that each id is logged once, and not once for each replica."""
+
+    def __init__(self, store: Store) -> None:
+        self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._through: dict[int, int] = {}  # by shard: a position up to which all is logged
+        store.as_primary(calls.LogReached, self._log)
+
+    async def _log(self, primary: Primary, call: calls.LogReached) -> None:
+        async with self._turns[call.shard]:
+            if call.through > self._through.get(call.shard, 0):
+                await primary.writable()
+                await primary.committed()  # a write that is then lost must not leave an id erased
+                commands, size = list[c.Command](), 0
+                for tenant, targets in call.erasures.items():
+                    async for records in paced(await _unlogged(primary, tenant, targets), RECORDS_AN_ENTRY):
+                        commands.append(c.LogReached(tenant, b"".join(records)))
+                        if (size := size + len(records) + 2) >= RECORDS_AN_ENTRY:
+                            await primary.mirror.propose(*commands)
+                            commands, size = [], 0
+                if commands:
+                    await primary.mirror.propose(*commands)
+                primary.check()
+                self._through[call.shard] = call.through
+
+
+async def _unlogged(primary: Primary, tenant: bytes, targets: bytes) -> list[bytes]:
+    found: dict[bytes, None] = {}
+    named, step = set(unpack(targets)), TARGETS_A_STEP * DIGEST_BYTES
+    if slice_ := primary.replica.slices.get(tenant):
+        heads, logged = slice_.catalog.heads, slice_.context.door.logged
+        for at in range(0, len(targets), step):
+            async for keys in paced(heads.covered(targets[at : at + step], True), RECORDS_AN_ENTRY):
+                records = [k for k in keys if k not in named and (head := heads.get(k)) and head.kind is Kind.RECORD]
+                known = logged.reached(records, primary.state.position)
+                found |= dict.fromkeys(record for record in records if record not in known)
+            await asyncio.sleep(0)
+    return list(found)
