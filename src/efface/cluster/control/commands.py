@@ -369,7 +369,7 @@ class Merged(Base):
 
 # Snapshots
 
-MoveStage = Literal["copying", "frozen", "clearing", "ended"]
+MoveStage = Literal["copying", "frozen", "switching", "clearing", "ended"]
 
 
 class Loss(Struct, array_like=True, frozen=True):
@@ -485,6 +485,7 @@ class Restored(Base):
     snapshot: str
     whole: list[str]  # the snapshots that were found whole; the others are forgotten
     marker: str
+    drill: bool = False  # the cluster lives on elsewhere, and this one must never speak for it
 
 
 class RestoreLoaded(Base):

@@ -27,6 +27,10 @@ class Snapshot(Struct):
     def is_whole(self) -> bool:
         return self.state == "ready" and not self.damage
 
+    def has_room_for(self, loss: c.Loss) -> bool:
+        known = self.damage.get(loss.name)
+        return known.items < loss.items if known else len(self.damage) < LOSSES_KEPT
+
 
 class Rebuild(Struct):
     snapshot: str
@@ -36,7 +40,7 @@ class Rebuild(Struct):
 
 
 class ArchiveMove(Struct):
-    """While it is `frozen` or `clearing` two places may hold keys, so the archive then signs for no erasure."""
+    """From `frozen` to its end two places may hold keys, so the archive then signs for no erasure."""
 
     source: dict[str, str]  # the places that change, by the setting's name
     target: dict[str, str]
@@ -59,6 +63,7 @@ class Snapshots(Struct):
     trouble: str = ""
     rebuilds: dict[str, Rebuild] = {}
     restored_at: int = 0  # the position of the latest restore
+    is_drill: bool = False  # it was restored beside a living cluster, and is an export of that one's data
     restoring: str = ""  # the snapshot that a restored cluster is loading
     archive: str = ""  # the folder of its content
     version: tuple[int, int] = (0, 0)  # that the bundle's head is known to have reached
@@ -85,7 +90,7 @@ class Snapshots(Struct):
 
     @property
     def is_frozen(self) -> bool:
-        return any(move.stage in ("frozen", "clearing") for move in self.moves.values())
+        return any(move.stage not in ("copying", "ended") for move in self.moves.values())
 
     @property
     def newest_whole(self) -> int:
@@ -164,10 +169,13 @@ class Snapshots(Struct):
             )
         if command.id in self.moves or self.restoring:
             return None
-        if name and move and command.abandon and move.stage == "clearing":
-            self.abandoned[name], move.stage, move.abandon = command.at_ms, "ended", True
-            self.moves[command.id] = move
-        elif not move:
+        if name and move and command.abandon and move.stage in ("switching", "clearing"):
+            self.abandoned[name], was_clearing, move.stage = command.at_ms, move.stage == "clearing", "ended"
+            if was_clearing:  # the archive is whole in the places that are in force
+                self.moves[command.id] = ArchiveMove({}, {}, True, command.at_ms, "ended")
+            else:
+                move.failure, move = "it was abandoned", None
+        if not move:
             source = {setting: str(settings.get(setting, "")) for setting in command.places}
             self.moves[command.id] = ArchiveMove(source, command.places, command.abandon, command.at_ms)
         self.moves = dict(list(self.moves.items())[-MOVES_KEPT:])
@@ -183,21 +191,31 @@ class Snapshots(Struct):
             return move.target
         elif move.stage == "copying":
             move.stage = "frozen"
-        else:
-            move.stage, move.failure = "clearing", failure
-            return None if failure else move.target
+        elif move.stage == "frozen":
+            move.stage, move.failure = "clearing" if failure else "switching", failure
+        elif not failure:
+            move.stage = "clearing"
+            return move.target
         return None
 
     def _abandon(self, at_ms: int) -> None:
         if self.marker:
             self.abandoned[self.marker], self.marker, self.trouble = at_ms, "", ""
 
+    def is_news(self, loss: c.Loss) -> bool:
+        return bool(self._struck_by(loss))
+
     def _mark(self, losses: list[c.Loss]) -> None:
-        for snapshot in self.by_id.values():
-            for loss in losses if snapshot.state != "failed" else ():
-                has_room = loss.name in snapshot.damage or len(snapshot.damage) < LOSSES_KEPT
-                if loss.first <= snapshot.number <= loss.last and has_room:
-                    snapshot.damage[loss.name] = loss
+        for loss in losses:
+            for snapshot in self._struck_by(loss):
+                snapshot.damage[loss.name] = loss
+
+    def _struck_by(self, loss: c.Loss) -> list[Snapshot]:
+        return [
+            snapshot
+            for snapshot in self.by_id.values()
+            if snapshot.state != "failed" and loss.first <= snapshot.number <= loss.last and snapshot.has_room_for(loss)
+        ]
 
     def _fail_through(self, number: int, reason: str) -> None:
         for name, snapshot in self.by_id.items():
@@ -216,5 +234,5 @@ class Snapshots(Struct):
             if self.is_frozen:
                 self.abandoned[name] = move.at_ms
             move.stage, move.failure = "ended", "the cluster was lost"
-        self.marker, self.trouble = command.marker, ""
+        self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
         self.restored_at, self.restoring = position, command.snapshot
