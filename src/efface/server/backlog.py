@@ -10,7 +10,8 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt_all
 from efface.cluster.control.model import SLOTS
-from efface.server.front import Front, bad_cursor, not_found
+from efface.erasure.cursors import bad_cursor
+from efface.server.front import Front, not_found
 from efface.shard.jobs import calls
 from efface.shard.routing import ask_primary
 

@@ -1,34 +1,74 @@
 """Asking for erasures, and asking after them."""
 
+import asyncio
 from typing import Any
 
 import msgspec
 
 from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
+from efface.base.errors import Refused, Unavailable
+from efface.base.spellings import names_several
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
 from efface.proof.report import render
-from efface.server.front import Front, not_found, number_in
+from efface.server.front import not_found, number_in
+from efface.server.naming import DEFAULT_MATCH, several_people
+from efface.server.previewing import TARGETS_A_STEP, Previewing
+
+# How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
+MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
 
 
-class Erasing(Front):
+class Erasing(Previewing):
     async def erase(self, grant: s.Grant, tenant: str, request: s.Erase) -> s.Blocked:
         """The reply is the acknowledgement: the log, a majority of witnesses and the bundle have the tombstones."""
-        key = self.tenant_key(tenant)
+        key, sealed_name = self.tenant_key(tenant), self.sealer.seal_name(tenant)
+        await self._check_targets(key, request)
+        if key not in self.state.tenants:  # digests depend on its `subject_match`, which a racing PUT may yet choose
+            await self.mirror.propose(c.PutTenant(key, sealed_name, 0, 0, DEFAULT_MATCH))
         digests: list[bytes] = []
-        async for targets in paced(request.targets, 1024):
-            digests += [self.digests.of(key, target.kind, target.name) for target in targets]
+        async for targets in paced(request.targets, TARGETS_A_STEP):
+            digests += [self.names.digest(key, target.kind, target.name) for target in targets]
         kinds = bytes(c.TARGET_KINDS.index(target.kind) for target in request.targets)
-        erase = c.Erase(key, self.sealer.seal_name(tenant), b"".join(digests), kinds, request.reference, grant.id)
-        position = await self.decide(erase)
+        fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
+        matching = asyncio.ensure_future(self.matched(key, digests))
+        try:
+            position = await self.decide(c.Erase(*fields, subject_match=self.names.match(key)))
+            states = await self._states(digests, position)
+            await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
+            found = matching.result() if matching.done() else [None] * len(digests)
+        finally:
+            matching.cancel()
+        erasures = list(map(s.Accepted, map(bytes.hex, digests), states, found))
+        return s.Blocked(erasures, unknown_tenant=not self.state.tenants[key].shards)
+
+    async def _check_targets(self, key: bytes, request: s.Erase) -> None:
+        known = self.state.tenants.get(key)
+        if request.require_tenant and not (known and known.shards):
+            raise Refused(404, "unknown_tenant", "this tenant has never held data, so nothing was erased")
+        several: dict[bytes, int] = {}
+        async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
+            several |= {
+                self.names.digest(key, "subject", target.name): at
+                for at, target in some
+                if target.subject and names_several(target.subject)
+            }
+        # An earlier release may have stored a list of people as one subject, and that must stay erasable.
+        for at, found in zip(several.values(), await self.matched(key, list(several)) if several else (), strict=True):
+            if found is None and self.names.match(key) == "exact" and self.living(key):
+                raise Unavailable("a shard of this tenant cannot say now whether it holds one of the targets")
+            if not found:
+                raise several_people(f"`targets[{at}].subject`")
+
+    async def _states(self, digests: list[bytes], position: int) -> list[s.State]:
         earlier: list[bytes] = []
         async for some in paced(digests, 1024):
             earlier += self.tombstones.among(some, position - 1)
         states = await self.ask_steward(calls.GetStates(position, None, earlier)) if earlier else []
         known = dict(zip(earlier, states, strict=True))
-        return s.Blocked([s.Accepted(digest.hex(), known.get(digest, "blocked")) for digest in digests])
+        return [known.get(digest, "blocked") for digest in digests]
 
     def _asker(self, grant: s.Grant, tenant: str | None = None) -> tuple[int, bytes | None]:
         name = grant.tenant or tenant

@@ -6,11 +6,14 @@ from typing import Any, TypeVar
 
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
+from efface.base.spellings import SubjectMatch
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
+from efface.erasure.cursors import bad_cursor
 from efface.gate.witness import Announcer
+from efface.server.naming import DEFAULT_MATCH, Names
 from efface.shard.routing import Readers
 
 T = TypeVar("T")
@@ -22,6 +25,7 @@ class Front:
     def __init__(self, mirror: StateFollower) -> None:
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         self.digests, self.sealer = self.env.digests, self.env.sealer
+        self.names = Names(self.state, self.digests)
         self.readers = Readers(mirror)
         self.tombstones = local_log.Tombstones(self.env.open_database(local_log.DATABASE))
         self.tenant_key = lru_cache(65536)(self.digests.tenant)
@@ -50,11 +54,13 @@ class Front:
             raise Unavailable(f"this is in force, but a restore could undo it, so send it again: {failure}") from None
         return position
 
-    async def ensure_tenant(self, key: bytes, sealed_name: bytes, dim: int, shards: int = 1) -> Tenant:
+    async def ensure_tenant(
+        self, key: bytes, sealed_name: bytes, dim: int, shards: int = 1, match: SubjectMatch | None = None
+    ) -> Tenant:
         """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
-            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim))
+            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH))
             tenant = self.state.tenants[key]
         await self._announcer.announce(tenant.shaped_at)
         if dim and tenant.dim not in (0, dim):
@@ -71,10 +77,6 @@ def number_in(cursor: str | None) -> int:
     if not (cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
         raise bad_cursor()
     return int(cursor)
-
-
-def bad_cursor() -> Refused:
-    return Refused(400, "bad_cursor", "`cursor` must be the `next` of an earlier page")
 
 
 def not_found(what: str) -> Refused:

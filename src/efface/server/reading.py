@@ -1,36 +1,29 @@
-"""Reads that a store process answers from its rows: single items, suggestions and lineage."""
+"""Reads that a store process answers from its rows: single items and suggestions."""
 
-import asyncio
 import heapq
 from array import array
 from collections import Counter
-from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
 
 import msgspec
 
 from efface.api import schemas as s
-from efface.base.digests import DIGEST_BYTES, Named
 from efface.base.errors import Unavailable
 from efface.base.items import record_detail
-from efface.base.net.rpc import Call
 from efface.base.tasks import attempt_all
+from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
-from efface.server.front import Front, bad_cursor, not_found
+from efface.server.front import Front, not_found
 from efface.shard import calls
 from efface.shard.routing import across_moves
 from efface.shard.writes.updates import body_of
 
-T = TypeVar("T")
-
-PREVIEW_S = 30.0
 SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
 
 
 class Reading(Front):
     async def get_record(self, tenant: str, record: str) -> s.StoredRecord:
         key = self.tenant_key(tenant)
-        known, digest = self.living(key), self.digests.of(key, "record", record)
+        known, digest = self.living(key), self.names.digest(key, "record", record)
         if known is None:
             raise not_found("record")
         item = await across_moves(
@@ -45,7 +38,7 @@ class Reading(Front):
 
     async def get_artifact(self, tenant: str, artifact: str) -> s.StoredArtifact:
         key = self.tenant_key(tenant)
-        known, digest = self.living(key), self.digests.of(key, "artifact", artifact)
+        known, digest = self.living(key), self.names.digest(key, "artifact", artifact)
         found = await self.readers.read(known.shards[0], calls.GetArtifact, key, digest) if known else None
         if not found:
             raise not_found("artifact")
@@ -71,7 +64,7 @@ class Reading(Front):
             tops = await attempt_all(self.readers.read(n, calls.TopPhrases, key, request.prefix, depth) for n in shards)
             answered = {shard: top for shard, top in zip(shards, tops, strict=True) if top is not None}
             totals = await self._totals(key, answered, depth)
-            best = heapq.nsmallest(request.k, totals.items(), key=lambda pair: (-pair[1], pair[0].casefold(), pair[0]))
+            best = heapq.nsmallest(request.k, totals.items(), key=lambda pair: (-pair[1], caseless(pair[0]), pair[0]))
             shards, unseen = list(answered), sum(top[-1][1] for top in answered.values() if len(top) == depth)
             if not shards:
                 raise Unavailable("no replica of this tenant may answer now")
@@ -96,71 +89,6 @@ class Reading(Front):
                 totals.update(dict(zip(phrases, counts, strict=True)))
         return +totals
 
-    async def _ask_all(self, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
-        def ask() -> Awaitable[list[T | None]]:
-            return attempt_all(self.readers.read(shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards)
-
-        answers = await across_moves(self.mirror, tenant, ask)
-        if None in answers:
-            raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial")
-        return [answer for answer in answers if answer is not None]
-
-    async def _reach(self, key: bytes, targets: list[bytes]) -> list[s.Reach]:
-        known = self.living(key)
-        by_shard = await self._ask_all(known, calls.Preview, key, targets) if known else []
-        gone = key in self.state.tenants and self.state.tenants[key].gone
-        erased = self.tombstones.among(targets, self.state.position)
-        return [
-            s.Reach(
-                records=sum(parts[at].records for parts in by_shard),
-                chunks=sum(parts[at].chunks for parts in by_shard),
-                artifacts=sum(parts[at].artifacts for parts in by_shard),
-                other_subjects=len(set().union(*(parts[at].subjects for parts in by_shard))),
-                erased=gone or target in erased,
-                near_count=0,
-                mentions_count=0,
-                named_artifacts_count=0,
-            )
-            for at, target in enumerate(targets)
-        ]
-
-    async def preview(self, grant: s.Grant, tenant: str, request: s.Preview) -> s.Reaches:
-        key = self.tenant_key(tenant)
-        return s.Reaches(await self._reach(key, [self.digests.of(key, t.kind, t.name) for t in request.targets]))
-
-    async def lineage(self, tenant: str, request: s.LineageQuery) -> s.Lineage:
-        key = self.tenant_key(tenant)
-        kind: Named = "subject" if request.subject else "record" if request.record else "artifact"
-        target = self.digests.of(key, kind, request.subject or request.record or request.artifact or "")
-        after = _key_in(request.cursor)
-        if (known := self.living(key)) is None:
-            return s.Lineage([], [], 0, s.LineageTotals(0, 0, 0, 0), None)
-        [reach], pages = await asyncio.gather(
-            self._reach(key, [target]), self._ask_all(known, calls.ListReached, key, target, after, request.limit + 1)
-        )
-        rows = sorted({row for page in pages for row in page})
-        shown = rows[: request.limit]
-        replicas = max(len(self.state.shards[shard].holders) for shard in known.shards)
-        return s.Lineage(
-            records=[name for _, is_artifact, name in shown if not is_artifact],
-            artifacts=[name for _, is_artifact, name in shown if is_artifact],
-            other_subjects=reach.other_subjects,
-            totals=s.LineageTotals(
-                reach.records, reach.chunks, reach.artifacts, replicas * (reach.records + reach.artifacts)
-            ),
-            next=shown[-1][0].hex() if len(rows) > len(shown) else None,
-        )
-
 
 def numbers(vector: bytes | None) -> list[float] | None:
     return None if vector is None else array("f", vector).tolist()
-
-
-def _key_in(cursor: str | None) -> bytes:
-    try:
-        key = bytes.fromhex(cursor or "")
-    except ValueError:
-        raise bad_cursor() from None
-    if cursor is not None and len(key) != DIGEST_BYTES:
-        raise bad_cursor()
-    return key

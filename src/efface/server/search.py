@@ -23,6 +23,7 @@ from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import Entry, ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
+from efface.server.hit_meta import add_meta
 from efface.server.scatter import NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
 
@@ -70,7 +71,7 @@ class Searcher:
         self._env.net.handle(CountSearches, self._count_searches)
         CacheCustodian(front.mirror, self.cache)
 
-    def search(self, tenant: str, request: s.Search) -> bytes | asyncio.Future[bytes]:
+    def search(self, tenant: str, request: s.Search) -> bytes | asyncio.Future[bytes] | Coroutine[Any, Any, bytes]:
         front = self._front
         key = front.tenant_key(tenant)
         known = front.living(key)
@@ -79,10 +80,12 @@ class Searcher:
             return _NOTHING
         query = Query(vector, request.text, request.k, request.candidates, request.kinds)
         if narrowing := request.filter:
-            query.subject = front.digests.of(key, "subject", narrowing.subject) if narrowing.subject else None
+            front.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
+            query.subject = front.names.digest(key, "subject", narrowing.subject) if narrowing.subject else None
             query.meta = narrowing.meta or None
         search = _Search(key, known, query, self._loop.create_future())
-        return self._begin(search) or search.reply
+        reply = self._begin(search) or search.reply
+        return add_meta(front, key, reply) if request.with_meta else reply
 
     def _begin(self, search: _Search) -> bytes | None:
         """The reply, if it is known at once."""

@@ -10,12 +10,14 @@ from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.net.rpc import Call
+from efface.base.spellings import names_several
 from efface.base.tasks import attempt, attempt_all, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
+from efface.server.naming import DEFAULT_MATCH, several_people
 from efface.server.vectors import units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
@@ -37,11 +39,15 @@ class Writing(Erasing):
             raise Refused(409, "too_many_shards", f"the cluster has only {len(self.state.shards)} shards")
         self._check_settings(key, request)
         try:
-            known = await self.ensure_tenant(key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1)
+            known = await self.ensure_tenant(
+                key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1, request.subject_match
+            )
         finally:
             self._check_settings(key, request)  # another caller may have come first
         if request.shards and request.shards > len(known.shards):
             await self.decide(c.Spread(key, request.shards, ()))
+        if request.subject_match not in (None, DEFAULT_MATCH):  # or after a restore, its next write would choose
+            await self.mirror.bundled(known.shaped_at)
         return self.get_tenant(tenant)
 
     def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:
@@ -50,6 +56,9 @@ class Writing(Erasing):
             raise Refused(409, "tenant_erased", "this tenant has been erased, and its name cannot be used again")
         if known and known.dim and request.dim not in (None, known.dim):
             raise Refused(409, "dim_fixed", f"this tenant's vectors have {known.dim} dimensions")
+        if known and request.subject_match not in (None, known.subject_match):
+            problem = f"this tenant's `subject_match` was fixed as `{known.subject_match}` when it was first used"
+            raise Refused(409, "subject_match_fixed", problem)
         if known and request.shards and request.shards < len(known.shards):
             raise Refused(409, "fewer_shards", f"this tenant is on {len(known.shards)} shards, and can only get more")
 
@@ -62,7 +71,9 @@ class Writing(Erasing):
         # A tenant on many shards is served by all of their nodes, so that no few of them do all its merging.
         best = [node for node, shards in held.items() if len(shards) == most or most < len(known.shards)]
         urls = [self.state.nodes[node].member.url(self.env.settings.tls) for node in best]
-        return s.TenantInfo(len(known.shards), known.dim or None, urls, spreading=key in self.state.spreading)
+        return s.TenantInfo(
+            len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
+        )
 
     async def _prepare(self, tenant: str, vectors: Sequence[s.Vector]) -> tuple[bytes, Iterator[bytes]]:
         key = self.tenant_key(tenant)
@@ -77,6 +88,10 @@ class Writing(Erasing):
         seen = self._seen_by(tenant, request.seen)
         if not records:
             return s.WriteResults([], request.seen or "")
+        async for places in paced(range(len(records)), DRAFTS_A_STEP):
+            for at in places:
+                if any(map(names_several, records[at].subjects)):
+                    raise several_people(f"a subject of `records[{at}]`")
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, vectors = await self._prepare(tenant, given)
         known = self.state.tenants[key]
@@ -162,8 +177,8 @@ class Writing(Erasing):
         return outcomes
 
     def _draft(self, tenant: bytes, record: s.Record, vectors: Iterator[bytes]) -> Item:
-        digest = self.digests.of
-        names = record.subjects if len(record.subjects) == 1 else list(dict.fromkeys(record.subjects))
+        digest = self.names.digest
+        names = list({self.names.spelling(tenant, subject): None for subject in record.subjects})
         chunks = [Chunk(chunk.text, None if chunk.vector is None else next(vectors)) for chunk in record.chunks]
         detail = RecordDetail(names, record.suggest, _encode_meta(record.meta))
         head = Head(
@@ -200,7 +215,7 @@ class Writing(Erasing):
                 raise Refused(400, "too_many_parents", problem)
 
     def _artifact_draft(self, tenant: bytes, artifact: s.Artifact, vectors: Iterator[bytes]) -> calls.ArtifactDraft:
-        digest, parents = self.digests.of, artifact.parents
+        digest, parents = self.names.digest, artifact.parents
         vector = None if artifact.vector is None else next(vectors)
         keys = [
             digest(tenant, "record", p.record) if p.record else digest(tenant, "artifact", p.artifact or "")

@@ -199,15 +199,44 @@ class CountPhrases(ReadRanges[list[int]]):
     phrases: list[str]
 
 
+class GetMetas(ReadRanges[list[bytes | None]]):
+    """The `meta` of each record, as JSON."""
+
+    keys: list[bytes]
+
+
+class Question(Struct, array_like=True):
+    target: bytes
+    forms: list[str] = []  # its near forms
+    address: bytes = b""  # the digest of the address to look for in other records
+
+
 class Reached(Struct, array_like=True):
     records: int = 0
     chunks: int = 0
     artifacts: int = 0
     subjects: set[bytes] = set()
+    near: list[str] = []
+    mentions: list[str] = []
+    mentions_count: int = 0
+    named: list[str] = []
+    named_count: int = 0
 
 
-class Preview(ReadRanges[list[Reached]]):
-    """What erasing each target would reach in this shard."""
+class Previewed(Struct, array_like=True):
+    each: list[Reached]
+    together: Reached
+
+
+class Preview(ReadRanges[Previewed]):
+    """What erasing the targets would reach in this shard, and leave."""
+
+    questions: list[Question]
+    listed: int  # the most ids in a list
+
+
+class Matched(ReadRanges[list[bool]]):
+    """Whether each target covers anything, dead or alive."""
 
     targets: list[bytes]
 

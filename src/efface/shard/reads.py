@@ -1,11 +1,9 @@
 """What a replica answers from its rows. The caller has passed the gate, and each read here skips what is dead."""
 
-import heapq
 from collections import Counter
 
-from efface.base.digests import unpack
-from efface.base.items import Item, Kind
-from efface.base.tasks import paced
+from efface.base.items import Item, Kind, record_detail
+from efface.base.text import caseless
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.writes.artifacts import parents_of
@@ -33,9 +31,9 @@ def _ids(slice_: Slice, keys: list[bytes]) -> list[str]:
 def top_phrases(slice_: Slice, call: calls.TopPhrases) -> list[tuple[str, int]]:
     if not (theirs := _guest_phrases(slice_)):
         return slice_.phrases.top(call.prefix, call.count)
-    deeper = sum(phrase.casefold().startswith(call.prefix.casefold()) for phrase in theirs)
+    deeper = sum(caseless(phrase).startswith(caseless(call.prefix)) for phrase in theirs)
     ours = [(phrase, count - theirs[phrase]) for phrase, count in slice_.phrases.top(call.prefix, call.count + deeper)]
-    return sorted((each for each in ours if each[1]), key=lambda each: (-each[1], each[0].casefold()))[: call.count]
+    return sorted((each for each in ours if each[1]), key=lambda each: (-each[1], caseless(each[0])))[: call.count]
 
 
 def _guest_phrases(slice_: Slice) -> Counter[str]:
@@ -47,39 +45,6 @@ def count_phrases(slice_: Slice, call: calls.CountPhrases) -> list[int]:
     return [slice_.phrases.counts.get(phrase, 0) - theirs[phrase] for phrase in call.phrases]
 
 
-def _reach(slice_: Slice, target: bytes) -> tuple[list[bytes], list[bytes]]:
-    """The living records and artifacts that a subject's, a record's or an artifact's digest reaches."""
-    catalog = slice_.catalog
-    heads = [head for head in catalog.covered_by(target) if not catalog.is_dead(head)]
-    if heads and heads[0].kind is Kind.ARTIFACT:
-        reached = list(catalog.descendants(target))
-    else:
-        reached = list(catalog.ancestry.reached([head.number for head in heads])) if heads else []
-    tenant = slice_.context.state.tenants[slice_.tenant]
-    records = [head.key for head in heads if head.kind is Kind.RECORD and tenant.shard_of(head.key) == slice_.shard]
-    return records, [key for key in reached if not catalog.is_dead(catalog.heads[key])]
-
-
-async def preview(slice_: Slice, call: calls.Preview) -> list[calls.Reached]:
-    catalog, answers = slice_.catalog, []
-    everything = slice_.context.env.digests.of(slice_.tenant, "everything")
-    async for targets in paced(call.targets, 8):
-        for target in targets:
-            if target == everything:
-                guests = [head.chunks for head in map(catalog.readable, slice_.guests()) if head]
-                answers.append(
-                    calls.Reached(catalog.records - len(guests), catalog.chunks - sum(guests), catalog.artifacts)
-                )
-                continue
-            records, artifacts = _reach(slice_, target)
-            heads = [catalog.heads[key] for key in records]
-            subjects = {subject for head in heads for subject in unpack(head.subjects)} - {target}
-            answers.append(calls.Reached(len(heads), sum(head.chunks for head in heads), len(artifacts), subjects))
-    return answers
-
-
-def list_reached(slice_: Slice, call: calls.ListReached) -> list[tuple[bytes, bool, str]]:
-    records, artifacts = _reach(slice_, call.target)
-    keys = heapq.nsmallest(call.limit, (key for key in records + artifacts if key > call.after))
-    heads = slice_.catalog.heads
-    return [(key, heads[key].kind is Kind.ARTIFACT, name) for key, name in zip(keys, _ids(slice_, keys), strict=True)]
+def get_metas(slice_: Slice, call: calls.GetMetas) -> list[bytes | None]:
+    items = (get_record(slice_, calls.GetRecord(call.shard, call.position, call.tenant, key)) for key in call.keys)
+    return [record_detail(body_of(item).detail).meta if item else None for item in items]

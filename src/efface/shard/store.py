@@ -18,7 +18,7 @@ from efface.engine.index.writer import IndexHeap
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
 from efface.gate.witness import Announcer
-from efface.shard import calls, reads
+from efface.shard import calls, previews, reads
 from efface.shard.replica import Replica
 from efface.shard.replication import succession
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -76,8 +76,10 @@ class Store:
         self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
         self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
-        self.as_reader(calls.Preview, reads.preview, lambda call: [calls.Reached() for _ in call.targets])
-        self.as_reader(calls.ListReached, reads.list_reached, lambda _: [])
+        self.as_reader(calls.GetMetas, reads.get_metas, lambda call: [None] * len(call.keys))
+        self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
+        self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
+        self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         await together(*map(self._live, self.replicas.values()))
 
     def slices(self) -> list[tuple[Replica, Slice]]:

@@ -1,0 +1,150 @@
+"""What an erasure would reach, and what it would leave."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from efface.api import schemas as s
+from efface.api.limits import LEFT_LISTED
+from efface.base.digests import DIGEST_BYTES, Named
+from efface.base.errors import Refused, Unavailable
+from efface.base.net.rpc import Call
+from efface.base.spellings import address_of, near_forms
+from efface.base.tasks import attempt_all, paced
+from efface.cluster.control.model import Tenant
+from efface.erasure.cursors import bad_cursor, foreign_cursor
+from efface.server.front import Front
+from efface.shard import calls
+from efface.shard.routing import across_moves
+
+T = TypeVar("T")
+
+PREVIEW_S = 30.0
+MATCHED_S = 3.0
+TARGETS_A_STEP = 256
+_MARK_BYTES = 4  # of the target's digest, which differs between clusters
+
+
+class Previewing(Front):
+    async def preview(self, grant: s.Grant, tenant: str, request: s.Preview) -> s.Reaches:
+        key = self.tenant_key(tenant)
+        questions: list[calls.Question] = []
+        async for targets in paced(request.targets, TARGETS_A_STEP):
+            for target in targets:
+                self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
+                questions.append(self._question(key, target))
+        return await self.survey(key, questions, lists=grant.role != "audit")
+
+    def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
+        question = calls.Question(self.names.digest(tenant, target.kind, target.name))
+        if target.subject:
+            question.forms = sorted(near_forms(target.subject))
+            if address := address_of(target.subject):
+                question.address = self.names.digest(tenant, "subject", address)
+        return question
+
+    async def survey(self, key: bytes, questions: list[calls.Question], lists: bool) -> s.Reaches:
+        known, tenant = self.living(key), self.state.tenants.get(key)
+        by_shard = await self._ask_all(known, calls.Preview, key, questions, LEFT_LISTED * lists) if known else []
+        targets = [question.target for question in questions]
+        erased = set(targets) if tenant and tenant.gone else self.tombstones.among(targets, self.state.position)
+        results = []
+        async for some in paced(list(enumerate(targets)), TARGETS_A_STEP):
+            results += [_sum([part.each[at] for part in by_shard], target in erased, lists) for at, target in some]
+        whole = _sum([part.together for part in by_shard], False, False)
+        total = s.ReachTotals(
+            len(set(targets)), whole.records, whole.chunks, whole.artifacts, whole.other_subjects, whole.mentions_count
+        )
+        return s.Reaches(results, total, unknown_tenant=not (tenant and tenant.shards))
+
+    async def matched(self, key: bytes, targets: list[bytes]) -> list[bool | None]:
+        """Whether each target has or had records, which its tombstone does not change. None if a shard cannot say.
+
+        One replica of each shard is asked, once: an erasure asks this, and must cost a busy store no second try.
+        """
+        tenant = self.state.tenants.get(key)
+        if tenant is None or not tenant.shards:
+            return [False] * len(targets)
+
+        async def ask(shard: int) -> Sequence[bool | None]:
+            call = calls.Matched(shard, self.state.position, key, targets)
+            for node in self.readers.candidates(shard)[:1]:
+                with suppress(Refused, Unavailable):
+                    return await self.env.net.call(self.env.store_of(node, shard), call, MATCHED_S)
+            return [None] * len(targets)
+
+        by_shard = await asyncio.gather(*map(ask, tenant.shards))
+        whole = self.names.digest(key, "everything")
+        return [
+            True if target == whole or True in answers else None if tenant.gone or None in answers else False
+            for target, *answers in zip(targets, *by_shard, strict=True)
+        ]
+
+    async def lineage(self, tenant: str, request: s.LineageQuery) -> s.Lineage:
+        key = self.tenant_key(tenant)
+        self.names.check_asked(key, request.subject, "`subject`")
+        kind: Named = "subject" if request.subject else "record" if request.record else "artifact"
+        target = self.names.digest(key, kind, request.subject or request.record or request.artifact or "")
+        after = _key_in(request.cursor, target)
+        if (known := self.living(key)) is None:
+            return s.Lineage([], [], 0, s.LineageTotals(0, 0, 0, 0), None)
+        surveyed, pages = await asyncio.gather(
+            self.survey(key, [calls.Question(target)], lists=False),
+            self._ask_all(known, calls.ListReached, key, target, after, request.limit + 1),
+        )
+        [reach], rows = surveyed.results, sorted({row for page in pages for row in page})
+        shown = rows[: request.limit]
+        replicas = max(len(self.state.shards[shard].holders) for shard in known.shards)
+        return s.Lineage(
+            records=[name for _, is_artifact, name in shown if not is_artifact],
+            artifacts=[name for _, is_artifact, name in shown if is_artifact],
+            other_subjects=reach.other_subjects,
+            totals=s.LineageTotals(
+                reach.records, reach.chunks, reach.artifacts, replicas * (reach.records + reach.artifacts)
+            ),
+            next=(target[:_MARK_BYTES] + shown[-1][0]).hex() if len(rows) > len(shown) else None,
+        )
+
+    async def _ask_all(self, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
+        def ask() -> Awaitable[list[T | None]]:
+            return attempt_all(self.readers.read(shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards)
+
+        answers = await across_moves(self.mirror, tenant, ask)
+        if None in answers:
+            raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial")
+        return [answer for answer in answers if answer is not None]
+
+
+def _sum(parts: Sequence[calls.Reached], erased: bool, lists: bool) -> s.Reach:
+    def listed(ids: Iterable[str]) -> list[str] | None:
+        return sorted(ids)[:LEFT_LISTED] if lists else None
+
+    near = {name for part in parts for name in part.near}
+    return s.Reach(
+        records=sum(part.records for part in parts),
+        chunks=sum(part.chunks for part in parts),
+        artifacts=sum(part.artifacts for part in parts),
+        other_subjects=len(set().union(*(part.subjects for part in parts))),
+        erased=erased,
+        near=listed(near),
+        near_count=len(near),
+        mentions=listed(name for part in parts for name in part.mentions),
+        mentions_count=sum(part.mentions_count for part in parts),
+        named_artifacts=listed(name for part in parts for name in part.named),
+        named_artifacts_count=sum(part.named_count for part in parts),
+    )
+
+
+def _key_in(cursor: str | None, target: bytes) -> bytes:
+    if cursor is None:
+        return b""
+    try:
+        packed = bytes.fromhex(cursor)
+    except ValueError:
+        raise bad_cursor() from None
+    if len(packed) != _MARK_BYTES + DIGEST_BYTES:
+        raise bad_cursor()
+    if packed[:_MARK_BYTES] != target[:_MARK_BYTES]:
+        raise foreign_cursor()
+    return packed[_MARK_BYTES:]
