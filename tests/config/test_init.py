@@ -5,12 +5,13 @@ import os
 import shutil
 import tomllib
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from efface.base.config.authority import is_endorsed
 from efface.base.config.layout import add_node, init_cluster, loopback_addresses
 from efface.base.config.settings import ConfigError, load
 from efface.cli.main import main
@@ -30,7 +31,12 @@ def test_the_operators_files_match_what_the_nodes_hold(tmp_path):
     assert hashlib.sha256(client["token"].encode()).digest() == second.admin_token_hash
     assert (second.me.zone, second.shards, second.data) == ("b", 3, tmp_path / "n2" / "data")
     public = serialization.load_pem_public_key((tmp_path / "cluster.pub").read_bytes())
-    assert Ed25519PrivateKey.from_private_bytes(first.cluster_signing_key).public_key() == public
+    signing = serialization.load_pem_private_key((tmp_path / "signing.key").read_bytes(), None)
+    assert signing.public_key() == public
+    assert signing.private_bytes_raw() not in msgspec.msgpack.encode(first, enc_hook=str)
+    assert first.admissions == second.admissions
+    assert is_endorsed(public.public_bytes_raw(), first.cluster_id, "n2", first.admissions["n2"])
+    assert not is_endorsed(public.public_bytes_raw(), first.cluster_id, "n1", first.admissions["n2"])
     recovery = serialization.load_pem_private_key((tmp_path / "recovery.key").read_bytes(), None)
     assert recovery.public_key().public_bytes_raw() == first.recovery_public_key
     assert bytes.fromhex((tmp_path / "audit.key").read_text()) == first.audit_key

@@ -38,6 +38,7 @@ BODIES = {
     "preview": {"targets": [{"subject": "u"}]},
     "erase": {"targets": [{"subject": "u"}]},
     "create_token": {"role": "read", "tenant": "own"},
+    "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
     "add_node": {"name": "n9", "host": "127.0.0.1", "port": 27000},
 }
 QUERIES = {"lineage": "?subject=u", "proof_consistency": "?first=1&second=2"}

@@ -7,9 +7,9 @@ from collections.abc import Container, Sequence
 from typing import Any
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from efface.api import schemas as s
+from efface.base.config.trust import Trust
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt
 from efface.proof import check
@@ -42,7 +42,7 @@ class Clients:
         self.counts: Counter[str] = Counter()
         self.damaged: dict[str, None] = {}  # machines that have lost something, and are not yet known to be repaired
         self._looked_for: set[str] = set()
-        self._cluster_key = Ed25519PrivateKey.from_private_bytes(world.config.cluster_signing_key).public_key()
+        self._cluster_key = Trust(world.signing_key.public_key().public_bytes_raw())
 
     async def _ask(self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "") -> Any:
         began_s = self.world.loop.now_s

@@ -123,7 +123,7 @@ async def change_nodes_under_faults(clients: Clients) -> None:
                 await insist(partial(clients.read, "remove_node", id=victim))
             else:
                 member = world.member(len(world.machines) + 1)
-                new = s.NewNode(member.name, member.host, member.port, member.zone, rng.choice(("", "", victim)))
+                new = world.new_node(member, rng.choice(("", "", victim)))
                 await insist(partial(clients.read, "add_node", request=new))
                 world.add_machine(member).start()
 

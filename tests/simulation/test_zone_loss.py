@@ -5,7 +5,6 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from efface.api import schemas as s
 from efface.base.tasks import insist, now_s
 from efface.gate import rounds
 from efface.placement import overseer, plan
@@ -35,7 +34,7 @@ def count_calls(clients: Clients, name: str) -> Counter[tuple[str, str]]:
 
 async def add_node(clients: Clients) -> str:
     member = replace(clients.world.member(len(clients.world.machines) + 1), zone="another")
-    await clients.read("add_node", request=s.NewNode(member.name, member.host, member.port, member.zone))
+    await clients.read("add_node", request=clients.world.new_node(member))
     clients.world.add_machine(member).start()
     return member.name
 

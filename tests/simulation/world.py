@@ -9,8 +9,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from efface.base.config.settings import Member, NodeConfig, Settings
+from efface.api.schemas import NewNode
+from efface.base.config import authority
+from efface.base.config.settings import Admission, Authority, Member, NodeConfig, Settings
 from efface.base.config.voters import voter_count
 from efface.base.digests import Digests
 from efface.base.errors import Unavailable
@@ -45,6 +48,10 @@ class Shape:
     shrunk: tuple[str, ...] = ()  # see shrinking.py
 
 
+def seed_of(member: Member) -> bytes:
+    return hashlib.sha256(member.name.encode()).digest()
+
+
 class World:
     def __init__(self, loop: VirtualLoop, seed: int, shape: Shape) -> None:
         self.loop, self.shape, self.random = loop, shape, random.Random(seed)
@@ -68,7 +75,7 @@ class World:
         shape, secret = self.shape, self.random.randbytes
         members = [self.member(number) for number in range(1, shape.nodes + 1)]
         given = {name: value for name, value in vars(shape).items() if name in Settings.__struct_fields__}
-        return NodeConfig(
+        config = NodeConfig(
             cluster_id=secret(8).hex(),
             me=members[0],
             founders=members,
@@ -84,13 +91,26 @@ class World:
             node_signing_key=b"",
             recovery_public_key=secret(32),
         )
+        self.signing_key = Ed25519PrivateKey.from_private_bytes(config.cluster_signing_key)
+        described = Authority(authority.public_key_of(config.cluster_signing_key), b"")
+        admissions = self._endorse(config.cluster_id, members, len(members))
+        return msgspec.structs.replace(config, cluster_signing_key=b"", authority=described, admissions=admissions)
+
+    def _endorse(self, cluster_id: str, members: list[Member], nodes: int) -> dict[str, Admission]:
+        return authority.endorse(self.signing_key, cluster_id, {one.name: seed_of(one) for one in members}, nodes)
+
+    def new_node(self, member: Member, replaces: str = "") -> NewNode:
+        """The request that admits it."""
+        admission = self._endorse(self.config.cluster_id, [member], len(self.machines) + 1)[member.name]
+        return NewNode(member.name, member.host, member.port, member.zone, replaces, admission)
 
     @staticmethod
     def member(number: int) -> Member:
         return Member(f"n{number}", "127.0.0.1", 7000 + 50 * number, f"zone{number % 3}")
 
     def add_machine(self, member: Member) -> Machine:
-        config = msgspec.structs.replace(self.config, me=member, node_signing_key=self.random.randbytes(32))
+        self.random.randbytes(32)  # so that a seed draws the schedule that it always drew
+        config = msgspec.structs.replace(self.config, me=member, node_signing_key=seed_of(member))
         self.machines[member.name] = Machine(self, config)
         return self.machines[member.name]
 

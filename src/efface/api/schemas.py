@@ -13,6 +13,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from efface.api import limits
 from efface.api.conditions import check_conditions
+from efface.base.config.settings import Admission, Authority
 from efface.base.spellings import SubjectMatch, holds_address
 
 Role = Literal["read", "write", "erase", "worker", "audit", "admin"]
@@ -775,10 +776,46 @@ class NewNode(Request):
     port: Annotated[int, Meta(ge=1, le=65535 - 49)]
     zone: Annotated[str, Meta(max_length=63)] = ""
     replaces: Annotated[str, Meta(max_length=63)] = ""
+    admission: Admission | None = None  # from its secrets.toml
 
     def __post_init__(self) -> None:
         if "\n" in self.name + self.host:  # which `$` lets through at the end
             raise ValueError("`name` and `host` may not hold a line break")
+
+
+class NewKeys(Request):
+    """A new signing key of the operator's, with its endorsement of every node that has not been removed."""
+
+    authority: Authority
+    admissions: dict[str, Admission]
+    serials: dict[str, Annotated[bytes, Meta(max_length=20)]] = {}  # of the nodes' TLS certificates
+
+    def __post_init__(self) -> None:
+        if not all(0 < int.from_bytes(serial) < 1 << 159 for serial in self.serials.values()):
+            raise ValueError("a TLS certificate's serial is a positive number of at most 159 bits")
+
+
+class NodeKey(Reply):
+    admission: Admission | None
+    removed: bool
+    barrable: bool  # its TLS certificate is known, so that etcd can refuse it once the node is removed
+
+
+class Keys(Reply):
+    cluster: str
+    authority: Authority | None  # null until a cluster of an earlier release has rotated its keys
+    signatures: int  # how many nodes sign each certificate
+    nodes: dict[str, NodeKey]
+
+
+class Head(Reply):
+    size: int
+    root: str
+
+
+class Heads(Reply):
+    heads: list[Head]
+    next: str | None
 
 
 class Node(Reply):

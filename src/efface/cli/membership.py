@@ -14,6 +14,7 @@ from efface.base.config import layout
 from efface.base.config.settings import ConfigError, Member, parse_member
 from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
+from efface.cli.keys import publish_after_growth, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import remark, say
 from efface.client import Client
@@ -23,6 +24,8 @@ POLL_S = 0.5
 
 address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
 wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
+
+cluster.add_command(rotate_keys)
 
 
 @cluster.command()
@@ -110,13 +113,14 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     config = written[0] if written else layout.add_node(folder, address, [_member(n) for n in known if n.control])
     me = config.me
     try:
-        client.add_node(s.NewNode(me.name, me.host, me.port, me.zone, replaces))
+        client.add_node(s.NewNode(me.name, me.host, me.port, me.zone, replaces, config.admissions.get(me.name)))
     except Refused:
         if not written:
             shutil.rmtree(config.folder)
         raise
     layout.set_urls(folder, [*_urls(folder), me.url(config.settings.tls)])
     say(f"Added {me.name}. Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}")
+    publish_after_growth(client, folder)
     return me.name
 
 

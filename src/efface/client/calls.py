@@ -313,6 +313,22 @@ class AsyncClient:
         """Admits a node. `efface cluster add` also writes the folder that it needs."""
         await self._session.call(b"POST", "/v1/cluster/nodes", dict, encode(node))
 
+    async def keys(self) -> schemas.Keys:
+        """The operator's public key, and each node's."""
+        return await self._get("/v1/cluster/keys", schemas.Keys)
+
+    async def rotate_keys(self, keys: schemas.NewKeys) -> None:
+        """Goes over to a new signing key. `efface cluster rotate-keys` also makes it, and writes cluster.pub."""
+        await self._session.call(b"PUT", "/v1/cluster/keys", dict, encode(keys))
+
+    async def heads(self) -> AsyncGenerator[schemas.Head, None]:
+        """Every head that the log of completions has had."""
+        page = await self._get(with_query("/v1/cluster/heads", limit=PAGE_SIZE), schemas.Heads)
+        while page.next is not None:
+            for head in page.heads:
+                yield head
+            page = await self._get(with_query("/v1/cluster/heads", cursor=page.next, limit=PAGE_SIZE), schemas.Heads)
+
     async def remove_node(self, name: str) -> None:
         """Begins to move a node's replicas away. It is then revoked, and stops."""
         await self._session.call(b"DELETE", f"/v1/cluster/nodes/{segment(name)}", dict)

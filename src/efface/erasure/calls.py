@@ -67,6 +67,11 @@ class GetProofHead(ToLedger[dict[str, Any]]):
     pass
 
 
+class GetHeads(ToLedger[s.Heads]):
+    cursor: int
+    limit: int
+
+
 class GetConsistency(ToLedger[dict[str, Any]]):
     first: int
     second: int

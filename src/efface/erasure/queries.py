@@ -26,6 +26,7 @@ Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
 DUE_MS = 24 * 3600 * 1000
 _EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
 _LAST = 1 << 62
+_HEADS_A_PAGE = 200
 
 
 class Row(NamedTuple):
@@ -63,6 +64,7 @@ class StatusQueries:
         self._answer(calls.GetEvents, self._events)
         self._answer(calls.GetAuditTrail, self._audit_trail)
         self._answer(calls.GetProofHead, lambda _: certificate.signed_head(ledger.book.merkle, signer))
+        self._answer(calls.GetHeads, self._heads)
         self._answer(calls.GetConsistency, self._consistency)
 
     def _answer(self, kind: type[Asked], read: Callable[[Asked], object]) -> None:
@@ -218,6 +220,16 @@ class StatusQueries:
             for _, at_ms, token, action, sealed, detail in rows[: call.limit]
         ]
         return s.AuditTrail(entries, str(rows[call.limit - 1][0]) if len(rows) > call.limit else None)
+
+    def _heads(self, call: calls.GetHeads) -> s.Heads:
+        """Every head that a certificate can show: the log grows by the batches of one proof at a time."""
+        rows: list[Any] = self._db.execute(
+            "SELECT id, proof, first_leaf + count FROM batches WHERE id > ? ORDER BY id LIMIT ?",
+            (call.cursor, min(call.limit, _HEADS_A_PAGE)),
+        ).fetchall()
+        sizes = dict(sorted((proof, size) for _, proof, size in rows if proof))
+        heads = [s.Head(size, self._ledger.book.merkle.root(size).hex()) for size in sizes.values()]
+        return s.Heads(heads, str(rows[-1][0]) if rows else None)
 
     def _consistency(self, call: calls.GetConsistency) -> dict[str, Any]:
         try:

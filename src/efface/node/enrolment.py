@@ -7,12 +7,14 @@ import signal
 from functools import partial
 
 from efface.base.config.settings import NodeConfig
+from efface.base.disk import RealDisk
 from efface.base.errors import Unavailable
 from efface.base.net.roll import Roll, read_roll, write_roll
 from efface.base.net.rpc import Address, Call
 from efface.base.net.tcp import TcpNetwork
 from efface.base.tasks import insist
 from efface.cluster.etcd.process import bar_withdrawn
+from efface.cluster.keys import data_key, keeper
 
 LOOK_S = 0.5
 
@@ -56,13 +58,28 @@ def keep_roll(network: TcpNetwork, config: NodeConfig) -> None:
     network.handle(Enrol, enrol)
 
 
-async def stop_once_withdrawn(network: TcpNetwork) -> None:
-    """For a node that was down or cut off during its removal, and can no longer read the log."""
-    while True:
-        await asyncio.sleep(LOOK_S)
-        if network.is_withdrawn:
-            stop_node()
-            return
+async def report_dismissal(network: TcpNetwork, node: str) -> None:
+    """In the steward, which calls every node. It is for one that was down or cut off during its own removal."""
+    await _withdrawn(network)
+    await insist(partial(network.call, Address(node, "supervisor"), Enrol(Roll(withdrawn={node: b""})), 10.0))
+
+
+async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
+    """In the warden, which is the last process to be stopped, so that nothing writes while it wipes."""
+    await _withdrawn(network)
+    stop_node()
+    try:
+        await asyncio.Event().wait()
+    finally:
+        disk = RealDisk(config.data)
+        for name in disk.listdir(keeper.FOLDER):
+            disk.shred_file(f"{keeper.FOLDER}/{name}")
+        disk.remove_tree(data_key.FOLDER)
+
+
+async def _withdrawn(network: TcpNetwork) -> None:
+    while not network.is_withdrawn:
+        await network.roll_changed.wait(LOOK_S)
 
 
 def stop_node() -> None:

@@ -56,7 +56,7 @@ async def run(context: Context) -> None:
     gc.freeze()
     gc.set_threshold(20_000, 20, 1000)
     beside = [enrolment.report_roll(network, me.node)] if me.role == "log" else []
-    beside += [enrolment.stop_once_withdrawn(network)] if me.role == "steward" else []
+    beside += [enrolment.report_dismissal(network, me.node)] if me.role == "steward" else []
     try:
         role = _run_role(context, env, network.block_until_traffic)
         await (together(role, *beside) if beside else role)

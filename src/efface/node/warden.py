@@ -36,7 +36,7 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
 
     try:
         member = EtcdMember(config, network)
-        await together(tend(), enrolment.stop_once_withdrawn(network))
+        await together(tend(), enrolment.leave_once_withdrawn(network, config))
     except NoEtcd as error:
         parent.send(str(error))
     finally:

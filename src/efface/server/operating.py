@@ -1,12 +1,14 @@
 """The cluster's members and its health."""
 
 from efface.api import schemas as s
-from efface.base.config.settings import Member
+from efface.base.config.authority import is_endorsed, public_key_of
+from efface.base.config.settings import Admission, Member
 from efface.base.errors import Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
+from efface.erasure.calls import GetHeads
 from efface.placement.overseer import GetCluster
-from efface.server.front import Front, not_found
+from efface.server.front import Front, not_found, number_in
 
 
 class Operating(Front):
@@ -26,10 +28,48 @@ class Operating(Front):
                 and (node.member.host, node.member.port) == (member.host, member.port)
             ):
                 raise Refused(409, "address_taken", f"{name} has that address")
-        await self.decide(c.AddNode(member, grant.id, request.replaces))
+        if operator_key := self.state.admissions.operator_key:
+            self._check_endorsed(operator_key, member.name, request.admission)
+        await self.decide(c.AddNode(member, grant.id, request.replaces, request.admission))
         if (added := self.state.nodes.get(member.name)) is None or added.member != member or added.leaving:
             raise Refused(409, "name_taken", f"the name {member.name} has been used for another node")
         return s.Empty()
+
+    def _check_endorsed(self, operator_key: bytes, node: str, admission: Admission | None) -> None:
+        if admission is None or not is_endorsed(operator_key, self.env.config.cluster_id, node, admission):
+            raise Refused(
+                400,
+                "not_endorsed",
+                f"the cluster's signing key has not endorsed {node}: use `efface cluster add` with DIR/signing.key",
+            )
+
+    def keys(self) -> s.Keys:
+        known = self.state.admissions
+        nodes = {
+            name: s.NodeKey(
+                known.by_node.get(name), node.state == "removed", name in known.by_node or name in known.serials
+            )
+            for name, node in self.state.nodes.items()
+        }
+        return s.Keys(self.env.config.cluster_id, known.authority, known.signatures, nodes)
+
+    async def rotate_keys(self, grant: s.Grant, request: s.NewKeys) -> s.Empty:
+        known, key = self.state.admissions, request.authority.public_key
+        keys = {name: admission.public_key for name, admission in known.by_node.items()}
+        keys[self.env.node] = public_key_of(self.env.config.node_signing_key)
+        for name, node in self.state.nodes.items():
+            if (given := request.admissions.get(name)) or node.state != "removed":
+                self._check_endorsed(key, name, given)
+            if given and given.public_key != keys.get(name, given.public_key):
+                raise Refused(409, "another_key", f"{name} has another key; to change a node's key, replace the node")
+        entrust = c.Entrust(known.operator_key, request.authority, request.admissions, request.serials, grant.id)
+        await self.decide(entrust)
+        if known.operator_key != key:
+            raise Refused(409, "nodes_changed", "the nodes or their keys changed meanwhile; try again")
+        return s.Empty()
+
+    async def heads(self, request: s.Page) -> s.Heads:
+        return await self.ask_steward(GetHeads(self.state.position, None, number_in(request.cursor), request.limit))
 
     def _check_replaceable(self, name: str) -> None:
         nodes = self.state.nodes

@@ -17,6 +17,7 @@ from typing import Any, BinaryIO
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config import layout
+from efface.base.config.authority import inherit
 from efface.base.config.files import write_file
 from efface.base.config.settings import ConfigError, NodeConfig, parse_settings
 from efface.bundle import succession
@@ -74,7 +75,8 @@ async def restore(
         state, last = await _replay(log, tail, log_file)
         whole = await _whole_snapshots(site, catalog, state)
         chosen = _choose(whole, snapshot, content.place)
-        lineage = layout.Ancestor(head.cluster, catalog.credentials, public_key, list(state.nodes))
+        heritage = inherit(state.admissions.authority, catalog.credentials.signing_key, operator_key, drill=False)
+        lineage = layout.Ancestor(head.cluster, catalog.credentials, public_key, list(state.nodes), heritage)
         nodes = layout.init_cluster(root, addresses, len(state.shards), settings, lineage)
         try:
             first, marker = nodes[0], await leave_marker(site)

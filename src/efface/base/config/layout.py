@@ -11,12 +11,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base import resources
-from efface.base.config import pki
+from efface.base.config import authority, pki, trust
 from efface.base.config.files import write_file
 from efface.base.config.settings import (
     MAX_SHARDS,
@@ -35,6 +34,7 @@ from efface.base.config.voters import across_zones, voter_count
 CLIENT_FILE = "client.toml"
 REMOVED_FILE = "removed.txt"
 DEFAULT_SHARDS = 8
+_KEY_FILES = ("ca.key", "recovery.key", "audit.key", authority.KEY_FILE, trust.FILE)
 
 
 class Credentials(msgspec.Struct, array_like=True, frozen=True):
@@ -42,7 +42,7 @@ class Credentials(msgspec.Struct, array_like=True, frozen=True):
 
     cluster_secret: bytes
     audit_key: bytes
-    signing_key: bytes
+    signing_key: bytes = b""  # only of a cluster that an earlier release founded
 
     def __repr__(self) -> str:
         return "Credentials()"
@@ -55,6 +55,7 @@ class Ancestor(msgspec.Struct, frozen=True):
     credentials: Credentials
     recovery_public_key: bytes
     node_names: list[str]
+    heritage: authority.Heritage
 
 
 def init_cluster(
@@ -74,7 +75,7 @@ def init_cluster(
     if not 1 <= shards <= MAX_SHARDS:
         raise ConfigError(f"a cluster has 1 to {MAX_SHARDS} shards")
     chosen = parse_settings(_defaults(members, shards) | dict(settings or {}))
-    for name in (CLIENT_FILE, "ca.key", "recovery.key", "audit.key", "cluster.pub", *(one.name for one in members)):
+    for name in (CLIENT_FILE, *_KEY_FILES, *(one.name for one in members)):
         if (root / name).exists():
             raise ConfigError(
                 f"{root} already holds {name}, and init never overwrites a cluster: choose another folder"
@@ -82,10 +83,14 @@ def init_cluster(
 
     token = "efface_" + secrets.token_urlsafe(32)
     recovery_key = X25519PrivateKey.generate()
-    credentials = ancestor.credentials if ancestor else Credentials(*(secrets.token_bytes(32) for _ in range(3)))
-    signing_key = Ed25519PrivateKey.from_private_bytes(credentials.signing_key)
+    credentials = ancestor.credentials if ancestor else Credentials(*(secrets.token_bytes(32) for _ in range(2)))
+    signing_key, earlier_keys, was_shared = ancestor.heritage if ancestor else (Ed25519PrivateKey.generate(), (), False)
+    cluster_id = ancestor.cluster_id if ancestor else secrets.token_hex(8)
+    recovery_public_key = ancestor.recovery_public_key if ancestor else recovery_key.public_key().public_bytes_raw()
+    described = authority.describe(signing_key, recovery_public_key, earlier_keys)
+    seeds = {member.name: secrets.token_bytes(32) for member in members}
     template = NodeConfig(
-        cluster_id=ancestor.cluster_id if ancestor else secrets.token_hex(8),
+        cluster_id=cluster_id,
         me=members[0],
         founders=members,
         control=[member.name for member in across_zones(members, voter_count(len(members)))],
@@ -96,20 +101,20 @@ def init_cluster(
         cluster_secret=credentials.cluster_secret,
         audit_key=credentials.audit_key,
         admin_token_hash=hashlib.sha256(token.encode()).digest(),
-        cluster_signing_key=credentials.signing_key,
+        cluster_signing_key=b"",
         node_signing_key=b"",
-        recovery_public_key=ancestor.recovery_public_key if ancestor else recovery_key.public_key().public_bytes_raw(),
+        recovery_public_key=recovery_public_key,
+        authority=msgspec.structs.replace(described, was_shared=was_shared),
+        admissions=authority.endorse(signing_key, cluster_id, seeds, len(members)),
     )
     root.mkdir(parents=True, exist_ok=True)
     pki.create_authority(root, template.cluster_id)
     if not ancestor:
         pki.write_private_key(root / "recovery.key", recovery_key)
     write_file(root / "audit.key", template.audit_key.hex().encode() + b"\n", secret=True)
-    pem = signing_key.public_key().public_bytes(
-        serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
-    )
-    write_file(root / "cluster.pub", pem)
-    configs = [_write_node(root, template, member) for member in members]
+    pki.write_private_key(root / authority.KEY_FILE, signing_key)
+    write_file(root / trust.FILE, trust.encode(signing_key, trust.Charter(earlier_keys=earlier_keys)))
+    configs = [_write_node(root, template, member, seeds[member.name]) for member in members]
     client = {"urls": [member.url(chosen.tls) for member in members], "token": token}
     write_file(root / CLIENT_FILE, msgspec.toml.encode(client | ({"ca": "ca.pem"} if chosen.tls else {})), secret=True)
     return configs
@@ -130,7 +135,16 @@ def add_node(root: Path, address: str, control: Sequence[Member] = ()) -> NodeCo
     _check_ports([*(node.me for node in nodes), member])
     if not template.settings.tls and not member.is_loopback and all(one.is_loopback for one in known):
         raise ConfigError(f"this cluster runs on loopback without TLS, so a node at {member.host} cannot join it")
-    return _write_node(template.folder.parent, template, member)
+    seed = secrets.token_bytes(32)
+    if template.authority or (root / authority.KEY_FILE).exists():
+        key = authority.read_key(root / authority.KEY_FILE)
+        template = msgspec.structs.replace(
+            template,
+            cluster_signing_key=b"",
+            authority=authority.describe(key, template.recovery_public_key),
+            admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, len(nodes) + 1),
+        )
+    return _write_node(template.folder.parent, template, member, seed)
 
 
 def mark_removed(root: Path, name: str) -> None:
@@ -161,11 +175,10 @@ def loopback_addresses(first_port: int, count: int) -> list[str]:
     return [f"127.0.0.1:{first_port + NODE_PORTS * index}" for index in range(count)]
 
 
-def _write_node(root: Path, template: NodeConfig, member: Member) -> NodeConfig:
+def _write_node(root: Path, template: NodeConfig, member: Member, seed: bytes) -> NodeConfig:
     folder = root / member.name
     folder.mkdir(mode=0o700, exist_ok=True)
     pki.issue(root, member)
-    seed = Ed25519PrivateKey.generate().private_bytes_raw()
     save(msgspec.structs.replace(template, me=member, folder=folder, node_signing_key=seed))
     return load(folder)
 
