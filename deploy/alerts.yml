@@ -1,4 +1,4 @@
-# Example Prometheus rules. Scrape /metrics of every node in a job named `efface`, with a token of the role `audit`.
+# Example Prometheus rules. Scrape /metrics of every node in a job named `efface`, with a token of the role `metrics`.
 # To check a change: promtool test rules alerts.test.yml
 groups:
   - name: efface

@@ -21,6 +21,7 @@ ALLOWED = {
     "erase": ANYONE | FOLLOWING | {"erase"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs"},
     "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency"},
+    "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }
 CLUSTER_PATHS = ("/v1/settings", "/v1/snapshots", "/v1/operations", "/v1/cluster", "/metrics")

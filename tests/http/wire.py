@@ -3,10 +3,11 @@
 import asyncio
 import json
 from dataclasses import dataclass
+from typing import get_args
 
-from efface.api.schemas import Grant
+from efface.api.schemas import Grant, Role
 
-GRANTS = {role.encode(): Grant(role, role, None) for role in ("admin", "read", "write", "erase", "worker", "audit")}
+GRANTS = {role.encode(): Grant(role, role, None) for role in get_args(Role)}
 
 
 class Recorder:
@@ -14,7 +15,7 @@ class Recorder:
 
     def __init__(self):
         self.grants = dict(GRANTS)
-        self.calls = []
+        self.calls, self.notes = [], []
         self.rounds = None
 
     def when_fresh(self, callback, urgent):
@@ -30,6 +31,9 @@ class Recorder:
 
     def grant(self, token):
         return self.grants.get(token)
+
+    def note_call(self, grant, route, tenant, targets=0, refusal=""):
+        self.notes.append((grant.id, route, tenant, targets, refusal))
 
     def __getattr__(self, name):
         def endpoint(*arguments):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, get_args
 
 from msgspec import Struct
@@ -16,6 +17,7 @@ HTML = "text/html; charset=utf-8"
 PROMETHEUS = "text/plain; version=0.0.4; charset=utf-8"
 
 ANY_ROLE: tuple[s.Role, ...] = get_args(s.Role)
+_ALL_BUT_METRICS = tuple(role for role in ANY_ROLE if role != "metrics")
 _OFFICERS: tuple[s.Role, ...] = ("erase", "audit")
 
 
@@ -45,6 +47,7 @@ class Route:
     urgent: bool = False  # has its own allowance, so that no other load crowds it out
     reads_only: bool = False  # may run beside other requests of its connection; true of every GET
     overwrites: bool = False  # dropped once its client has gone, which may have made it elsewhere and then a later one
+    looks_up: bool = False  # tells whether a person is known, so the audit trail counts its calls
     method: str = field(init=False)
     path: str = field(init=False)
 
@@ -53,6 +56,14 @@ class Route:
         object.__setattr__(self, "method", method)
         object.__setattr__(self, "path", path)
         object.__setattr__(self, "reads_only", self.reads_only or method == "GET")
+        if self.looks_up:
+            object.__setattr__(self, "act", partial(_look_up, self.name, self.act))
+
+    def note_refusal(self, service: Service, grant: Grant, tenant: str, refusal: Refused) -> None:
+        """The audit trail has every denial, and any refusal of what it would have listed."""
+        is_listed = self.looks_up or self.urgent or (self.roles == () and not self.reads_only)
+        if is_listed or refusal.status == 403:
+            service.note_call(grant, self.name, tenant, refusal=refusal.code)
 
     def authorize(self, grant: Grant | None, tenant: str) -> Grant:
         """The grant, if it may use this route on the tenant in the path (empty if there is none)."""
@@ -63,6 +74,11 @@ class Route:
         if grant.tenant is not None and (self.cluster_wide or (tenant and tenant != grant.tenant)):
             raise _other_tenant()
         return grant
+
+
+def _look_up(name: str, act: Callable[[Service, Call], Any], service: Service, call: Call) -> Any:
+    service.note_call(call.grant, name, call.tenant, len(getattr(call.request, "targets", [call.request])))
+    return act(service, call)
 
 
 def _forbidden(message: str) -> Refused:
@@ -154,12 +170,14 @@ SECTIONS: dict[str, list[Route]] = {
     ],
     "Erasures": [
         Route("lineage", "GET /v1/tenants/{tenant}/lineage", "The ids that erasing one target would reach",
-              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, query=s.LineageQuery),
+              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, query=s.LineageQuery,
+              looks_up=True),
         Route("look_up_lineage", "POST /v1/tenants/{tenant}/lookup/lineage", "The same, with the target in the body",
-              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, s.LineageQuery, reads_only=True),
+              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, s.LineageQuery, reads_only=True,
+              looks_up=True),
         Route("preview", "POST /v1/tenants/{tenant}/lineage", "What erasing each target would reach, and leave",
               _OFFICERS, lambda v, c: v.preview(c.grant, c.tenant, c.request), s.Reaches, s.Preview,
-              body_bytes=_BATCH, reads_only=True),
+              body_bytes=_BATCH, reads_only=True, looks_up=True),
         Route("erase", "POST /v1/tenants/{tenant}/erasures", "Erase targets; a 200 means that all are blocked",
               ("erase",), _erase, s.Blocked, s.Erase, body_bytes=_BATCH, urgent=True),
         Route("list_erasures", "GET /v1/erasures", "Erasures, newest first",
@@ -205,11 +223,11 @@ SECTIONS: dict[str, list[Route]] = {
         Route("revoke_token", "DELETE /v1/tokens/{id}", "Revoke a token",
               (), lambda v, c: v.revoke_token(c.grant, c.id), s.Empty),
         Route("whoami", "GET /v1/whoami", "What this token may do",
-              ANY_ROLE, lambda v, c: c.grant, s.Grant),
+              _ALL_BUT_METRICS, lambda v, c: c.grant, s.Grant),
     ],
     "Cluster": [
         Route("cluster", "GET /v1/cluster", "The nodes and the cluster's health",
-              ANY_ROLE, lambda v, c: v.cluster(), s.Cluster, cluster_wide=True, fresh=False),
+              _ALL_BUT_METRICS, lambda v, c: v.cluster(), s.Cluster, cluster_wide=True, fresh=False),
         Route("add_node", "POST /v1/cluster/nodes", "Admit a node",
               (), lambda v, c: v.add_node(c.grant, c.request), s.Empty, s.NewNode, cluster_wide=True),
         Route("remove_node", "DELETE /v1/cluster/nodes/{id}", "Move a node's replicas away, then retire it",

@@ -16,7 +16,7 @@ from efface.api.conditions import check_conditions
 from efface.base.config.settings import Admission, Authority
 from efface.base.spellings import SubjectMatch, holds_address
 
-Role = Literal["read", "write", "erase", "worker", "audit", "admin"]
+Role = Literal["read", "write", "erase", "worker", "audit", "metrics", "admin"]
 State = Literal["blocked", "purging", "verifying", "complete"]
 TargetKind = Literal["subject", "record", "everything"]
 

@@ -114,6 +114,9 @@ class Service(Protocol):
 
     def get_operation(self, operation: str) -> Answer[s.Operation]: ...
 
+    def note_call(self, grant: Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> None:
+        """For the audit trail: a look-up of so many targets, or a call that was refused with this code."""
+
     def create_token(self, grant: Grant, request: s.NewToken) -> Answer[s.IssuedToken]: ...
 
     def list_tokens(self, grant: Grant) -> Answer[s.Tokens]: ...

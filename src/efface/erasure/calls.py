@@ -59,6 +59,7 @@ class GetEvents(ToLedger[s.Events]):
 
 
 class GetAuditTrail(ToLedger[s.AuditTrail]):
+    sealed_tenant: bytes | None  # the same, which may have no data yet
     cursor: int
     limit: int
 

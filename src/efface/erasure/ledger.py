@@ -101,7 +101,7 @@ class Ledger:
         if self.state.admissions.is_forged(command):
             return
         tally = self.tally
-        self.book.audit(entry, command)
+        self.book.audit.record(entry, command, self.state)
         match command:
             case c.Erase():
                 if batch := self.book.add(entry, command):

@@ -14,6 +14,7 @@ from efface.api.schemas import State
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import move_under_checksums
+from efface.erasure.audit import AuditTrail
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
 from efface.proof.merkle import MerkleLog
 from efface.shard.calls import REMOVED
@@ -36,9 +37,6 @@ CREATE INDEX IF NOT EXISTS open_batches ON batches (state, id, count) WHERE stat
 CREATE TABLE IF NOT EXISTS erasures (number INTEGER PRIMARY KEY, digest BLOB NOT NULL UNIQUE, kind INTEGER NOT NULL, removed BLOB);
 CREATE TABLE IF NOT EXISTS proofs (id INTEGER PRIMARY KEY, shards_and_custodians BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS events (id INTEGER PRIMARY KEY, batch INTEGER NOT NULL, state INTEGER NOT NULL, at_ms INTEGER NOT NULL);
-CREATE TABLE IF NOT EXISTS audit (
-    id INTEGER PRIMARY KEY, at_ms INTEGER NOT NULL, token TEXT NOT NULL, action TEXT NOT NULL, sealed_tenant BLOB, detail TEXT NOT NULL
-);
 """  # noqa: E501
 
 decode_proof = msgspec.msgpack.Decoder(tuple[list[int], list[Custodian]]).decode
@@ -77,7 +75,7 @@ class LedgerStore:
     def __init__(self, db: apsw.Connection, cluster_id: str) -> None:
         self.db, self.cluster_id = db, cluster_id
         db.execute(_SCHEMA)
-        self.merkle = MerkleLog(db)
+        self.merkle, self.audit = MerkleLog(db), AuditTrail(db)
         db.execute("BEGIN")
 
     def last_checkpoint(self) -> tuple[bytes, bytes] | None:
@@ -153,34 +151,3 @@ class LedgerStore:
         self.merkle.append(leaves)
         self.db.executemany("UPDATE batches SET proof = ?, first_leaf = ? WHERE id = ?", placed)
         self.db.executemany("UPDATE erasures SET removed = ? WHERE number = ?", counted)
-
-    def audit(self, entry: c.Entry, command: c.Command) -> None:
-        """Notes each command that a token asked for."""
-        tenant = None
-        match command:
-            case c.Erase():
-                count = len(command.kinds)
-                what = command.digests.hex() if count == 1 else f"{count} targets"
-                reference = f", reference {command.reference}" if command.reference else ""
-                action, tenant, detail = "erase", command.sealed_name, what + reference
-            case c.AddToken():
-                action, tenant, detail = "create_token", command.sealed_tenant, f"{command.id}, role {command.role}"
-            case c.RemoveToken():
-                action, detail = "revoke_token", command.id
-            case c.AddNode():
-                action, detail = "add_node", command.member.name
-                detail += f", to replace {command.replaces}" if command.replaces else ""
-            case c.Retire():
-                action, detail = "remove_node", command.node
-            case c.TakeSnapshot() | c.DeleteSnapshot() if command.by:
-                action = "create_snapshot" if isinstance(command, c.TakeSnapshot) else "delete_snapshot"
-                detail = command.id
-            case c.StartRebuild():
-                action, detail = "rebuild", f"from snapshot {command.snapshot}"
-            case c.EndRebuild() if command.by:
-                action, detail = "cancel_rebuild", command.id
-            case _:
-                return
-        self.db.execute(
-            "INSERT INTO audit VALUES (NULL, ?, ?, ?, ?, ?)", (entry.at_ms, command.by, action, tenant, detail)
-        )

@@ -208,18 +208,7 @@ class StatusQueries:
         return s.Events(events, str(rows[-1][0] << _EVENT_SHIFT | rows[-1][1] if rows else call.cursor))
 
     def _audit_trail(self, call: calls.GetAuditTrail) -> s.AuditTrail:
-        known = self._state.tenants.get(call.tenant or b"")
-        if call.tenant and not known:
-            return s.AuditTrail([], None)
-        rows: list[Any] = self._db.execute(
-            "SELECT * FROM audit WHERE id < ?1 AND (?2 IS NULL OR sealed_tenant = ?2) ORDER BY id DESC LIMIT ?3",
-            (call.cursor or _LAST, known and known.sealed_name, call.limit + 1),
-        ).fetchall()
-        entries = [
-            s.AuditEntry(rfc3339(at_ms), token, action, sealed and self._env.sealer.open_name(sealed), detail)
-            for _, at_ms, token, action, sealed, detail in rows[: call.limit]
-        ]
-        return s.AuditTrail(entries, str(rows[call.limit - 1][0]) if len(rows) > call.limit else None)
+        return self._ledger.book.audit.page(self._env.sealer, call.sealed_tenant, call.cursor, call.limit)
 
     def _heads(self, call: calls.GetHeads) -> s.Heads:
         """Every head that a certificate can show: the log grows by the batches of one proof at a time."""

@@ -8,7 +8,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Token
+from efface.cluster.control.model import Token, is_last_admin
 from efface.server.front import Front, not_found
 
 
@@ -16,12 +16,28 @@ class Access(Front):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
+        self._by_id: dict[str, tuple[bytes, Token]] = {}  # each with its hash
+        self._of_tenant: dict[bytes | None, dict[str, Token]] = {}  # so that no tenant's call reads another's tokens
         self.kept_its_log = False
-        mirror.on_command.append(self._forget_grants)
+        self._index(self.state.tokens)
+        mirror.on_command.append(self._follow_tokens)
 
-    def _forget_grants(self, _: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.RemoveToken | c.Restored):
-            self._grants.clear()
+    def _follow_tokens(self, _: c.Entry, command: c.Command) -> None:
+        tokens = self.state.tokens
+        if isinstance(command, c.AddToken) and command.token_hash in tokens:
+            self._index({command.token_hash: tokens[command.token_hash]})
+        elif isinstance(command, c.RemoveToken) and command.id in self._by_id:
+            if self._by_id[command.id][0] not in tokens:
+                del self._of_tenant[self._by_id.pop(command.id)[1].sealed_tenant][command.id]
+                self._grants.clear()
+        elif isinstance(command, c.Found | c.Restored):
+            self._grants, self._by_id, self._of_tenant = {}, {}, {}
+            self._index(tokens)
+
+    def _index(self, tokens: dict[bytes, Token]) -> None:
+        for token_hash, token in tokens.items():
+            self._by_id[token.id] = token_hash, token
+            self._of_tenant.setdefault(token.sealed_tenant, {})[token.id] = token
 
     def grant(self, token: bytes) -> s.Grant | None:
         if grant := self._grants.get(token):
@@ -38,6 +54,7 @@ class Access(Front):
         return s.Grant(token.id, cast(s.Role, token.role), tenant)
 
     async def create_token(self, grant: s.Grant, request: s.NewToken) -> s.IssuedToken:
+        self.refuse_if_erased(grant)
         issued = s.IssuedToken(f"tok-{secrets.token_hex(6)}", f"efface-{secrets.token_urlsafe(32)}")
         sealed = self.sealer.seal_name(request.tenant) if request.tenant else None
         await self.decide(
@@ -46,16 +63,21 @@ class Access(Front):
         return issued
 
     def list_tokens(self, grant: s.Grant) -> s.Tokens:
-        tokens = map(self._describe, self.state.tokens.values())
-        return s.Tokens([token for token in tokens if grant.tenant in (None, token.tenant)])
+        tokens = self._of_tenant.get(self.sealer.seal_name(grant.tenant), {}) if grant.tenant else self.state.tokens
+        return s.Tokens(list(map(self._describe, tokens.values())))
 
     async def revoke_token(self, grant: s.Grant, token_id: str) -> s.Empty:
-        def exists() -> bool:
-            return any(token.id == token_id for token in self.list_tokens(grant).tokens)
-
-        if not exists() and (grant.tenant or token_id not in self.state.removed_tokens):
-            raise not_found("token")
-        await self.decide(c.RemoveToken(token_id, grant.id))
-        if exists():
+        """The reply, a repeat's too, says that no restore can bring the token back."""
+        token_hash, token = self._by_id.get(token_id, (b"", None))
+        if token is None or grant.tenant not in (None, self._describe(token).tenant):
+            await self._announcer.announce(self.state.position)
+            await self.mirror.bundled(self.state.bundle.irrevocable_at)
+            if grant.tenant or token_id not in self.state.removed_tokens:
+                raise not_found("token")
+            return s.Empty()
+        # A refused revocation must stay out of the log, or a restore that unites two logs would carry it out.
+        if not is_last_admin(self._of_tenant[token.sealed_tenant].values(), token):
+            await self.decide(c.RemoveToken(token_id, grant.id, token_hash, token.sealed_tenant))
+        if token_hash in self.state.tokens:
             raise Refused(409, "last_admin", "this is the last admin token; create another first")
         return s.Empty()

@@ -9,19 +9,20 @@ from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.spellings import names_several
-from efface.base.tasks import paced
+from efface.base.tasks import attempt, paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
 from efface.proof.report import render
 from efface.server.front import not_found, number_in
 from efface.server.naming import DEFAULT_MATCH, several_people
+from efface.server.noting import Noting
 from efface.server.previewing import TARGETS_A_STEP, Previewing
 
 # How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
 MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
 
 
-class Erasing(Previewing):
+class Erasing(Previewing, Noting):
     async def erase(self, grant: s.Grant, tenant: str, request: s.Erase) -> s.Blocked:
         """The reply is the acknowledgement: the log, a majority of witnesses and the bundle have the tombstones."""
         key, sealed_name = self.tenant_key(tenant), self.sealer.seal_name(tenant)
@@ -31,6 +32,9 @@ class Erasing(Previewing):
         digests: list[bytes] = []
         async for targets in paced(request.targets, TARGETS_A_STEP):
             digests += [self.names.digest(key, target.kind, target.name) for target in targets]
+        # A repeat, such as of the call that erased the tenant, adds no tombstone.
+        if self.state.tenants[key].gone and {*digests} - self.tombstones.among(digests, self.state.position):
+            self.refuse_if_erased(grant)
         kinds = bytes(c.TARGET_KINDS.index(target.kind) for target in request.targets)
         fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
         matching = asyncio.ensure_future(self.matched(key, digests))
@@ -93,8 +97,10 @@ class Erasing(Previewing):
         return await self.ask_steward(calls.GetEvents(*self._asker(grant), number_in(request.cursor), request.limit))
 
     async def audit(self, grant: s.Grant, request: s.Page) -> s.AuditTrail:
+        await attempt(self.send_note())
+        sealed = self.sealer.seal_name(grant.tenant) if grant.tenant else None
         return await self.ask_steward(
-            calls.GetAuditTrail(*self._asker(grant), number_in(request.cursor), request.limit)
+            calls.GetAuditTrail(*self._asker(grant), sealed, number_in(request.cursor), request.limit)
         )
 
     async def proof_head(self) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import asyncio
 from functools import lru_cache
 from typing import Any, TypeVar
 
+from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.spellings import SubjectMatch
@@ -35,6 +36,11 @@ class Front:
         """The tenant, if it may have anything to read."""
         tenant = self.state.tenants.get(key)
         return tenant if tenant and tenant.shards and not tenant.gone else None
+
+    def refuse_if_erased(self, grant: s.Grant) -> None:
+        """An erased tenant's tokens can still fetch its certificate, but add nothing that is kept for ever."""
+        if grant.tenant and (tenant := self.state.tenants.get(self.tenant_key(grant.tenant))) and tenant.gone:
+            raise Refused(403, "tenant_erased", "this token's tenant has been erased")
 
     async def decide(self, *commands: c.Command) -> int:
         """Appends the commands, and returns once every later request to any node will see them.

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, every, now_s
+from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import LacksVote
@@ -49,11 +49,14 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
             if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
                 await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
 
-        await every(0.25, probe)
+        await together(every(0.25, probe), self.keep_noting())
 
     async def hand_over(self) -> None:
         """Before a stop: other nodes take over this node's shards, and no longer ask it. Not worth a long wait."""
         self._stopping = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HAND_OVER_S):
+                await attempt(self.send_note())
         if self.env.me.slot == 0 and self._round_succeeded_within(3 * READY_ROUND_S):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HAND_OVER_S):

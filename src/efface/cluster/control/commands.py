@@ -319,6 +319,26 @@ class AddToken(Base):
 class RemoveToken(Base):
     id: str
     by: str
+    token_hash: bytes = b""
+    sealed_tenant: bytes | None = None
+
+
+class Tally(Struct, array_like=True):
+    """Some calls of one token that changed nothing: look-ups, or with `refusal`, calls that got that error."""
+
+    by: str
+    route: str
+    sealed_tenant: bytes | None
+    refusal: str
+    calls: int
+    targets: int
+
+
+class Note(Base):
+    """For the audit trail alone."""
+
+    id: bytes
+    tallies: list[Tally]
 
 
 # The recovery bundle
@@ -546,6 +566,7 @@ Command = (
     | ChangeSettings
     | AddToken
     | RemoveToken
+    | Note
     | SnapshotCommand
     | ShareBundle
     | ClaimBundle

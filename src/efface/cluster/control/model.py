@@ -1,6 +1,7 @@
 """The nouns of the cluster state."""
 
 from bisect import bisect_right
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -117,6 +118,14 @@ class Token(Struct, frozen=True):
     id: str
     role: str
     sealed_tenant: bytes | None
+
+    @property
+    def opens_all(self) -> bool:
+        return self.role == "admin" and not self.sealed_tenant
+
+
+def is_last_admin(tokens: Iterable[Token], token: Token) -> bool:
+    return token.opens_all and not any(other.opens_all and other is not token for other in tokens)
 
 
 class Dealing(Struct, frozen=True):

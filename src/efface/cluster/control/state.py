@@ -18,7 +18,7 @@ from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.links import Links
 from efface.cluster.control.losses import Losses
-from efface.cluster.control.model import Node, Shard, Tenant, Token, without
+from efface.cluster.control.model import Node, Shard, Tenant, Token, is_last_admin, without
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.settings import SharedSettings
 from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
@@ -37,7 +37,7 @@ class ClusterState(Keyring, Struct):
     avoided_shards: tuple[int, ...] = ()
     spreading: dict[bytes, None] = {}  # the tenants that have ranges to move
     tokens: dict[bytes, Token] = {}  # by the hash of their text
-    removed_tokens: list[str] = []
+    removed_tokens: set[str] = set()
     snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
     links: dict[bytes, Links] = {}  # by tenant
     admissions: Admissions = msgspec.field(default_factory=Admissions)
@@ -114,7 +114,7 @@ class ClusterState(Keyring, Struct):
             case c.AddToken() if command.id not in self.removed_tokens:
                 self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
             case c.RemoveToken():
-                self._remove_token(command.id)
+                self._remove_token(command)
             case c.SeedSettings():
                 have_run = (name for name, node in self.nodes.items() if node.boot and not node.leaving)
                 self.settings.seed(command, self.position, have_run)
@@ -169,6 +169,8 @@ class ClusterState(Keyring, Struct):
         self.control, self.former_control, self.control_changed_at = tuple(command.control), (), self.position
         self.forget_keys()
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
+        if command.drill:
+            self.tokens = {}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term += TERMS_LOST_AT_MOST
         self.shards = [
@@ -315,8 +317,9 @@ class ClusterState(Keyring, Struct):
                 rest = (without(nodes, name) for nodes in (shard.in_sync, shard.joining, shard.suspect))
                 self._configure(c.Configure(number, shard.epoch, primary, *rest))
 
-    def _remove_token(self, token_id: str) -> None:
-        left = {token_hash: token for token_hash, token in self.tokens.items() if token.id != token_id}
-        if len(left) < len(self.tokens) and any(t.role == "admin" and not t.sealed_tenant for t in left.values()):
-            self.tokens = left
-            self.removed_tokens.append(token_id)
+    def _remove_token(self, command: c.RemoveToken) -> None:
+        named = (token_hash for token_hash, token in self.tokens.items() if token.id == command.id)
+        token_hash = command.token_hash or next(named, b"")
+        if token_hash in self.tokens and not is_last_admin(self.tokens.values(), self.tokens[token_hash]):
+            del self.tokens[token_hash]
+            self.removed_tokens.add(command.id)

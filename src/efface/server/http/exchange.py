@@ -5,6 +5,7 @@ goes wrong, the exchange ends with a response, which is a 500 for a bug of ours 
 """
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -158,8 +159,16 @@ class Exchange(msgspec.Struct, eq=False):
                     return
                 response = _success(answer, route.media)
         except Exception as error:
-            response = _response_to(error)
+            response = self._failed(error)
         self._finish(response)
+
+    def _failed(self, error: Exception) -> Response:
+        match, service = self.match, self.desk.service
+        if isinstance(error, Refused) and type(match) is Match and match.route.roles is not None:
+            with contextlib.suppress(Unavailable):
+                if grant := service.grant(self.token):
+                    match.route.note_refusal(service, grant, match.tenant, error)
+        return _response_to(error)
 
     def _answered(self, answer: asyncio.Future[Any]) -> None:
         self._write = None
@@ -168,7 +177,7 @@ class Exchange(msgspec.Struct, eq=False):
         except asyncio.CancelledError:
             response = _DROPPED if self._abandoned else _STOPPED
         except Exception as error:
-            response = _response_to(error)
+            response = self._failed(error)
         self._finish(response)
 
     def _finish(self, response: Response) -> None:

@@ -1,0 +1,148 @@
+"""The audit trail: what each token brought about, what it was refused, and how often it looked people up.
+
+A command that the log turned down changed nothing and is not listed here. Its caller's refusal is, by `Note`.
+"""
+
+from typing import Any, NamedTuple
+
+import apsw
+
+from efface.api import schemas as s
+from efface.base.sealing import Sealer
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
+from efface.proof.documents import rfc3339
+
+BY_RECOVERY_KEY = "recovery.key"  # in place of a token
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS audit (
+    id INTEGER PRIMARY KEY, at_ms INTEGER NOT NULL, token TEXT NOT NULL, action TEXT NOT NULL, sealed_tenant BLOB, detail TEXT NOT NULL
+);
+CREATE INDEX IF NOT EXISTS audit_by_tenant ON audit (sealed_tenant, id) WHERE sealed_tenant IS NOT NULL;
+CREATE TABLE IF NOT EXISTS notes (id BLOB PRIMARY KEY) WITHOUT ROWID;  -- since one may be appended twice
+"""  # noqa: E501
+_LAST = 1 << 62
+
+
+class Line(NamedTuple):
+    token: str
+    action: str
+    detail: str
+    sealed_tenant: bytes | None = None
+
+
+class AuditTrail:
+    """It lives in the ledger's database and transaction."""
+
+    def __init__(self, db: apsw.Connection) -> None:
+        self._db = db
+        db.execute(_SCHEMA)
+
+    def record(self, entry: c.Entry, command: c.Command, state: ClusterState) -> None:
+        """The state has already applied the command."""
+        if isinstance(command, c.Note):
+            self._db.execute("INSERT OR IGNORE INTO notes VALUES (?)", (command.id,))
+            lines = list(map(_tallied, command.tallies)) if self._db.changes() else []
+        else:
+            line = _asked(command)
+            # An earlier release listed every command, and all nodes must go on showing the same trail.
+            lines = [line] if line and (entry.format == 1 or _took_effect(command, state)) else []
+        if lines:
+            self._db.executemany(
+                "INSERT INTO audit (at_ms, token, action, detail, sealed_tenant) VALUES (?, ?, ?, ?, ?)",
+                [(entry.at_ms, *line) for line in lines],
+            )
+
+    def page(self, sealer: Sealer, sealed_tenant: bytes | None, cursor: int, limit: int) -> s.AuditTrail:
+        """Newest first."""
+        rows: list[Any] = self._db.execute(
+            f"SELECT * FROM audit WHERE id < ?1 AND {'sealed_tenant = ?2' if sealed_tenant else '?2 IS NULL'}"
+            " ORDER BY id DESC LIMIT ?3",
+            (cursor or _LAST, sealed_tenant, limit + 1),
+        ).fetchall()
+        entries = [
+            s.AuditEntry(rfc3339(at_ms), token, action, sealed and sealer.open_name(sealed), detail)
+            for _, at_ms, token, action, sealed, detail in rows[:limit]
+        ]
+        return s.AuditTrail(entries, str(rows[limit - 1][0]) if len(rows) > limit else None)
+
+
+def _tallied(tally: c.Tally) -> Line:
+    calls = _counted(tally.calls, "call")
+    if tally.refusal:
+        return Line(tally.by, "refused", f"{tally.route}: {tally.refusal}, {calls}", tally.sealed_tenant)
+    return Line(
+        tally.by, "look_up", f"{tally.route}: {calls}, {_counted(tally.targets, 'target')}", tally.sealed_tenant
+    )
+
+
+def _counted(count: int, what: str) -> str:
+    return f"{count} {what}{'' if count == 1 else 's'}"
+
+
+def _asked(command: c.Command) -> Line | None:
+    match command:
+        case c.Erase():
+            what = command.digests.hex() if len(command.kinds) == 1 else f"{len(command.kinds)} targets"
+            reference = f", reference {command.reference}" if command.reference else ""
+            return Line(command.by, "erase", what + reference, command.sealed_name)
+        case c.AddToken():
+            return Line(command.by, "create_token", f"{command.id}, role {command.role}", command.sealed_tenant)
+        case c.RemoveToken():
+            return Line(command.by, "revoke_token", command.id, command.sealed_tenant)
+        case c.AddNode():
+            replaced = f", to replace {command.replaces}" if command.replaces else ""
+            return Line(command.by, "add_node", command.member.name + replaced)
+        case c.Retire():
+            return Line(command.by, "remove_node", command.node)
+        case c.Entrust() if command.by:
+            return Line(command.by, "rotate_keys", f"to {command.authority.public_key.hex()}")
+        case c.RotateKey():
+            return Line(command.by, "rotate_data_key", command.node)
+        case c.ChangeSettings():
+            return Line(command.by, "change_settings", ", ".join(f"{k}={v}" for k, v in command.values.items()))
+        case c.TakeSnapshot() if command.by:
+            return Line(command.by, "create_snapshot", command.id)
+        case c.DeleteSnapshot() if command.by:
+            return Line(command.by, "delete_snapshot", command.id)
+        case c.MoveArchive():
+            places = ", ".join(f"{name}={place}" for name, place in command.places.items())
+            return Line(command.by, "move_snapshots", places + (", abandoning the old" if command.abandon else ""))
+        case c.StartRebuild():
+            return Line(command.by, "rebuild", f"from snapshot {command.snapshot}")
+        case c.EndRebuild() if command.by:
+            return Line(command.by, "cancel_rebuild", command.id)
+        case c.Restored():
+            nodes = ", ".join(member.name for member in command.members)
+            return Line(BY_RECOVERY_KEY, "drill" if command.drill else "restore", f"{command.snapshot}, on {nodes}")
+    return None
+
+
+def _took_effect(command: c.Command, state: ClusterState) -> bool:
+    snapshots = state.snapshots
+    match command:
+        case c.AddToken():
+            return command.token_hash in state.tokens
+        case c.RemoveToken():
+            return command.id in state.removed_tokens and command.token_hash not in state.tokens
+        case c.AddNode():
+            node = state.nodes.get(command.member.name)
+            return node is not None and node.member == command.member and not node.leaving
+        case c.Entrust():
+            return state.admissions.authority == command.authority
+        case c.RotateKey():
+            return command.node in state.nodes and state.nodes[command.node].worn_incarnation == command.incarnation
+        case c.ChangeSettings():
+            return (
+                state.settings.changed_at == state.position and command.values.items() <= state.settings.values.items()
+            )
+        case c.DeleteSnapshot():
+            return command.id not in snapshots.by_id
+        case c.MoveArchive():
+            return command.id in snapshots.moves
+        case c.StartRebuild():
+            return command.id == snapshots.rebuilding
+        case c.EndRebuild():
+            return command.id in snapshots.rebuilds and snapshots.rebuilds[command.id].detail == command.failure
+    return True

@@ -1,0 +1,162 @@
+"""A token that is gone stays gone, and the audit trail says what happened."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Refused, Unavailable
+from efface.cluster.control import commands as c
+from tests.simulation.faults import Faults
+from tests.simulation.gateway import Gateway
+from tests.simulation.scenarios import TENANT, delay, is_a, scenario
+
+
+async def ask_as(clients, token, name, tenant="", request=None, id="", node="n1"):
+    process, service = clients.world.machines[node].services[0]
+    task = clients.world.loop.start(process, Gateway(service).ask(name, token.token.encode(), tenant, id, request))
+    await asyncio.wait([task])
+    return task.result()
+
+
+async def refusal(asking):
+    with pytest.raises(Refused) as caught:
+        await asking
+    return caught.value.code
+
+
+async def new_token(clients, role, tenant=None):
+    return await clients.read("create_token", request=s.NewToken(role, tenant))
+
+
+async def trail(clients, token=None):
+    await asyncio.sleep(5)
+    page = s.Page(limit=1000)
+    found = await (ask_as(clients, token, "audit", request=page) if token else clients.read("audit", request=page))
+    return [(entry.token, entry.action, entry.tenant, entry.detail) for entry in reversed(found.entries)]
+
+
+@scenario()
+async def test_a_node_that_replays_the_log_never_honours_a_revoked_token(clients):
+    world, token = clients.world, await new_token(clients, "admin")
+    await clients.read("revoke_token", id=token.id)
+    machine, clients.damaged["n3"], verdicts = world.machines["n3"], None, []
+    async with Faults(clients).down(machine):
+        machine.swap_disk()
+        delay(clients, 1.0, lambda sender, _, call: sender[:2] == ("n3", "log") and is_a(call, "GetStanding"))
+        from_the_start(machine)
+    await world.until(lambda: not machine.services, 10)
+    service = machine.services[0][1]
+
+    def try_it():
+        if any(known.id == token.id for known in service.state.tokens.values()):
+            try:
+                verdicts.append(service.grant(token.token.encode()))
+            except Unavailable:
+                verdicts.append("starting")
+
+    service.mirror.on_entry.append(try_it)
+    await world.until(lambda: not service.mirror.booted, 30)
+    assert set(verdicts) == {"starting"}
+    assert await refusal(ask_as(clients, token, "cluster", node="n3")) == "unauthorized"
+
+
+def from_the_start(machine):
+    """Its serving process opens on the empty log, as it does when the log is slow to come."""
+
+    def hold(sender, _, call):
+        return 1.0 if sender[:2] == (machine.name, "serve") and is_a(call, "Follow") and not call.after else None
+
+    machine.world.wires.taps.append(hold)
+
+
+@scenario()
+async def test_a_node_with_no_majority_still_says_what_is_wrong(clients):
+    world, faults, token = clients.world, Faults(clients), await new_token(clients, "read")
+    await asyncio.sleep(15)
+    async with faults.down(world.machines["n2"]), faults.down(world.machines["n3"]):
+        world.machines["n1"].kill()
+        world.machines["n1"].start()
+        await asyncio.sleep(10)
+        assert not (await ask_as(clients, token, "cluster")).healthy
+
+
+@scenario()
+async def test_an_erased_tenants_token_adds_nothing_and_may_repeat_itself(clients):
+    token, everything = await new_token(clients, "admin", "leaver"), s.Erase([s.Target(everything=True)])
+    (first,) = (await ask_as(clients, token, "erase", "leaver", everything)).erasures
+    assert [one.id for one in (await ask_as(clients, token, "erase", "leaver", everything)).erasures] == [first.id]
+    more = s.Erase([s.Target(subject="u1")])
+    assert await refusal(ask_as(clients, token, "erase", "leaver", more)) == "tenant_erased"
+    assert (
+        await refusal(ask_as(clients, token, "create_token", request=s.NewToken("read", "leaver"))) == "tenant_erased"
+    )
+    assert (await ask_as(clients, token, "list_erasures", request=s.ErasureQuery())).total == 1
+    assert [one.id for one in (await ask_as(clients, token, "list_tokens")).tokens] == [token.id]
+
+
+@scenario()
+async def test_a_refused_revocation_is_listed_as_refused(clients):
+    assert await refusal(clients.world.ask("revoke_token", id="admin")) == "last_admin"
+    reader = await new_token(clients, "read")
+    assert await refusal(ask_as(clients, reader, "erase", TENANT, s.Erase([s.Target(subject="u")]))) == "forbidden"
+    assert await refusal(ask_as(clients, reader, "condense", "ada@example.com", s.Empty())) == "forbidden"
+    assert {*await trail(clients)} == {
+        ("admin", "refused", None, "revoke_token: last_admin, 1 call"),
+        ("admin", "create_token", None, f"{reader.id}, role read"),
+        (reader.id, "refused", TENANT, "erase: forbidden, 1 call"),
+        (reader.id, "refused", None, "condense: forbidden, 1 call"),
+    }
+
+
+@scenario()
+async def test_two_admins_that_revoke_each_other_at_once_leave_one_and_one_line(clients):
+    world, other = clients.world, await new_token(clients, "admin")
+    (mine,) = (token_hash for token_hash, token in world.etcd.state.tokens.items() if token.id == "admin")
+    (theirs,) = (token_hash for token_hash, token in world.etcd.state.tokens.items() if token.id == other.id)
+    process, service = world.machines["n1"].services[0]
+    both = c.RemoveToken(other.id, "admin", theirs), c.RemoveToken("admin", other.id, mine)
+    await asyncio.wait([world.loop.start(process, service.decide(*both))])
+    assert [line for line in await trail(clients) if line[1] == "revoke_token"] == [
+        ("admin", "revoke_token", None, other.id)
+    ]
+
+
+@scenario()
+async def test_a_tenant_without_data_has_its_own_trail_with_its_revocations(clients):
+    own = await new_token(clients, "admin", "new")
+    stranger = await new_token(clients, "read", "other")
+    made = await ask_as(clients, own, "create_token", request=s.NewToken("read", "new"))
+    await ask_as(clients, own, "revoke_token", id=made.id)
+    assert await refusal(ask_as(clients, own, "revoke_token", id=stranger.id)) == "unknown_token"
+    assert await trail(clients, own) == [
+        ("admin", "create_token", "new", f"{own.id}, role admin"),
+        (own.id, "create_token", "new", f"{made.id}, role read"),
+        (own.id, "revoke_token", "new", made.id),
+        (own.id, "refused", "new", "revoke_token: unknown_token, 1 call"),
+    ]
+
+
+@scenario()
+async def test_look_ups_are_all_counted_once_in_few_entries_and_name_nobody(clients):
+    world, token = clients.world, await new_token(clients, "audit")
+    guesses = s.Preview([s.Target(subject=f"guess{number}@example.com") for number in range(10)])
+    notes = []
+
+    def lose_the_first_reply(_, __, call):
+        if is_a(call, "Propose") and any(isinstance(command, c.Note) for command in call.commands):
+            notes.append(call.commands[0].id)
+            return 7.0 if len(notes) == 1 else None  # it is appended after its sender has given up and sent it again
+        return None
+
+    world.wires.taps.append(lose_the_first_reply)
+    for _ in range(200):
+        await ask_as(clients, token, "preview", TENANT, guesses)
+        await asyncio.sleep(0.2)
+    await asyncio.sleep(60)
+    lines = [line for line in await trail(clients) if line[1] == "look_up"]
+    assert len(set(notes)) == len(lines) == len(notes) - 1 < 10
+    assert {line[:3] for line in lines} == {(token.id, "look_up", TENANT)}
+    words = [line[3].split() for line in lines]
+    assert (sum(int(one[1]) for one in words), sum(int(one[3]) for one in words)) == (200, 2000)
+    assert "guess" not in repr(lines)
