@@ -55,6 +55,16 @@ class SlowStore(MemoryStore):
         await super().delete(names)
 
 
+class Mounted:
+    """Whichever store is in a place at the time of each call."""
+
+    def __init__(self, current: Callable[[], object]) -> None:
+        self._current = current
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._current(), name)
+
+
 async def words_in_snapshots(world: "World") -> set[str]:
     """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes."""
     config, state = world.config, world.etcd.state

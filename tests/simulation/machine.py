@@ -4,13 +4,14 @@ import contextlib
 import os
 import random
 from collections.abc import AsyncIterator, Callable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from efface.base.config.settings import NodeConfig
 from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
 from efface.base.net.rpc import Address
 from efface.base.notices import Notices
+from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.etcd.calls import (
     BootWitnessed,
     DiskRecovered,
@@ -28,6 +29,7 @@ from efface.node import roles
 from efface.node.context import BOARD_BYTES
 from efface.server.service import NodeService
 from tests.fakes.disk import PowerCut
+from tests.simulation.archive import Mounted
 from tests.simulation.loop import Process
 from tests.simulation.network import Endpoint
 from tests.simulation.storage import Databases, Drive
@@ -48,6 +50,7 @@ class Machine:
         self.taken_out: list[tuple[int, Drive]] = []  # each with the position of the log just then
         self.has_rotted = False  # a flipped bit may lie unnoticed long after the cluster looks whole
         self.skew_ms = 0
+        self.mounts: dict[str, ObjectStore] = {}  # what it finds in a place where the others find the shared store
         self.running = self.gone = False
         self.frozen = 0  # pauses of the whole machine
         self.holds = 0  # faults that keep it down
@@ -141,6 +144,9 @@ class Machine:
         self.envs[address] = env
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
+    def _open_store(self, place: str) -> Any:
+        return Mounted(lambda: self.mounts.get(place) or self.world.stores[place])
+
     def _wall_ms(self) -> int:
         return EPOCH_MS + self.skew_ms + int(self.world.loop.now_s * 1000)
 
@@ -171,9 +177,9 @@ class Machine:
         match env.me.role:
             case "log":
                 store = self.world.etcd.client(self.name)
-                await roles.run_log(env, store, self.disk_is_current, lambda _: None, self.world.stores.__getitem__)
+                await roles.run_log(env, store, self.disk_is_current, lambda _: None, self._open_store)
             case "steward":
-                await roles.run_steward(env, self.world.stores.__getitem__)
+                await roles.run_steward(env, self._open_store)
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher)
             case "serve":

@@ -21,8 +21,8 @@ async def test_the_lost_entries_are_appended_again(clients):
     assert etcd.entries.raw[: len(log)] == log
 
 
-@scenario()
-async def test_tombstones_survive_when_a_node_that_lags_writes_on_top_of_the_loss(clients):
+async def lose_an_erasure_while_a_node_lags(clients) -> bool:
+    """Returns whether that node wrote on top of the loss."""
     world, erased, kept = clients.world, await write(clients), await write(clients)
     backup = world.etcd.entries.tip.position
     logs = [world.machines[name].ends[Address(name, "log")].process for name in ("n1", "n2")]
@@ -33,7 +33,7 @@ async def test_tombstones_survive_when_a_node_that_lags_writes_on_top_of_the_los
             log.pauses += 1
         world.etcd.restore(backup)
     await asyncio.sleep(2)
-    assert world.etcd.entries.tip.position > backup
+    forked = world.etcd.entries.tip.position > backup
     for node in world.machines:  # the record may be refused, or said to be unknown
         await attempt(clients.get_record(erased, node))
     for log in logs:
@@ -42,6 +42,17 @@ async def test_tombstones_survive_when_a_node_that_lags_writes_on_top_of_the_los
         await asyncio.sleep(0.5)
         await insist(lambda: clients.get_record(erased))
     assert await clients.get_record(kept)
+    return forked
+
+
+@scenario(shares_bundle=False)
+async def test_tombstones_survive_when_a_node_that_lags_writes_on_top_of_the_loss(clients):
+    assert await lose_an_erasure_while_a_node_lags(clients)
+
+
+@scenario()
+async def test_the_bundle_keeps_a_node_that_lags_from_writing_on_top_of_the_loss(clients):
+    assert not await lose_an_erasure_while_a_node_lags(clients)
 
 
 @scenario()

@@ -37,6 +37,7 @@ class Shape:
     stores: int = 1
     workers: int = 1
     encrypt: bool = True
+    shares_bundle: bool = True  # otherwise its path is another folder on each machine
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
     purge_interval_s: float = 0.2
@@ -112,6 +113,9 @@ class World:
         self.random.randbytes(32)  # so that a seed draws the schedule that it always drew
         config = msgspec.structs.replace(self.config, me=member, node_signing_key=seed_of(member))
         self.machines[member.name] = Machine(self, config)
+        if not self.shape.shares_bundle:
+            place = config.settings.bundle_path
+            self.machines[member.name].mounts[place] = SlowStore(place, self.random)
         return self.machines[member.name]
 
     def note(self, text: str) -> None:

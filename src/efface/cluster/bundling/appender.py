@@ -13,7 +13,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import PARTS, Bundle, Part, Tail
-from efface.cluster.bundling.site import Site
+from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 
@@ -81,7 +81,7 @@ class Appender:
                 pass
             except Unavailable as failure:
                 self._failure, self._wanted, self._beat = failure, 0, False
-                if isinstance(failure, ArchiveError):
+                if isinstance(failure, ArchiveError) and not isinstance(failure, Contradicted):
                     self._env.notices.problem(UNWRITABLE, f"cannot write to the recovery bundle: {failure}")
             self._ended.notify()
 
@@ -127,7 +127,7 @@ class Appender:
 
     async def _reconcile(self, bundle: Bundle, tail: Tail) -> int:
         """How far the tail agrees with our log. What it alone holds of the irrevocable is added to ours first."""
-        if await self._site.contains(bundle, tail, believed=True):
+        if await self._site.contains(bundle, tail):
             return tail.position
         log.critical("the recovery bundle has forked from the control log; keeping every tombstone of both")
         # A node that is itself on the lost side of the fork gets no further than this.

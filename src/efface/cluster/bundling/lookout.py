@@ -16,7 +16,7 @@ from efface.bundle.succession import BEAT_S, LOOK_LASTS_S
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
-from efface.cluster.bundling.site import Contradicted, Site
+from efface.cluster.bundling.site import Behind, Contradicted, Site
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 from efface.cluster.etcd.calls import ShowBundle
@@ -47,7 +47,7 @@ class Lookout:
 
     async def admit(self, trusted: bool) -> None:
         """Returns once this start of the node may append to the log. `trusted` is the operator's word for its disk."""
-        self._trusted = self._stayed_up = trusted
+        self._trusted, self._stayed_up = trusted, trusted or self._stayed_up
         self._wake.notify()
         await self._admitted.wait()
 
@@ -67,6 +67,8 @@ class Lookout:
 
     def _failed(self, failure: Unavailable) -> None:
         env, state = self._env, self._state
+        if isinstance(failure, Behind) and self._admitted.is_set():  # it only lags, and its last look may run out
+            return
         self._contradicted = self._contradicted or isinstance(failure, Contradicted)
         if self._contradicted:
             self._looked_until_s = self._until_s = -math.inf
@@ -83,13 +85,14 @@ class Lookout:
         async with site.within(LOOK_S):
             bundle, tail = await site.find()
         async with site.within(COMPARE_S):
-            contained = tail is None or await site.contains(bundle, tail, self._admitted.is_set() or self._trusted)
+            contained = tail is None or await site.contains(bundle, tail, self._trusted)
         if not state.bundle.shared:
             self._go_on_without(began_s)
             return
         tail = site.require_ours(bundle, tail)
         self.seen = bundle, tail
         self._admitted.set()
+        self._trusted = self._trusted and not site.booted
         await self._show_stamps(bundle, tail)
         if contained:  # else it may hold tombstones that we lack, until an appender has united the two
             self._appender.held = max(self._appender.held, tail.position)

@@ -93,7 +93,7 @@ class Sharing:
 
     async def _empty(self, bundle: Bundle, tail: Tail) -> None:
         """A copy that nobody keeps up to date must not vouch for any disk."""
-        if tail.position and await self._site.contains(bundle, tail, believed=True) and not self._state.needs_bundle:
+        if tail.position and await self._site.contains(bundle, tail) and not self._state.needs_bundle:
             names = await bundle.store.names(PARTS)
             await bundle.swap(Tail(new_origin(), tail.generation, tag=tail.tag))
             await bundle.store.delete(names)

@@ -17,6 +17,10 @@ class Contradicted(ArchiveError):
     """The bundle was read, and shows that this node must not act. No word of its peers outweighs that."""
 
 
+class Behind(Contradicted):
+    """The bundle has entries that neither the control store nor a peer could give."""
+
+
 class Site:
     def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
         self._env, self._log, self._state, self.open_store = env, log, log.state, cache(open_store)
@@ -55,24 +59,24 @@ class Site:
             )
         return tail
 
-    async def contains(self, bundle: Bundle, tail: Tail, believed: bool) -> bool:
+    async def contains(self, bundle: Bundle, tail: Tail, trusted: bool = False) -> bool:
         """Whether our log holds all that the tail does. If not, the two have forked.
 
-        What our log only lacks is taken from the bundle if this node is `believed` to be of the present history. A
-        node that has just started must get it from the cluster: if the cluster lacks it too, all its disks are old.
+        What our log only lacks must come from the cluster: if the cluster lacks it too, all its disks are old. Only
+        if the operator has `trusted` them all the same is it taken from the bundle.
         """
         log = self._log
-        if tail.position > log.tip.position and not believed:
+        if tail.position > log.tip.position:
             await log.fetch(tail.position)
         if tail.position > log.tip.position:
             async for page in bundle.pages(tail, log.tip.position):
                 first = c.decode(page[0])
                 if first.previous != log.archive.link(first.position - 1):
                     return False
-                if believed:
+                if trusted:
                     log.take(page)
                 elif tail.position > log.tip.position:
-                    raise Contradicted(
+                    raise Behind(
                         f"the recovery bundle holds the control log through entry {tail.position}, and the nodes only"
                         f" through {log.tip.position}. Their data folders are old or empty: put the right ones back,"
                         " restore from a snapshot, or accept old ones with --trust-disk"

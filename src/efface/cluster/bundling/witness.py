@@ -20,6 +20,7 @@ from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 
 TURN_S = 0.8  # an appender that takes longer is passed by
+PASSED_BY_S = 60.0
 PATIENCE_S = 3.5
 RETRY_S = 0.05
 
@@ -31,7 +32,7 @@ class OutsideWitness:
         self._appender, self._sharing = Appender(env, log, site), Sharing(env, log, site)
         self._lookout = Lookout(env, log, site, self._appender)
         self.admit = self._lookout.admit
-        self._answered: tuple[str, float] = "", 0.0  # the last appender that did, and when
+        self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
         self._failing = False
         self._published = self._noted = 0
         env.net.handle(control_calls.AwaitBundle, lambda call: self.hold(call.position))
@@ -62,21 +63,21 @@ class OutsideWitness:
         return appender.held
 
     async def _ask_in_turn(self, position: int, deadline_s: float) -> str:
-        """Asks the node that wrote last, so that swaps seldom race, and then the others. Returns why none did."""
-        env, seen, problem = self._env, self._lookout.seen, ""
-        first = self._answered[0] if now_s() < self._answered[1] + BEAT_S or not seen else seen[1].writer
+        """Asks the log's hub, which has each entry first, so that swaps seldom race. Returns why no node wrote."""
+        env, problem = self._env, ""
         call = calls.AppendToBundle(position, self._log.archive.link(position))
-        for node in sorted(self._state.control, key=lambda node: node != first):
+        for node in sorted(self._log.hubs.in_order(), key=lambda node: now_s() < self._passed_by.get(node, 0)):
             try:
                 held = await env.net.call(Address(node, "log"), call, TURN_S)
             except Unavailable as failure:
                 problem = self._lookout.trouble or problem or str(failure)
+                self._passed_by[node] = now_s() + PASSED_BY_S
                 if now_s() >= deadline_s:
                     break
             else:
                 # Only as far as our log goes: beyond that, it could go another way than the appender's.
                 self._appender.held = max(self._appender.held, min(held, position))
-                self._answered = node, now_s()
+                self._passed_by.pop(node, None)
                 break
         return problem
 

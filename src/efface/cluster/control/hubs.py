@@ -29,6 +29,11 @@ class Hubs:
         hubs.sort(key=self._env.notices.unfit.__contains__)
         return (hubs[: hubs.index(me)], True) if me in hubs else (hubs, False)
 
+    def in_order(self) -> list[str]:
+        """The control nodes, the hub in use first."""
+        first = [hub for hub in self._before_me()[0] if hub not in self._shunned] + [self._env.node]
+        return [node for node in dict.fromkeys([*first, *self._state.control]) if node in self._state.control]
+
     async def forward(self, call: calls.Forward) -> calls.Appended | None:
         """None if this node should append by itself.
 

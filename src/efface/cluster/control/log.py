@@ -67,7 +67,7 @@ class Log:
         self._queue: deque[tuple[list[c.Command], asyncio.Future[int]]] = deque()
         self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
         self._queued = Signal()
-        self._hubs = Hubs(env, self.state)
+        self.hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
         self._store_doubted = self._admitted = False
         self._turn = 0
@@ -89,7 +89,7 @@ class Log:
             self._watch(),
             self._catch_up(),
             self._append_queued(),
-            self._hubs.watch(),
+            self.hubs.watch(),
             self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
         )
@@ -257,7 +257,7 @@ class Log:
 
     async def _forward(self, commands: list[c.Command]) -> int | None:
         before = self.tip.position
-        appended = await self._hubs.forward(calls.Forward(commands, before))
+        appended = await self.hubs.forward(calls.Forward(commands, before))
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None
@@ -299,10 +299,13 @@ class Log:
             await insist(partial(self.propose, [erase], here=True))
         replaced = not self._disk_is_current
         old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
-        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, standing.unvouched)
+        doubted = standing.unvouched or standing.trusted
+        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted)
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)
+            if replaced and not self.state.shards:
+                raise Unavailable("a node that has lost its disk founds no cluster")
             founding = [found, *entrusting(config, Admissions())] if controls and not self.state.shards else []
             commands: list[c.Command] = [*founding, restarted]
             if self.state.settings.wants_seed(env.node, offered := shared.in_file(config)):
