@@ -12,8 +12,9 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.store import Tip
 from efface.cluster.etcd import keys
 from efface.engine.lineage import encoding
+from efface.server.fence import decode_seen, encode_seen
 from efface.server.front import number_in
-from efface.server.reading import _key_in
+from efface.server.previewing import _key_in
 from efface.shard.jobs.calls import Ticket
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 
@@ -51,15 +52,22 @@ def test_job_tokens(token):
         assert Ticket.open(SEALER, token) == TICKET
 
 
+@fuzz
+@given(damaged(encode_seen(bytes(16), {0: 1 << 33, 70: 5}).encode()).map(lambda raw: raw.decode("latin-1")) | st.text())
+def test_seen_tokens(token):
+    with contextlib.suppress(Refused):
+        assert all(0 <= seqno < 1 << 64 for seqno in decode_seen(bytes(16), token).values())
+
+
 def test_a_sealed_name_is_no_job_token():
     with pytest.raises(ValueError, match="not a job"):
         Ticket.open(SEALER, SEALER.seal_name("acme").hex())
 
 
 @fuzz
-@given(damaged(b"123456789012345678", b"ab" * 16).map(lambda raw: raw.decode(errors="replace")) | st.text())
+@given(damaged(b"123456789012345678", b"ab" * 20).map(lambda raw: raw.decode(errors="replace")) | st.text())
 def test_cursors(cursor):
     with contextlib.suppress(Refused):
         assert 0 <= number_in(cursor) < 1 << 63
     with contextlib.suppress(Refused):
-        assert len(_key_in(cursor)) == 16
+        assert len(_key_in(cursor, b"\xab" * 16)) == 16

@@ -177,7 +177,7 @@ class _Leases:
         if time.monotonic() < self.due_s:
             return
         self.due_s = time.monotonic() + self._lease_s / EXTENSIONS_A_LEASE
-        with suppress(Unavailable):
+        with suppress(Unavailable, Refused):  # handing in the results then tells
             tokens = list(self._tokens)
             for token, status in zip(tokens, self._client.extend_leases(tokens, lease_s=self._lease_s), strict=True):
                 if status == "erased" or status == "expired":
@@ -190,7 +190,7 @@ class _Leases:
 
     def fail(self, job: Job) -> None:
         self._end(job.token, "failed")
-        with suppress(Unavailable):  # a lease that runs out says the same
+        with suppress(Unavailable, Refused):  # a lease that runs out says the same
             self._client.fail_jobs([job.token])
 
     def _end(self, token: str, outcome: JobStatus | Literal["failed"]) -> None:

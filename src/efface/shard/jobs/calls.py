@@ -17,9 +17,9 @@ class Ticket(Struct, array_like=True, frozen=True):
     term: int
     lease: int
     tenant: bytes
-    key: bytes  # of the item that waits; empty for a probe
     embeds: bool
     outputs: int
+    key: bytes = b""  # of the item that waits; empty for a probe
 
     def seal(self, sealer: Sealer) -> str:
         return sealer.seal("job", msgspec.msgpack.encode(self)).hex()

@@ -305,7 +305,7 @@ class Jobs:
         self._count += 1
         primary = self.primary
         tenant, key = lease.job[0], b"" if lease.course is Course.PROBE else lease.job[1]
-        return Ticket(primary.replica.number, primary.term, self._count, tenant, key, lease.recipe == EMBED, outputs)
+        return Ticket(primary.replica.number, primary.term, self._count, tenant, lease.recipe == EMBED, outputs, key)
 
     def _work(self, slice_: Slice, lease: Lease, inputs: Inputs) -> Work | None:
         if lease.course is Course.PROBE:

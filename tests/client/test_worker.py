@@ -1,0 +1,135 @@
+"""Workers whose models are slow, fail or hang, against a real node with the default settings for jobs."""
+
+import contextlib
+import json
+import logging
+import threading
+import time
+
+import pytest
+from click.testing import CliRunner
+
+from efface.cli.main import main
+from efface.client import Artifact, Chunk, Client, HasErasedSubject, Parent, Record
+from efface.client.worker import Worker
+from efface.node.local import LocalCluster
+
+
+def eventually(attempt):
+    while not (result := attempt()):
+        time.sleep(0.05)
+    return result
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("workers")
+    with LocalCluster(folder, nodes=1, shards=2, builtin_workers=False, workers=1, stores=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(node):
+    with Client(node.client_toml) as connected:
+        yield connected
+
+
+@pytest.fixture
+def own(node, client, tenant):
+    """A client that may do only this test's jobs."""
+    with Client(node.client_toml, token=client.create_token("worker", tenant).token) as connected:
+        yield connected
+
+
+@pytest.fixture
+def efface(node):
+    def run(*arguments):
+        environment = {"EFFACE_CONFIG": str(node.client_toml), "EFFACE_TOKEN": None}
+        result = CliRunner().invoke(main, arguments, env=environment, catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+        return json.loads(result.stdout) if "--json" in arguments else result.output
+
+    return run
+
+
+@contextlib.contextmanager
+def running(worker):
+    thread = threading.Thread(target=worker.run, args=[stop := threading.Event()])
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def embedded(client, tenant):
+    return {hit.text for hit in client.search(tenant, vector=[1, 1], k=100).hits}
+
+
+def test_a_slow_model_keeps_its_leases(client, own, tenant):
+    client.put_records(tenant, [Record(f"r{number}", ["u"], [Chunk("text")]) for number in range(16)])
+    worker = Worker(own, lease_s=2)
+    worker.embed(lambda texts: [time.sleep(0.2) or [1, 1] for _ in texts])
+    assert worker.drain() == {"stored": 16}
+
+
+def test_a_result_that_expires_is_logged(client, own, tenant, caplog):
+    client.put_records(tenant, [Record("r", ["u"], [Chunk("old")])])
+    worker = Worker(own)
+    worker.embed(lambda _: client.put_records(tenant, [Record("r", ["u"], [Chunk("new")])]) and [[1, 1]])
+    with caplog.at_level(logging.WARNING):
+        assert worker.run_once() == {"expired": 1}
+    assert "1 of 1 jobs expired" in caplog.text
+
+
+@pytest.mark.parametrize("way", ["gives NaN", "hangs"])
+def test_a_chunk_that_the_model_cannot_embed_is_set_aside_listed_and_queued_again(client, own, tenant, efface, way):
+    worker, mended = Worker(own, lease_s=1, timeout_s=1), threading.Event()
+
+    @worker.embed
+    def embed(texts):
+        if way == "hangs" and "bad" in texts:
+            mended.wait()
+        return [[1, 1 if text != "bad" or mended.is_set() else float("nan")] for text in texts]
+
+    worker.recipe("digest")(lambda parents: " ".join(f"{parent.kind}:{parent.id}" for parent in parents))
+    client.put_records(tenant, [Record("r2", ["u"], [Chunk("bad"), Chunk("sound")]), Record("r1", ["u"], [Chunk("a")])])
+    client.put_artifacts(tenant, [Artifact("s", "summary", [Parent(record="r1"), Parent(record="r2")], "digest")])
+    with running(worker):
+        try:
+            eventually(lambda: embedded(client, tenant) == {"a", "sound", "record:r1 record:r2"})
+            [listed] = efface("jobs", "list", "--tenant", tenant, "--json")["inputs"]
+            assert listed == {"tenant": tenant, "recipe": "embed", "record": "r2", "chunks": [0]}
+            assert "0 waiting, 1 set aside" in efface("jobs", "list", "--tenant", tenant)
+        finally:
+            mended.set()
+        assert efface("jobs", "retry", "--tenant", tenant, "--record", "r2", "--json") == {"queued": 1}
+        eventually(lambda: "bad" in embedded(client, tenant))
+
+
+def test_a_tenant_is_embedded_again_and_its_summaries_follow_an_edit(client, own, tenant, efface):
+    client.put_tenant(tenant, shards=2)
+    client.put_records(tenant, [Record(f"r{number}", ["u"], [Chunk("card 4111", [1, 0])]) for number in range(9)])
+    client.put_artifacts(tenant, [Artifact("s", "summary", [Parent(record="r0")], "digest")])
+    worker = Worker(own)
+    worker.embed(lambda texts: [[0, 1]] * len(texts))
+    worker.recipe("digest")(lambda parents: parents[0].text)
+    assert worker.drain() == {"stored": 2}
+    assert efface("reembed", tenant, "--yes", "--json") == {"records": 9, "artifacts": 1, "next": None}
+    assert worker.drain() == {"stored": 10}
+    assert [round(hit.score) for hit in client.search(tenant, vector=[0, 1], k=20).hits] == [1] * 10
+    client.put_records(tenant, [Record("r0", ["u"], [Chunk("card")])])
+    client.condense(tenant)
+    eventually(lambda: worker.drain() and client.get_artifact(tenant, "s").text == "card")
+
+
+def test_the_client_raises_on_an_erased_subject_and_a_merge_erases(client, tenant):
+    client.put_records(tenant, [Record("r", ["ann"], [Chunk("text")])])
+    client.erase(tenant, "pia")
+    with pytest.raises(HasErasedSubject) as raised:
+        client.put_records(tenant, [Record("r", ["pia"]), Record("other", ["ann"])])
+    assert (raised.value.ids, [result.status for result in raised.value.results][1]) == (["r"], "stored")
+    [merged] = client.put_records(tenant, [Record("r", ["pia"], merge=True)])
+    assert (merged.status, client.erasure(merged.erasure).target) == ("erased", "record")
+    assert client.get_record(tenant, "r") is None
