@@ -87,6 +87,11 @@ class MemoryDisk:
         await asyncio.sleep(self.max_delay_s and self.random.uniform(0, self.max_delay_s))
         return result
 
+    def space(self) -> tuple[int, int]:
+        if self.capacity_bytes is None:
+            return 1 << 40, 1 << 40
+        return max(0, self.capacity_bytes - self.used_bytes), self.capacity_bytes
+
     def listdir(self, path: str) -> list[str]:
         prefix = f"{path}/" if path else ""
         return sorted({name[len(prefix) :].partition("/")[0] for name in self._files if name.startswith(prefix)})

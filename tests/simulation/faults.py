@@ -36,7 +36,7 @@ class Faults:
             *(self.flaky_network, self.flaky_etcd, self.skew_clock, self.strike_at_a_step, self.delay_a_step),
             *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
             *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
-            *(self.stick_a_process, self.refuse_dials, self.flap),
+            *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
@@ -245,6 +245,15 @@ class Faults:
         machine.disk.fill(self._random.choice((0, 100, 2000)))
         await self._a_while()
         machine.disk.capacity_bytes = None
+
+    async def nearly_fill_disks(self, _: Machine) -> None:
+        """Writes are to bring them down to their reserve, which is a third of so small a disk."""
+        machines = self._random.sample(self._present(), self._random.randint(1, len(self._present())))
+        for machine in machines:
+            machine.disk.fill(machine.disk.used_bytes // 2 + self._random.choice((0, 3000, 30_000)))
+        await self._a_while()
+        for machine in machines:
+            machine.disk.capacity_bytes = None
 
     async def fail_syncs(self, machine: Machine) -> None:
         machine.disk.failing_syncs = self._random.choice((1, 2, 10))

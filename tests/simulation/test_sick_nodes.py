@@ -116,6 +116,16 @@ async def test_a_backup_that_cannot_be_dialled_does_not_depose_its_primary(clien
     assert (after.term, after.primary) == (before.term, before.primary) and before.in_sync[1] not in after.members
 
 
+@scenario(evict_after_s=5.0)
+async def test_one_link_that_cannot_be_dialled_holds_up_no_erasure(clients):
+    world = clients.world
+    await write(clients)
+    began = world.etcd.state.position
+    delay(clients, NEVER_S, lambda sender, to, _: (sender.node, to.node) == ("n3", "n1"))
+    await completes(world, await erase_through(clients, "n2"), "n2", 30.0)
+    assert not logged(world, c.Configure | c.Revoke | c.Want, began)
+
+
 @pytest.mark.parametrize("nodes", [3, 5])
 def test_a_node_that_keeps_dropping_out_stays_out_until_it_is_steady(nodes):
     async def script(clients):

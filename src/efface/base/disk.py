@@ -28,6 +28,9 @@ class Disk(Protocol):
     async def run(self, fn: Callable[[], T]) -> T:
         """Does blocking work away from the event loop."""
 
+    def space(self) -> tuple[int, int]:
+        """The bytes that are free, and the size, of its file system. Cheap enough to ask before every write."""
+
     def listdir(self, path: str) -> list[str]:
         """The sorted names in a folder; none if it does not exist."""
 
@@ -107,6 +110,10 @@ class RealDisk:
 
     async def run(self, fn: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._threads, fn)
+
+    def space(self) -> tuple[int, int]:
+        status = os.statvfs(self.root)
+        return status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize
 
     def listdir(self, path: str) -> list[str]:
         try:

@@ -5,7 +5,7 @@ import math
 from efface.base.tasks import now_s
 
 FIRST_S = 4.0
-LONGEST_S = 30.0
+LONGEST_S = 16.0
 MEMORY_S = 30.0  # a lapse that comes later than this after the end of a probation counts as the first
 
 

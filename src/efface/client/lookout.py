@@ -10,7 +10,8 @@ from collections.abc import Sequence
 from functools import partial
 
 from efface.client.access import Node
-from efface.client.transport import CONNECT_TIMEOUT_S, TICK_S, Transport, Vigil
+from efface.client.pool import CONNECT_TIMEOUT_S
+from efface.client.transport import TICK_S, Transport, Vigil
 
 SHUN_S = 5.0  # from a failed call to the next probe
 PROBE_GAP_S = 1.0  # from a failed probe to the next
@@ -32,8 +33,12 @@ class Lookout:
         return self._heard_at[node] > self._doubt_at
 
     def heard(self, node: Node) -> None:
+        """When all had gone, it was no one node's fault. Left alone, the rest would leave this one all the load."""
         self._heard_at[node] = time.monotonic()
-        self._gone.discard(node)
+        if node in self._gone:
+            for forgiven in list(self._probe_at) if len(self._gone) == len(self._probe_at) else [node]:
+                self._probe_at[forgiven] = -math.inf
+            self._gone.discard(node)
 
     def shun(self, node: Node, waited_s: float) -> None:
         """A node that made a call wait is left alone for longer: it may answer probes and still keep calls waiting."""

@@ -21,8 +21,9 @@ from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.client.access import Node
 from efface.client.encoding import batches, tenant_path
 from efface.client.lookout import Lookout
+from efface.client.response import Response
 from efface.client.routing import Router
-from efface.client.transport import Response, Transport
+from efface.client.transport import Transport
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0
@@ -72,6 +73,8 @@ class Session:
         """
         if tenant is not None and self._router.wants_route(tenant):
             await self._look_up(tenant)
+        # Before a node is chosen, or calls would queue for one that has since gone. The wait is no part of `retry_s`.
+        await (turn := self.transport.turn()).take()
         deadline = time.monotonic() + self._retry_s
         last_deadline = deadline + (CROWDED_RETRIES - 1) * self._retry_s * outlasts_crowds
         tried: list[Node] = []
@@ -79,41 +82,46 @@ class Session:
         partial: T | None = None
         maybe_done, rounds = False, 0
         silence_s = SILENCE_S if may_overlap or method == b"GET" else math.inf
-        node = await self._router.choose(tenant, tried)
-        while True:
-            tried.append(node)
-            try:
-                answer = await self._attempt(node, node.request(method, path, body), reply, patience_s, silence_s)
-            except Refused as refusal:
-                if method == b"DELETE" and refusal.status == 404 and maybe_done:
-                    return _decoder(reply).decode(b"{}")
-                raise
-            except Unavailable as error:
-                cause, maybe_done = str(error), True
-                if isinstance(error, Overloaded):
-                    deadline = min(time.monotonic() + self._retry_s, last_deadline)
-            except OSError as error:
-                cause = error.strerror or str(error) or "timed out"
-                maybe_done |= not isinstance(error, ConnectionRefusedError)
-                if isinstance(error, TimeoutError):
-                    patience_s = min(2 * patience_s, max(patience_s, deadline - time.monotonic()))
-                    silence_s *= 2
-                elif isinstance(error, ssl.SSLCertVerificationError):
-                    untrusted.add(node)
-            else:
-                if is_partial is None or not is_partial(answer):
-                    return answer
-                partial, cause = answer, "the reply was partial"
+        try:
             node = await self._router.choose(tenant, tried)
-            out_of_time = time.monotonic() >= deadline and node in tried
-            if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
-                return partial
-            if out_of_time or len(untrusted) == len(self._router.nodes):
-                raise Unavailable(f"no node could answer; the last one tried was {tried[-1].url}: {cause}")
-            if tried.count(node) > rounds:
-                rounds += 1
-                await self._pause(rounds)
+            while True:
+                tried.append(node)
+                try:
+                    answer = await self._attempt(node, node.request(method, path, body), reply, patience_s, silence_s)
+                except Refused as refusal:
+                    if method == b"DELETE" and refusal.status == 404 and maybe_done:
+                        return _decoder(reply).decode(b"{}")
+                    raise
+                except Unavailable as error:
+                    cause, maybe_done = str(error), True
+                    if isinstance(error, Overloaded):
+                        deadline = min(time.monotonic() + self._retry_s, last_deadline)
+                except OSError as error:
+                    cause = error.strerror or str(error) or "timed out"
+                    maybe_done |= not isinstance(error, ConnectionRefusedError)
+                    if isinstance(error, TimeoutError):
+                        patience_s = min(2 * patience_s, max(patience_s, deadline - time.monotonic()))
+                        silence_s *= 2
+                    elif isinstance(error, ssl.SSLCertVerificationError):
+                        untrusted.add(node)
+                else:
+                    if is_partial is None or not is_partial(answer):
+                        return answer
+                    partial, cause = answer, "the reply was partial"
                 node = await self._router.choose(tenant, tried)
+                out_of_time = time.monotonic() >= deadline and node in tried
+                if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
+                    return partial
+                if out_of_time or len(untrusted) == len(self._router.nodes):
+                    raise Unavailable(f"no node could answer; the last one tried was {tried[-1].url}: {cause}")
+                if tried.count(node) > rounds:
+                    rounds += 1
+                    turn.end()
+                    await self._pause(rounds)
+                    await turn.take()
+                    node = await self._router.choose(tenant, tried)
+        finally:
+            turn.end()
 
     async def write(
         self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None

@@ -1,7 +1,6 @@
-"""Sends one HTTP request to one node over a kept connection, blocking or on asyncio. httptools parses the reply.
+"""Sends one HTTP request to one node over a kept connection, blocking or on asyncio.
 
 A connection is used again only after a whole reply, so a timed-out or cancelled call can never answer a later one.
-One that is given up is reset, so that the kernel stops sending its request and the node drops it.
 Every failure is an OSError. The servers may close an idle connection, so a kept one that breaks is replaced unseen.
 """
 
@@ -14,15 +13,14 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from typing import Any, Protocol, cast
-
-import httptools
+from typing import Any, Protocol
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
+from efface.client.pool import CONNECT_TIMEOUT_S, Pool
+from efface.client.response import Response
+from efface.client.turns import Turn, Turns
 
-CONNECT_TIMEOUT_S = 3.0
-ASYNC_CONNECTIONS = 128
 READ_BYTES = 1 << 16
 TICK_S = 0.1
 
@@ -30,41 +28,12 @@ Vigil = Callable[[], bool]  # asked after each tick without a reply: whether to 
 Chore = Callable[[], Coroutine[Any, Any, None]]
 
 
-class Response:
-    """Grows as bytes are fed in. The `on_` methods are the parser's callbacks."""
-
-    __slots__ = ("_parser", "_parts", "complete", "keep_alive", "status")
-
-    def __init__(self) -> None:
-        self._parts: list[bytes] = []
-        self.complete = self.keep_alive = False
-        self.status = 0
-        self._parser = httptools.HttpResponseParser(self)
-
-    def feed(self, data: bytes) -> None:
-        try:
-            self._parser.feed_data(data)
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            raise OSError("the reply is not HTTP") from error
-        if self.complete:
-            del self._parser  # it points back here, and the cycle would keep the body until the next collection
-
-    def on_body(self, part: bytes) -> None:
-        self._parts.append(part)
-
-    def on_message_complete(self) -> None:
-        self.status = self._parser.get_status_code()
-        self.keep_alive = self._parser.should_keep_alive()
-        self.complete = True
-
-    @property
-    def body(self) -> bytes:
-        return b"".join(self._parts)
-
-
 class Transport(Protocol):
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
-        """With no vigil it is a probe, which waits for no turn."""
+        """With no vigil it is a probe."""
+
+    def turn(self) -> Turn:
+        """For one call, which holds it except while it pauses."""
 
     def start(self, chore: Chore) -> None:
         """Runs it in the background."""
@@ -126,6 +95,10 @@ class BlockingTransport:
                 stream.close()
         return response
 
+    def turn(self) -> Turn:
+        """Each caller is a thread, so there are few, and none waits."""
+        return Turn(Turns())
+
     def start(self, chore: Chore) -> None:
         def run() -> None:
             with suppress(StopIteration):
@@ -144,48 +117,16 @@ class BlockingTransport:
                 stream.close()
 
 
-class _Connection(asyncio.Protocol):
-    stream: asyncio.Transport
-    _response: Response
-    _answered: asyncio.Future[Response] | None = None
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.stream = cast(asyncio.Transport, transport)
-
-    def send(self, request: bytes, answered: asyncio.Future[Response]) -> None:
-        self._response, self._answered = Response(), answered
-        self.stream.write(request)
-
-    def data_received(self, data: bytes) -> None:
-        if self._answered is None or self._answered.done():
-            self.stream.abort()
-            return
-        try:
-            self._response.feed(data)
-        except OSError as error:
-            self.fail(error)
-        else:
-            if self._response.complete:
-                self._answered.set_result(self._response)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.fail(ConnectionResetError("the node closed the connection"))
-
-    def fail(self, error: OSError) -> None:
-        if self._answered is not None and not self._answered.done():
-            self._answered.set_exception(error)
-
-
 class AsyncioTransport:
-    """Belongs to one event loop until that is closed. Calls beyond ASYNC_CONNECTIONS at once wait their turn."""
+    """Belongs to one event loop until that is closed."""
 
     def __init__(self) -> None:
         self._move_to(None)
 
     def _move_to(self, loop: asyncio.AbstractEventLoop | None) -> None:
         self._loop, self._pid = loop, os.getpid()
-        self._idle: defaultdict[Node, list[_Connection]] = defaultdict(list)
-        self._turns = asyncio.Semaphore(ASYNC_CONNECTIONS)
+        self._pools: dict[Node, Pool] = {}
+        self._turns = Turns()
         self._chores: set[asyncio.Task[None]] = set()
 
     def _check_loop(self) -> None:
@@ -198,13 +139,7 @@ class AsyncioTransport:
 
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         self._check_loop()
-        if vigil is None:
-            return await self._exchange(node, request, timeout_s, None)
-        async with self._turns:
-            return await self._exchange(node, request, timeout_s, vigil)
-
-    async def _exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None) -> Response:
-        loop = asyncio.get_running_loop()
+        loop, pool = asyncio.get_running_loop(), self._pools.get(node) or self._pools.setdefault(node, Pool(node))
         timer: asyncio.TimerHandle
 
         def tick() -> None:
@@ -217,32 +152,19 @@ class AsyncioTransport:
         deadline, timer = loop.time() + timeout_s, loop.call_later(TICK_S, tick)
         async with asyncio.timeout(None) as limit:
             try:
-                idle = self._idle[node]
-                if idle and not (connection := idle.pop()).stream.is_closing():
+                if connection := pool.take_idle():
                     with suppress(ConnectionError):
-                        return await self._exchange_on(connection, node, request)
+                        return await pool.exchange(connection, request)
                 deadline = loop.time() + min(timeout_s, CONNECT_TIMEOUT_S)
-                _, connection = await loop.create_connection(_Connection, node.host, node.port, ssl=node.tls)
+                connection = await pool.take_next()
                 deadline = loop.time() + timeout_s
-                return await self._exchange_on(connection, node, request)
+                return await pool.exchange(connection, request)
             finally:
                 timer.cancel()
 
-    async def _exchange_on(self, connection: _Connection, node: Node, request: bytes) -> Response:
-        answered: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
-        keep_alive = False
-        try:
-            connection.send(request, answered)
-            response = await answered
-            keep_alive = response.keep_alive
-        finally:
-            if keep_alive:
-                self._idle[node].append(connection)
-            else:
-                if not connection.stream.is_closing():
-                    reset_on_close(connection.stream.get_extra_info("socket"))
-                connection.stream.abort()
-        return response
+    def turn(self) -> Turn:
+        self._check_loop()
+        return Turn(self._turns)
 
     def start(self, chore: Chore) -> None:
         self._check_loop()
@@ -257,6 +179,5 @@ class AsyncioTransport:
         self._check_loop()
         for task in self._chores:
             task.cancel()
-        while self._idle:
-            for connection in self._idle.popitem()[1]:
-                connection.stream.abort()
+        while self._pools:
+            self._pools.popitem()[1].close()

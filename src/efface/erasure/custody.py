@@ -15,11 +15,10 @@ from efface.engine.slice import Slice
 from efface.engine.verify import find_leftovers
 from efface.erasure import calls
 from efface.erasure.driver import Discharged, Removed, discharge, report
+from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
-from efface.shard.calls import LogReached
 from efface.shard.replica import Replica
-from efface.shard.routing import ask_primary, flush
 from efface.shard.store import Store
 
 AUDIT_BYTES_PER_S = 4 << 20
@@ -35,6 +34,7 @@ class ReplicaCustodian:
         store.mirror.on_command.append(self._on_command)
         self._stages: dict[str, int] = {}  # how far each is known to have begun
         self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run_purge(self._discharge(call)))
+        self._preparation = Preparation(store.mirror)
         FormerReplicaCustodian(store)
         ReachedRecords(store)
 
@@ -87,9 +87,7 @@ class ReplicaCustodian:
 
     async def mark(self, debt: Debt) -> int:
         self._replica(debt)
-        await flush(self._store.mirror, debt.shard)
-        if self._state.needs_bundle:
-            await ask_primary(self._store.mirror, debt.shard, LogReached, b"", debt.position, debt.erasures)
+        await self._preparation.prepare(debt)
         return self._replica(debt).shard.term
 
     async def purge(self, debt: Debt) -> Removed:

@@ -11,6 +11,7 @@ from efface.base.environment import Environment
 from efface.base.net.rpc import Address
 from efface.base.notices import SICK, Checkup, Notice
 from efface.base.probation import Probation
+from efface.base.room import room_on
 from efface.base.tasks import attempt, every, together
 from efface.cluster.control.state import ClusterState
 from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
@@ -29,6 +30,7 @@ class Checkups:
         self._call_backs = CallBacks(env, state, unfit)
         self._probation = Probation()
         self._sickness = ""
+        self._room = room_on(env.disk)
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
@@ -40,6 +42,8 @@ class Checkups:
         found = {notice.name: notice for told in self._told.values() for notice in told if notice.name != SICK}
         if self._probation.is_running:
             found[SICK] = Notice(SICK, self._sickness, True)
+        if self._room.spare_bytes <= 0:
+            found["disk_full"] = Notice("disk_full", "its disk is nearly full, so its shards take no writes", True)
         if closed := self._closed_shards():
             found["loading"] = Notice("loading", f"it is loading (shards {', '.join(map(str, closed))})", True)
         return tuple(sorted(found.values()))
@@ -66,6 +70,7 @@ class Checkups:
 
     async def _judge(self) -> None:
         self._unanswered = {process: ticks and ticks + 1 for process, ticks in self._unanswered.items()}
+        self._room = room_on(self._env.disk)
         if sickness := self._diagnose():
             self._sickness = sickness
             self._probation.lapse()
@@ -79,6 +84,8 @@ class Checkups:
             return f"its {_names(stuck)} process is stuck"
         if posted := [notice.text for told in self._told.values() for notice in told if notice.name == SICK]:
             return posted[0]
+        if self._room.is_exhausted:
+            return "its disk is full"
         if unreached := self._call_backs.unreached:
             return f"other nodes cannot dial it (its ports for {_names(unreached)})"
         return "it gets no more of the control log" if self._call_backs.is_lagging else ""

@@ -7,6 +7,7 @@ from msgspec import Struct
 from efface.api.schemas import WriteStatus
 from efface.base.items import Chunk, Item
 from efface.base.net.rpc import Call, Reply
+from efface.base.room import Room
 from efface.cluster.control.model import Move
 
 
@@ -29,8 +30,8 @@ class Change(Struct, array_like=True, gc=False):
     drops: list[bytes]
 
 
-class Replicate(FromPrimary[None]):
-    """The reply says that the changes are synced. With no changes it is a heartbeat."""
+class Replicate(FromPrimary[Room]):
+    """The reply says that the changes are synced, and what room is left. With no changes it is a heartbeat."""
 
     batch: int
     changes: list[Change]

@@ -8,6 +8,7 @@ from typing import Any, NoReturn, TypeVar
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
+from efface.base.room import Room, room_on
 from efface.base.tasks import Signal, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
@@ -58,7 +59,7 @@ class Store:
 
     async def run(self) -> None:
         net = self.env.net
-        net.handle(calls.Replicate, lambda call: self.replicas[call.shard].replicate(call))
+        net.handle(calls.Replicate, self._replicate)
         net.handle(calls.Fingerprints, lambda call: self.replicas[call.shard].fingerprints(call))
         net.handle(calls.Buckets, lambda call: self.replicas[call.shard].buckets(call))
         net.handle(calls.Marks, lambda call: self.replicas[call.shard].marks(call))
@@ -150,9 +151,17 @@ class Store:
 
     # Calls
 
+    async def _replicate(self, call: calls.Replicate) -> Room:
+        await self.replicas[call.shard].replicate(call)
+        return room_on(self.env.disk)
+
     async def _probe(self, call: calls.Probe) -> None:
         await self.mirror.reach(call.position)
         self.replicas[call.shard].require_open()
+        room = room_on(self.env.disk)
+        # A holder may use its reserve to catch up, since erasures wait for it.
+        if room.is_exhausted or (room.spare_bytes <= 0 and self.env.node not in self.state.shards[call.shard].holders):
+            raise Unavailable(f"the disk of {self.env.node} has no room for shard {call.shard}")
 
     async def _weigh(self, call: calls.Weigh) -> calls.Weights:
         await self.mirror.reach(call.position)

@@ -4,6 +4,7 @@ import asyncio
 import ssl
 import time
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 
@@ -13,6 +14,7 @@ from efface.server.http import openapi
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
+from efface.server.http.greeter import Greeter, listen_on
 from efface.server.http.pacing import Pacer, Rest
 from efface.server.http.responses import Response, head
 from efface.server.http.router import Router
@@ -22,7 +24,9 @@ _DRAIN_POLL_S = 0.02
 
 
 class Server:
-    def __init__(self, listener: asyncio.Server, desk: ServerState, connections: dict[Connection, None]) -> None:
+    def __init__(
+        self, listener: asyncio.Server | Greeter, desk: ServerState, connections: dict[Connection, None]
+    ) -> None:
         self._listener, self._desk, self._connections = listener, desk, connections
         self._watcher = asyncio.create_task(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
@@ -73,13 +77,11 @@ async def serve(
     router = Router({"/openapi.json": description, **(pages or {})})
     connections: dict[Connection, None] = {}
     desk = ServerState(service, router, capacity, Pacer(capacity.beat_s, rest, connections))
-    listener = await asyncio.get_running_loop().create_server(
-        lambda: Connection(desk, connections),
-        host,
-        port,
-        backlog=_BACKLOG,
-        reuse_port=True,
-        ssl=tls,
-        ssl_handshake_timeout=capacity.request_s if tls else None,
-    )
+    connect = partial(Connection, desk, connections)
+    listener: asyncio.Server | Greeter
+    if tls:
+        listener = Greeter(await listen_on(host, port, _BACKLOG), connect, tls, capacity, desk.replies.total)
+    else:
+        loop = asyncio.get_running_loop()
+        listener = await loop.create_server(connect, host, port, backlog=_BACKLOG, reuse_port=True)
     return Server(listener, desk, connections)

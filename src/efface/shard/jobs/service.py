@@ -76,7 +76,7 @@ class JobService:
     async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
         await self._store.mirror.reach(call.position)
         self._turn += 1
-        everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable]
+        everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable and not primary.nearly_full()]
         turn = self._turn % max(len(everyone), 1)
         everyone = everyone[turn:] + everyone[:turn]
         # A suspect is found among the usual jobs, and then waits for a worker that has no other.
@@ -110,6 +110,8 @@ class JobService:
     async def _work_batch(self, jobs: Jobs) -> int:
         """Some jobs of one tenant, whose results share one sync. The batch before is committed meanwhile."""
         await jobs.primary.writable()
+        if jobs.primary.nearly_full():
+            return 0
         tickets: list[calls.Ticket] = []
         outputs = []
         try:

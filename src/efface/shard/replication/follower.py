@@ -13,6 +13,7 @@ from typing import Any, NoReturn, TypeVar
 from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind
 from efface.base.net.rpc import Call
+from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import BUCKETS, seqno_in
 from efface.engine.slice import size_of
@@ -47,6 +48,7 @@ class Follower:
         self.synced = 0  # the last ticket that the member has synced
         self.merged = False  # the primary has taken whatever this member had that was newer
         self.level = False
+        self.room: Room | None = None  # on its disk, as of its last answer
 
     def tick(self) -> bool:
         """Whether the member is silent. Counting ticks, not seconds, keeps our own pause from blaming it."""
@@ -83,7 +85,7 @@ class Follower:
             while True:
                 began_s = now_s()
                 try:
-                    await self._call(calls.Replicate, batch, changes, timeout_s=patience_s)
+                    self.room = await self._call(calls.Replicate, batch, changes, timeout_s=patience_s)
                     break
                 except Unavailable:
                     patience_s = min(patience_s + now_s() - began_s, REPLICATE_S)

@@ -10,9 +10,10 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NoReturn
 
-from efface.base.errors import Overloaded, Unavailable
+from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.probation import Probation
+from efface.base.room import Room, room_on
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import ranked, spare_order
@@ -169,6 +170,7 @@ class Primary:
         async def step() -> None:
             shard, links = self.replica.shard, [link for link, _ in self._links.values()]
             silent = [link.node for link in links if link.tick()]
+            silent += [node for node in self._failing_disks() if node not in silent]
             available = await self._available(len(shard.members) - len(silent))
             level = [link.node for link in links if link.level] + [self.env.node] * self._whole
             me, unfit = self.env.node, self.env.notices.unfit
@@ -179,6 +181,18 @@ class Primary:
                 await self.mirror.propose(change)
 
         await together(every(TICK_S, step), every(1.0, self._report_merged))
+
+    def _failing_disks(self) -> list[str]:
+        """Members whose reserve has gone too. One in sync is given up only if the shard can then be written."""
+        rooms = self._rooms()
+        exhausted = [node for node, room in rooms.items() if room.is_exhausted and node != self.env.node]
+        if all(room.spare_bytes > 0 for node, room in rooms.items() if node not in exhausted):
+            return exhausted
+        return [node for node in exhausted if node in self.replica.shard.joining]
+
+    def _rooms(self) -> dict[str, Room]:
+        rooms = {node: link.room for node, (link, _) in self._links.items() if link.room}
+        return {self.env.node: room_on(self.env.disk)} | rooms
 
     async def _available(self, answering: int) -> list[str]:
         """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
@@ -237,6 +251,16 @@ class Primary:
         self.check()
         if self._uncommitted_bytes > UNCOMMITTED_BYTES:
             raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
+
+    def nearly_full(self) -> list[str]:
+        """The members on whose disks a write would come out of the reserve."""
+        return sorted(node for node, room in self._rooms().items() if room.spare_bytes <= self._uncommitted_bytes)
+
+    def require_room(self) -> None:
+        """Before a client's write adds anything. Deletions, purges and catching up do not ask."""
+        if full := self.nearly_full():
+            problem = f"the disk of {', '.join(full)} is nearly full, so shard {self.replica.number} takes no writes"
+            raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
 
     def slice(self, tenant: bytes) -> Slice:
         self.check()

@@ -111,6 +111,8 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
 async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
     """At the target. A record keeps its version, and gets this shard's seqno and number."""
     await primary.writable()
+    if primary.nearly_full():
+        raise Unavailable(f"shard {call.shard} has no room for more records")
     tenant = primary.state.tenants[call.tenant]
     for step in steps(call.items):
         if tenant.move != call.move or tenant.has_flipped:

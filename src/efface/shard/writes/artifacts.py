@@ -49,6 +49,7 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
 
 async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fence) -> list[calls.Outcome]:
     await primary.writable()
+    primary.require_room()
     tenant = primary.state.tenants[call.tenant]
     abroad = await RemoteParents(primary, call.tenant).describe(
         chain.from_iterable(draft.records for draft in call.drafts)

@@ -36,6 +36,7 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
     await primary.writable()
     async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts))):
         await primary.writable()
+        primary.require_room()
         fence = Fence(primary, call.tenant, call.seen)
         outcomes, linked = await _write(primary, call, fence)
     await fence.committed(outcomes)

@@ -1,0 +1,20 @@
+"""How much of a node's disk may still go to writes. The rest is kept for etcd, the log, erasures and purges."""
+
+from msgspec import Struct
+
+from efface.base.disk import Disk
+
+RESERVE_SHARE = 0.02
+LEAST_RESERVE_BYTES = 256 << 20  # etcd takes its log files 64 MB at a time
+MOST_RESERVE_BYTES = 2 << 30
+
+
+class Room(Struct, array_like=True, frozen=True):
+    spare_bytes: int  # above the reserve; negative within it
+    is_exhausted: bool  # something else has taken most of the reserve too, so the node counts as failing
+
+
+def room_on(disk: Disk) -> Room:
+    free, total = disk.space()
+    reserve = min(max(int(total * RESERVE_SHARE), LEAST_RESERVE_BYTES), MOST_RESERVE_BYTES, total // 3)
+    return Room(free - reserve, free < reserve // 8)

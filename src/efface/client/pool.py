@@ -1,0 +1,183 @@
+"""An asynchronous client's connections to one node.
+
+A TLS handshake costs a node as much as dozens of searches, so callers that give up must not cause one each. Connections
+are therefore made by the pool, a few at a time, and not by a call; and one whose caller has gone is kept until its
+reply has come, and then used again.
+"""
+
+import asyncio
+from collections import deque
+from contextlib import suppress
+from typing import cast
+
+from efface.base.net.reset import reset_on_close
+from efface.client.access import Node
+from efface.client.response import Response
+
+CONNECT_TIMEOUT_S = 3.0
+FEWEST_DIALS, MOST_DIALS = 2, 16  # at once: each that succeeds allows one more, and a failure only the fewest
+UNHEEDED = 128  # connections that wait for a reply which nobody wants
+UNHEEDED_S = 10.0
+
+
+class Connection(asyncio.Protocol):
+    stream: asyncio.Transport
+    _response: Response
+    _answered: asyncio.Future[Response] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.stream = cast(asyncio.Transport, transport)
+
+    def send(self, request: bytes, answered: asyncio.Future[Response]) -> None:
+        self._response, self._answered = Response(), answered
+        if self.stream.is_closing():
+            self.connection_lost(None)
+        else:
+            self.stream.write(request)
+
+    def redirect(self, answered: asyncio.Future[Response]) -> None:
+        """Gives the reply that is on its way to another future."""
+        self._answered = answered
+        if self._response.complete:
+            answered.set_result(self._response)
+
+    def data_received(self, data: bytes) -> None:
+        if self._answered is None or self._response.complete:
+            self.stream.abort()
+            return
+        try:
+            self._response.feed(data)
+        except OSError as error:
+            self.fail(error)
+            self.stream.abort()
+        else:
+            if self._response.complete and not self._answered.done():
+                self._answered.set_result(self._response)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.fail(ConnectionResetError("the node closed the connection"))
+
+    def fail(self, error: OSError) -> None:
+        if self._answered is not None and not self._answered.done():
+            self._answered.set_exception(error)
+
+    def reset(self) -> None:
+        """The kernel stops sending its request, and the node drops it."""
+        if not self.stream.is_closing():
+            with suppress(OSError):  # under TLS, the socket closes a moment before the stream says so
+                reset_on_close(self.stream.get_extra_info("socket"))
+        self.stream.abort()
+
+
+class Pool:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._idle: list[Connection] = []
+        self._waiting: deque[asyncio.Future[Connection]] = deque()
+        self._unheeded: dict[Connection, None] = {}
+        self._dials: set[asyncio.Task[None]] = set()
+        self._most_dials = FEWEST_DIALS
+        self._is_closed = False
+
+    def take_idle(self) -> Connection | None:
+        while self._idle:
+            if not (connection := self._idle.pop()).stream.is_closing():
+                return connection
+        return None
+
+    async def take_next(self) -> Connection:
+        """The next that is made or becomes free."""
+        waiter: asyncio.Future[Connection] = asyncio.get_running_loop().create_future()
+        self._waiting.append(waiter)
+        self._dial_more()
+        try:
+            return await waiter
+        except asyncio.CancelledError:
+            if waiter in self._waiting:
+                self._waiting.remove(waiter)
+            elif waiter.done() and not waiter.cancelled() and not waiter.exception():
+                self._put(waiter.result())
+            raise
+
+    async def exchange(self, connection: Connection, request: bytes) -> Response:
+        answered: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
+        try:
+            connection.send(request, answered)
+            response = await answered
+        except asyncio.CancelledError:
+            self._give_up(connection, request)
+            raise
+        except OSError:
+            connection.reset()
+            raise
+        self._end(connection, response)
+        return response
+
+    def close(self) -> None:
+        """Calls that are under way go on, and close their own connections."""
+        self._is_closed = True
+        while self._idle:
+            self._idle.pop().stream.abort()
+        for connection in list(self._unheeded):
+            connection.reset()
+        for dial in () if self._waiting else self._dials:
+            dial.cancel()
+
+    def _end(self, connection: Connection, response: Response | None) -> None:
+        if response and response.keep_alive:
+            self._put(connection)
+        else:
+            connection.reset()
+
+    def _put(self, connection: Connection) -> None:
+        while self._waiting:
+            if not (waiter := self._waiting.popleft()).done():
+                waiter.set_result(connection)
+                return
+        if self._is_closed:
+            connection.stream.abort()
+        else:
+            self._idle.append(connection)
+
+    def _give_up(self, connection: Connection, request: bytes) -> None:
+        """A POST that comes late is harmless: a write carries `seen`. A late PUT or DELETE might undo a later one."""
+        stream, loop = connection.stream, asyncio.get_running_loop()
+        may_land = request.startswith((b"GET", b"POST")) and not (stream.is_closing() or stream.get_write_buffer_size())
+        if not may_land or len(self._unheeded) >= UNHEEDED or self._is_closed:
+            connection.reset()
+            return
+
+        def ended(_: object) -> None:
+            timer.cancel()
+            del self._unheeded[connection]
+            self._end(connection, None if answered.exception() else answered.result())
+
+        answered: asyncio.Future[Response] = loop.create_future()
+        timer, self._unheeded[connection] = loop.call_later(UNHEEDED_S, connection.reset), None
+        answered.add_done_callback(ended)
+        connection.redirect(answered)
+
+    def _dial_more(self) -> None:
+        while len(self._dials) < min(self._most_dials, len(self._waiting)):
+            self._dials.add(dial := asyncio.create_task(self._dial()))
+            dial.add_done_callback(self._dial_ended)
+
+    def _dial_ended(self, dial: asyncio.Task[None]) -> None:
+        self._dials.remove(dial)
+        if not dial.cancelled():
+            self._dial_more()
+
+    async def _dial(self) -> None:
+        node, loop = self._node, asyncio.get_running_loop()
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                _, connection = await loop.create_connection(Connection, node.host, node.port, ssl=node.tls)
+        except OSError as error:
+            self._most_dials = FEWEST_DIALS
+            # Those that wait have their own time limits, and may have come a moment ago.
+            while self._waiting and not isinstance(error, TimeoutError):
+                if not (waiter := self._waiting.popleft()).done():
+                    waiter.set_exception(error)
+        else:
+            self._most_dials = min(self._most_dials + 1, MOST_DIALS)
+            self._put(connection)

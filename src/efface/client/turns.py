@@ -1,0 +1,63 @@
+"""Which of an asynchronous client's calls go next, when there are more than it sends at once.
+
+They go in order while the queue moves. Once it stands, the newest go first: the oldest would get their turn just as
+their callers give up, and then no call would ever succeed again.
+"""
+
+import asyncio
+import time
+from collections import OrderedDict
+
+from efface.base.errors import Overloaded
+
+AT_ONCE = 128
+WAITING = 65_536
+STANDING_S = 0.1
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._free = AT_ONCE
+        self._waiting: OrderedDict[asyncio.Future[None], float] = OrderedDict()  # with the time at which each came
+
+    async def take(self) -> None:
+        if self._free:
+            self._free -= 1
+            return
+        if len(self._waiting) >= WAITING and not (oldest := self._waiting.popitem(last=False)[0]).done():
+            oldest.set_exception(Overloaded(f"more than {WAITING} calls wait in this client"))
+        turn = asyncio.get_running_loop().create_future()
+        self._waiting[turn] = time.monotonic()
+        try:
+            await turn
+        except asyncio.CancelledError:
+            self._waiting.pop(turn, None)
+            if turn.done() and not turn.cancelled() and not turn.exception():
+                self.give_back()
+            raise
+
+    def give_back(self) -> None:
+        while self._waiting:
+            is_standing = next(iter(self._waiting.values())) < time.monotonic() - STANDING_S
+            if not (turn := self._waiting.popitem(last=is_standing)[0]).done():
+                turn.set_result(None)
+                return
+        self._free += 1
+
+
+class Turn:
+    """One call's place among the turns."""
+
+    __slots__ = ("_is_held", "_turns")
+
+    def __init__(self, turns: Turns) -> None:
+        self._turns, self._is_held = turns, False
+
+    async def take(self) -> None:
+        await self._turns.take()
+        self._is_held = True
+
+    def end(self) -> None:
+        if self._is_held:
+            self._is_held = False
+            self._turns.give_back()

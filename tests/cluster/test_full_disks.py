@@ -1,0 +1,52 @@
+"""Real nodes on small file systems, which a client's writes fill."""
+
+import contextlib
+import subprocess
+
+import pytest
+
+from efface import Client
+from efface.api.schemas import Chunk, Record
+from efface.base.errors import Unavailable
+from efface.node.local import LocalCluster
+from tests.cluster.traffic import wait_for
+
+
+@contextlib.contextmanager
+def small_disk(folder, megabytes):
+    folder.mkdir(parents=True, exist_ok=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", folder], check=False).returncode:
+        pytest.skip("this user may not mount a file system")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_writes_are_refused_before_the_disks_fill_and_go_on_once_they_grow(tmp_path):
+    cluster = LocalCluster(tmp_path, shards=1, purge_interval_s=0.5, builtin_workers=False)
+    with contextlib.ExitStack() as stack:
+        for node in range(3):
+            stack.enter_context(small_disk(cluster.data(node), 330))
+        stack.enter_context(cluster)
+        client = stack.enter_context(Client(cluster.client_toml, retry_s=3))
+        client.put_records("t", [Record("kept", ["bob"], [Chunk("printer jam")])])
+
+        def fill():
+            for batch in range(200):
+                chunks = [Chunk("toner " + "." * 50_000)] * 4
+                client.put_records("t", [Record(f"{batch}/{n}", [f"u{batch}"], chunks) for n in range(10)])
+
+        with pytest.raises(Unavailable, match=r"the disk of n\d.* is nearly full"):
+            fill()
+        wait_for(lambda: "its disk is nearly full" in " ".join(client.cluster().problems), "the problem to show")
+        assert not client.cluster().healthy
+        assert [hit.record for hit in client.search("t", text="printer").hits] == ["kept"]
+        client.erase("t", "bob").wait(30)
+        assert client.search("t", text="printer").hits == []
+        assert not any("will be started again" in cluster.log_path(node).read_text() for node in range(3))
+
+        for node in range(3):
+            subprocess.run(["mount", "-o", "remount,size=600m", cluster.data(node)], check=True)
+        cluster.wait_healthy(15)
+        assert client.put_records("t", [Record("late", ["eve"], [Chunk("paper")])])[0].status == "stored"

@@ -1,0 +1,71 @@
+"""Disks that writes fill: the writes are refused in time, and everything else goes on."""
+
+import asyncio
+
+import pytest
+
+from efface.base.errors import Unavailable
+from efface.base.tasks import insist
+from tests.simulation.scenarios import TENANT, scenario, write
+from tests.simulation.settling import unwhole
+
+BALLAST_BYTES = 2 << 20
+
+
+async def write_until_refused(clients):
+    for _ in range(1000):
+        name, subject = clients.history.word("r", TENANT), clients.history.word("u", TENANT)
+        try:
+            await clients.write([clients.draft(name, [subject])])
+        except Unavailable as refusal:
+            return str(refusal)
+    raise AssertionError("the disks never filled")
+
+
+@pytest.mark.parametrize("small", ["n1", "n3", "n1, n2, n3"])
+def test_writes_stop_at_the_reserve_and_searches_and_erasures_go_on(small):
+    async def script(clients):
+        world, first = clients.world, await write(clients)
+        disks = [world.machines[name].disk for name in small.split(", ")]
+        for disk in disks:
+            disk.write_file("ballast", bytes(BALLAST_BYTES))
+            disk.fill(disk.used_bytes // 2 + 60_000)  # a third of so small a disk is its reserve
+        began_s, refusal = world.loop.now_s, await write_until_refused(clients)
+        assert "is nearly full" in refusal and any(name in refusal for name in small.split(", "))
+        assert world.loop.now_s < began_s + 10
+        with pytest.raises(Unavailable, match="is nearly full"):
+            await clients.post(clients.history.word("a", TENANT), [first])
+        await asyncio.sleep(2.0)
+        cluster = await world.ask("cluster")
+        assert not cluster.healthy and "its disk is nearly full" in cluster.problems[0]
+        assert first in {hit.record for hit in (await clients.search(TENANT)).hits}
+        await clients.erase(first)
+        await asyncio.sleep(3.0)
+        assert (await clients.follow(clients.history.erasures[first])).state == "complete"
+        errors = [env.metrics["efface_disk_errors_total"] for m in world.machines.values() for env in m.envs.values()]
+        assert not any(errors) and not unwhole(world)
+        for disk in disks:
+            disk.remove("ballast")
+        await asyncio.sleep(2.0)
+        assert (await world.ask("cluster")).healthy
+        await asyncio.wait_for(write(clients), 0.5)
+
+    scenario()(script)()
+
+
+@pytest.mark.parametrize("full", ["n1", "n3"])
+def test_a_disk_that_something_else_fills_to_the_brim_costs_only_its_own_node(full):
+    async def script(clients):
+        world = clients.world
+        await write(clients)
+        world.machines[full].disk.fill()
+        await asyncio.wait_for(insist(lambda: write(clients)), 8.0)
+        epoch = world.etcd.state.shards[0].epoch
+        for _ in range(10):
+            await asyncio.wait_for(write(clients), 0.5)
+            await asyncio.sleep(2.0)
+        assert world.etcd.state.shards[0].epoch == epoch and full not in world.etcd.state.shards[0].members
+        assert f"{full}: its disk is full" in (await world.ask("cluster", node="n2")).problems
+        world.machines[full].disk.capacity_bytes = None
+
+    scenario()(script)()
