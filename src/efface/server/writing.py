@@ -96,6 +96,7 @@ class Writing(Erasing):
         key, vectors = await self._prepare(tenant, given)
         known = self.state.tenants[key]
         if known.gone:
+            await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
         drafts: list[Item] = []
         async for some in paced(records, DRAFTS_A_STEP):
@@ -199,6 +200,7 @@ class Writing(Erasing):
         key, vectors = await self._prepare(tenant, [each.vector for each in artifacts if each.vector is not None])
         known = self.state.tenants[key]
         if known.gone:
+            await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
         drafts = [self._artifact_draft(key, artifact, vectors) async for [artifact] in paced(artifacts, 1)]
         outcomes = await self._send(
