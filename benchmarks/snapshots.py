@@ -21,9 +21,9 @@ from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.bundle.stores.folder import FolderStore
 from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
-from efface.snapshots.archive import Archive, Site, for_each
-from efface.snapshots.bundle import SliceName
+from efface.snapshots.archive import Archive
 from efface.snapshots.section import Section, Ticket
+from efface.snapshots.sites import Site, for_each
 
 RECORDS_A_PERSON = 12
 RECORDS_A_SUMMARY = 200
@@ -74,7 +74,7 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
     def ticket():
         return Ticket(archive.catalog.archive, 0, archive.catalog.manifests.get(0), archive.next_turn())
 
-    async def errand(tenants, work):
+    async def task(tenants, work):
         section = await Section.claim(site, ticket())
         await for_each(tenants, lambda tenant: work(section, tenant))
         await archive.apply(0, await section.finish())
@@ -87,12 +87,12 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
 
     for number, what in ((1, "full snapshot"), (2, "unchanged snapshot")):
         with timed(what):
-            await errand(live, lambda section, tenant, number=number: save(section, number, tenant))
+            await task(live, lambda section, tenant, number=number: save(section, number, tenant))
     with timed("read everything"):
         section = await Section.read(site, ticket())
         for tenant in live:
-            for file, rows in slices.files_in(await section.key_file(tenant), 2):
-                async for _ in slices.read(site, file, rows):
+            for file, _ in slices.files_in(keys := await section.key_file(tenant), 2):
+                async for _ in slices.read(section, tenant, keys, file, 2):
                     pass
     people = sorted({(name, i.head.subjects) for name in live for i in live[name].values() if i.head.subjects})
     for count in (1, erasures):
@@ -106,13 +106,12 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
             for tenant, gone in tombstones.items()
         }
         with timed(f"purge {count}"):
-            await errand(erased, lambda section, tenant, erased=erased: purge.purge(section, tenant, erased[tenant]))
+            await task(erased, lambda section, tenant, erased=erased: purge.purge(section, tenant, erased[tenant]))
         with timed(f"verify {len(erased)} slices"):
-            named = {SliceName(0, tenant): what for tenant, what in erased.items()}
-            if await verify.leftovers(site, archive.catalog.archive, await verify.committed(site, secret, 0), named):
+            if await verify.leftovers(site, ticket(), erased, lambda t, erased=erased: asyncio.sleep(0, erased[t])):
                 raise SystemExit("the purge left something")
     with timed("largest tenant leaves"):
-        await errand(list(live)[:1], Section.drop_slice)
+        await task(list(live)[:1], Section.drop_slice)
 
 
 if __name__ == "__main__":

@@ -12,8 +12,10 @@ from efface.base.config.layout import Credentials
 from efface.bundle.stores.objects import ArchiveError, Stored
 from efface.cluster.keys import vault
 from efface.snapshots import slices
-from efface.snapshots.archive import Archive, Site
-from efface.snapshots.bundle import read_key_file, read_manifest
+from efface.snapshots.archive import Archive
+from efface.snapshots.bundle import Turn
+from efface.snapshots.section import Section, Ticket
+from efface.snapshots.sites import Site
 from tests.fakes.objects import MemoryStore
 from tests.simulation.words import words_in
 
@@ -77,11 +79,12 @@ async def words_in_snapshots(world: "World") -> set[str]:
     credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
     site = Site(content, bundle, config.cluster_id, credentials, config.recovery_public_key, False, _at_once)
     archive = await Archive.open(site, _secret(world), create=False)
-    for manifest in archive.catalog.manifests.values():
-        for ref in (await read_manifest(bundle, manifest)).values():
-            keys = await read_key_file(bundle, ref)
-            for file, rows in (each for view in keys.views for each in slices.files_in(keys, view.since)):
-                async for items in slices.read(site, file, rows):
+    for shard, manifest in archive.catalog.manifests.items():
+        section = await Section.read(site, Ticket(archive.catalog.archive, shard, manifest, Turn(0, 0)))
+        for tenant in list(section.slices):
+            keys = await section.key_file(tenant)
+            for number, file in ((v.since, file) for v in keys.views for file, _ in slices.files_in(keys, v.since)):
+                async for items in slices.read(section, tenant, keys, file, number):
                     found.update(words_in(msgspec.msgpack.encode(items)))
     return found
 

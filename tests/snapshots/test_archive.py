@@ -97,7 +97,7 @@ async def test_a_tenant_leaves_without_any_content_being_read_or_written():
     world = await filled()
     assert await world.leftovers() == 2
     world.site.content.get = world.site.content.replace = None
-    async with world.errand() as section:
+    async with world.task() as section:
         await section.drop_slice(SLICE.tenant)
     assert (world.site.content.objects, list(world.site.bundle.objects)) == ({}, ["head"])
 
@@ -170,19 +170,6 @@ async def test_a_restored_cluster_shuts_out_the_old_one():
     await Archive.open(world.site, b"n" * 32, SECRET, create=False)
     with pytest.raises(ArchiveError, match="restored cluster"):
         await world.open()
-
-
-@both_modes
-async def test_damage_is_reported_and_the_next_snapshot_does_without_a_lost_file(plain):
-    world = await filled(plain)
-    objects = world.site.content.objects
-    name = next(iter(objects))
-    objects[name] = objects[name][:30] + bytes([objects[name][30] ^ 1]) + objects[name][31:]
-    with pytest.raises(ArchiveError, match="damaged"):
-        await world.items(1)
-    del objects[name]
-    await world.take(2)
-    assert len(await world.items(2)) == len(world.live)
 
 
 async def test_the_bundle_opens_only_with_the_right_keys():

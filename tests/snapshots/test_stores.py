@@ -9,7 +9,6 @@ from multiprocessing import get_context
 import pytest
 
 from efface.base.config.settings import ConfigError, parse_settings
-from efface.bundle.stores import folder
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ArchiveError, Conflict, TakenOver
 from efface.bundle.stores.s3 import BucketStore
@@ -105,15 +104,15 @@ def test_processes_that_share_a_folder_never_both_win(tmp_path):
 
 
 async def test_a_swap_that_freezes_after_it_has_compared_loses(tmp_path, monkeypatch):
-    store, publish = FolderStore(tmp_path), folder._publish
+    store, publish = FolderStore(tmp_path), FolderStore._publish
     tag = await store.swap("tail", b"first", None)
 
-    def thaw_after_a_rival(draft, path):
+    def thaw_after_a_rival(*arguments):
         monkeypatch.undo()
         asyncio.run(FolderStore(tmp_path).swap("tail", b"rival", tag))
-        publish(draft, path)
+        publish(*arguments)
 
-    monkeypatch.setattr(folder, "_publish", thaw_after_a_rival)
+    monkeypatch.setattr(FolderStore, "_publish", thaw_after_a_rival)
     with pytest.raises(Conflict):
         await store.swap("tail", b"frozen", tag)
     assert [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()] == [b"rival"]
@@ -123,6 +122,27 @@ async def test_a_swap_leaves_an_empty_mount_point_empty(tmp_path):
     with pytest.raises(Conflict):
         await FolderStore(tmp_path / "bundle").swap("tail", b"", "a tag from when it was mounted")
     assert not list(tmp_path.iterdir())
+
+
+async def write_in_every_way(root):
+    store = FolderStore(root)
+    await store.claim()
+    await store.put("keys/1", b"")
+    await (await store.claim_part("shard-1")).put("content/a/1", b"")
+    await store.swap("tail", b"", None)
+    return [path.stat() for path in root.rglob("*")]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
+async def test_what_root_writes_belongs_to_the_owner_of_the_folder(tmp_path):
+    os.chown(tmp_path, 4321, 8765)
+    assert {(made.st_uid, made.st_gid) for made in await write_in_every_way(tmp_path)} == {(4321, 8765)}
+
+
+@pytest.mark.parametrize(("mode", "inside"), [(0o755, {0o700, 0o600}), (0o770, {0o770, 0o660})])
+async def test_files_are_open_to_a_group_only_if_it_may_write_to_the_folder(tmp_path, mode, inside):
+    tmp_path.chmod(mode)
+    assert {made.st_mode & 0o777 for made in await write_in_every_way(tmp_path)} == inside
 
 
 async def test_a_part_of_a_folder_changes_hands_alone(tmp_path):

@@ -12,9 +12,12 @@ from efface.base.digests import Digests
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
-from efface.snapshots.archive import Archive, Site
+from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import SliceName
+from efface.snapshots.calls import Cursor
+from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
+from efface.snapshots.sites import Site
 from tests.fakes.objects import MemoryStore
 
 DIGESTS = Digests(b"k" * 32)
@@ -39,7 +42,7 @@ class World:
         self.site = Site(
             content or MemoryStore(), bundle or MemoryStore(), "cluster-1", credentials, public, plain, inline
         )
-        self.live, self.fetched, self._clock = {}, 0, 0
+        self.live, self.fetched, self._clock, self.losses = {}, 0, 0, []
 
     async def open(self, create=True):
         self.archive = await Archive.open(self.site, SECRET, create=create)
@@ -51,16 +54,17 @@ class World:
         return Ticket(catalog.archive, SLICE.shard, catalog.manifests.get(SLICE.shard), self.archive.next_turn())
 
     @contextlib.asynccontextmanager
-    async def errand(self):
+    async def task(self):
         section = await Section.claim(self.site, self.ticket())
         yield section
+        self.losses += section.losses
         await self.archive.apply(SLICE.shard, await section.finish())
 
     async def key_file(self):
         return await (await Section.read(self.site, self.ticket())).key_file(TENANT)
 
     async def retain(self, *numbers):
-        async with self.errand() as section:
+        async with self.task() as section:
             await section.retain(list(numbers))
 
     def record(self, name, *subjects, text=None):
@@ -91,24 +95,38 @@ class World:
             self.fetched += len(keys)
             yield [by_key[key] for key in keys]
 
-        async with self.errand() as section:
+        async with self.task() as section:
             await slices.save(section, number, TENANT, {key: item.head.seqno for key, item in by_key.items()}, fetch)
 
-    async def erase(self, *subjects) -> Counter[bytes]:
-        async with self.errand() as section:
-            removed = await purge.purge(section, TENANT, self.erased(*subjects))
+    async def erase(self, *subjects, whole=0) -> Counter[bytes]:
+        async with self.task() as section:
+            removed = await purge.purge(section, TENANT, self.erased(*subjects), whole)
         assert await self.leftovers(*subjects) == 0
         return removed
 
     async def leftovers(self, *subjects):
         """With no subjects, of the whole tenant."""
-        manifest = await verify.committed(self.site, SECRET, SLICE.shard)
-        erased = {SLICE: self.erased(*subjects) if subjects else None}
-        return await verify.leftovers(self.site, self.archive.catalog.archive, manifest, erased)
+
+        async def erased(_):
+            return self.erased(*subjects) if subjects else None
+
+        ticket = replace(self.ticket(), manifest=await verify.committed(self.site, SECRET, SLICE.shard))
+        return await verify.leftovers(self.site, ticket, [TENANT], erased)
+
+    async def scrub(self):
+        """Returns what it found."""
+        async with self.task() as section:
+            await scrub(section, self.archive.catalog.manifests.get(SLICE.shard), Cursor(), lambda: True)
+        return section.losses
 
     async def items(self, number):
-        files = slices.files_in(await self.key_file(), number)
-        return [item for file, rows in files async for batch in slices.read(self.site, file, rows) for item in batch]
+        section = await Section.read(self.site, self.ticket())
+        keys, items = await section.key_file(TENANT), []
+        for file, _ in slices.files_in(keys, number):
+            async for batch in slices.read(section, TENANT, keys, file, number, not section.losses):
+                items += batch
+        self.losses += section.losses
+        return items
 
     async def texts(self, number):
         return {i.body.id: [chunk.text for chunk in i.body.chunks] for i in await self.items(number) if i.body}

@@ -1,6 +1,7 @@
-"""`efface restore`: a new cluster from what a lost one left behind."""
+"""`efface restore`: a new cluster from what a lost one left behind, a drill of that, or a check that it would work."""
 
 import asyncio
+import os
 from pathlib import Path
 
 import click
@@ -9,47 +10,101 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from efface.base.config.layout import CLIENT_FILE
+from efface.base.sealing import Sealer
 from efface.cli.cluster import split_settings
+from efface.cli.exits import Exit, Stop
+from efface.cli.output import counted, say
+from efface.cluster.control import commands as c
+from efface.cluster.control.snapshots import describe_loss
 from efface.proof.documents import rfc3339
 from efface.snapshots import restore as restoring
+from efface.snapshots.checking import Findings, check
+from efface.snapshots.restore import Source, Survey
 
 
 @click.command()
-@click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
-@click.option(
-    "--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, required=True, help="Once for each new node."
-)
+@click.argument("folder", metavar="DIR", required=False, type=click.Path(file_okay=False, path_type=Path))
+@click.option("--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, help="Once for each new node.")
 @click.option("--snapshots", metavar="PLACE", required=True, help="The lost cluster's snapshot_dir, or a copy of it.")
 @click.option("--bundle", metavar="PLACE", required=True, help="Its bundle_path, as the cluster left it.")
 @click.option(
     "--key", required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path), help="Its recovery.key."
 )
-@click.option("--snapshot", metavar="ID", help="Which one to load.  [default: the newest that is whole]")
-@click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="A setting, as for init. Repeatable.")
+@click.option("--snapshot", metavar="ID", help="Which one to load.  [default: the newest that has all its files]")
+@click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="Overrides an inherited setting. Repeatable.")
+@click.option("--check", "only_check", is_flag=True, help="Read and decrypt everything, print counts, store nothing.")
+@click.option("--drill", is_flag=True, help="Only read both places, and write a separate cluster with its own keys.")
+@click.option("--take-over", is_flag=True, help="Go on although the old cluster lives, and shut it out for good.")
 def restore(
-    folder: Path,
+    folder: Path | None,
     addresses: tuple[str, ...],
     snapshots: str,
     bundle: str,
     key: Path,
     snapshot: str | None,
     pairs: tuple[str, ...],
+    only_check: bool,
+    drill: bool,
+    take_over: bool,
 ) -> None:
     """Write to DIR a cluster that continues a lost one. Starts nothing.
 
-    Once started, it takes over the snapshots and the bundle and shuts the old cluster out. For a drill, give it copies.
+    It claims the bundle, which shuts the old cluster out. So it is refused, and changes nothing, while a node of that
+    cluster answers or either place is being written.
     """
-    settings = split_settings(pairs) | {"snapshot_dir": snapshots, "bundle_path": bundle}
-    done = asyncio.run(restoring.restore(folder, addresses, settings, _operator_key(key), snapshot))
+    if only_check + drill + take_over > 1:
+        raise click.UsageError("give only one of --check, --drill and --take-over")
+    source = Source(snapshots, bundle, _operator_key(key), snapshot)
+    if only_check:
+        return asyncio.run(_check(source))
+    if folder is None or not addresses:
+        raise click.UsageError("give DIR, and --node for each new node")
+    mode: restoring.Mode = "drill" if drill else "take over" if take_over else "lost"
+    done = asyncio.run(restoring.restore(folder, addresses, split_settings(pairs), source, mode))
     for config in done.nodes:
-        click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
-    click.echo(
-        f"Clients connect with {folder / CLIENT_FILE}. No data is served until snapshot {done.snapshot} is loaded.\n"
-        "What cannot be brought back:\n"
-        f"  writes since {rfc3339(done.snapshot_ms)}, subjects added to records included: send them again\n"
-        f"  erasures and token changes since {rfc3339(done.log_ms)}: send them again before clients return\n"
-        "The old nodes' disks are not part of this cluster, and its certificates do not cover them: destroy them."
-    )
+        say(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
+    say(f"Clients connect with {folder / CLIENT_FILE}. No data is served until the snapshot is loaded.")
+    if os.geteuid() == 0:
+        say(f"{folder} belongs to root. Give each node's folder to the user who runs the node.")
+    _describe(done.survey, done.findings)
+    if drill:
+        say("This is a drill. Its cluster has its own signing keys, tokens and places, and the other is untouched.")
+        say("It is an export: no erasure in the other reaches it, and no certificate covers it. Destroy it afterwards.")
+    else:
+        taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
+        say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
+        say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
+        say(f"If they may be in other hands, also run `efface cluster rotate-keys {folder}`.")
+    return None
+
+
+async def _check(source: Source) -> None:
+    found = await restoring.survey(source)
+    findings = await check(found.remains, found.snapshot)
+    _describe(found, findings)
+    if found.remains.is_outdated:
+        raise Stop(Exit.FAILED, f"{source.bundle} is an older copy than {source.snapshots}, so a restore is refused")
+    if findings.losses:
+        raise Stop(Exit.FAILED, "the snapshot is damaged; a restore would load all the rest")
+    say("A restore would work. Nothing was stored.")
+
+
+def _describe(found: Survey, findings: Findings | None) -> None:
+    state, last = found.remains.state, c.decode(found.remains.last_entry)
+    say(f"The log has {counted(state.position, 'entry', 'entries')}, the last from {rfc3339(last.at_ms)}.")
+    name = f"Snapshot {found.snapshot}, from {rfc3339(state.snapshots.by_id[found.snapshot].at_ms)}"
+    if findings is None:
+        say(f"{name}, is too large to be read here. `efface status` will say if any of it is damaged.")
+    else:
+        counts = (counted(findings.counts[f"{kind}s"], kind) for kind in ("tenant", "record", "chunk", "artifact"))
+        say(f"{name}, holds {', '.join(counts)}.")
+        sealer = Sealer(found.remains.site.credentials.cluster_secret)
+        for loss in findings.losses:
+            tenant = state.tenants.get(loss.tenant)
+            say(f"  damaged: {describe_loss(loss, sealer.open_name(tenant.sealed_name) if tenant else '')}")
+    others = [f"{one}{'' if whole else ' (lacks files)'}" for one, whole in found.restorable.items()]
+    if len(others) > 1:
+        say(f"For --snapshot: {', '.join(others)}.")
 
 
 def _operator_key(path: Path) -> X25519PrivateKey:

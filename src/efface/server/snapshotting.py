@@ -7,6 +7,7 @@ from efface.api import schemas as s
 from efface.base.errors import Overloaded, Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
+from efface.cluster.control.snapshots import Snapshot, describe_loss
 from efface.proof.documents import rfc3339
 from efface.server.front import Front, not_found
 
@@ -71,5 +72,14 @@ class Snapshotting(Front):
         snapshots = self.state.snapshots
         if (snapshot := snapshots.by_id.get(name)) is None:
             raise not_found("snapshot")
+        if snapshot.damage and snapshot.state == "ready":
+            return s.Snapshot(name, "failed", rfc3339(snapshot.at_ms), self._describe_damage(snapshot))
         detail = snapshot.detail or (snapshots.trouble if snapshot.state != "failed" else "")
         return s.Snapshot(name, snapshot.state, rfc3339(snapshot.at_ms), detail)
+
+    def _describe_damage(self, snapshot: Snapshot) -> str:
+        def tenant_of(loss: c.Loss) -> str:
+            return self.env.sealer.open_name(self.state.tenants[loss.tenant].sealed_name) if loss.tenant else ""
+
+        losses = "; ".join(describe_loss(loss, tenant_of(loss)) for loss in snapshot.damage.values())
+        return f"damaged, and a restore would load all but this: {losses}"

@@ -1,4 +1,4 @@
-"""The archive's one committer. Clerks write each shard's objects, and only this makes them count.
+"""The archive's one committer. Workers write each shard's objects, and only this makes them count.
 
 Changes take effect at `commit`. Once a commit has failed nobody knows what the head holds, so no later one is tried:
 the archive must be opened again.
@@ -8,20 +8,20 @@ import asyncio
 import contextlib
 import secrets
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable
 from itertools import count
-from typing import Protocol, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.config.layout import Credentials
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
+from efface.bundle.stores.objects import ArchiveError, TakenOver
+from efface.cluster.control import commands as c
+from efface.snapshots import pulse
 from efface.snapshots.bundle import (
     HEAD,
+    KEY_FOLDERS,
     Catalog,
     Head,
     Manifest,
@@ -33,45 +33,8 @@ from efface.snapshots.bundle import (
     read_manifest,
     write_manifest,
 )
-
-PARALLEL_SLICES = 8
-
-T = TypeVar("T")
-R = TypeVar("R")
-
-
-class Offload(Protocol):
-    """Runs work that would hold up the event loop."""
-
-    def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
-
-
-@dataclass(frozen=True)
-class Site:
-    """Where a cluster's archive is, and what does not change about it."""
-
-    content: ObjectStore
-    bundle: ObjectStore
-    cluster: str
-    credentials: Credentials
-    operator_key: bytes  # public
-    plain: bool
-    offload: Offload
-
-    async def head(self) -> tuple[Head | None, str | None]:
-        """The bundle's head and its tag, if there is one."""
-        if (stored := await self.bundle.get(HEAD)) is None:
-            return None, None
-        head = Head.decode(stored.data, self.bundle.place)
-        if head.cluster != self.cluster:
-            raise ArchiveError(f"{self.bundle.place} is the recovery bundle of another cluster")
-        return head, stored.tag
-
-    async def require_no_history(self, folder: str = "content-") -> None:
-        """An old head holds erased keys, and an old plain file erased text. Old sealed files open with neither."""
-        await self.bundle.require_no_history(HEAD)
-        if self.plain:
-            await self.content.require_no_history(folder)
+from efface.snapshots.format.copies import Damaged
+from efface.snapshots.sites import CONTENT, Site, for_each
 
 
 class Change(Struct, array_like=True):
@@ -86,35 +49,61 @@ class Archive:
     def __init__(self, site: Site, secret: bytes, catalog: Catalog, tag: str | None) -> None:
         self.site, self.secret, self.catalog, self._tag = site, secret, catalog, tag
         self.turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # held to change a shard's part
-        self._dispatcher = count(1)
-        self._committing = asyncio.Lock()
+        self.head = b""  # as it was last written
+        self.pulse = pulse.Pulse(0, 0, 0, 0)
+        self.has_litter = True  # a task may have left objects that nothing refers to
+        self._tasks, self._beats = count(1), count(1)
+        self._committing, self._beating = asyncio.Lock(), asyncio.Lock()
         self._asked = self._committed = 0
+        self._version = catalog.version
         self._broken = False
 
     @classmethod
     async def open(cls, site: Site, secret: bytes, inherited: bytes | None = None, *, create: bool) -> "Archive":
-        """Takes the archive over from any earlier writer. `inherited` is the secret of a lost cluster."""
-        await cls._read(site, secret, inherited, create)  # so that a writer with no right to it disturbs nobody
-        await site.require_no_history()
-        await site.bundle.claim()
-        await site.content.claim()
-        archive = await cls._read(site, secret, inherited, create)
-        archive.catalog.turn += 1
-        await archive._write_manifests()
-        await archive.commit()
+        archive = await cls.claim(site, secret, inherited, "" if create else None)
+        await archive.begin(0)
         return archive
 
     @classmethod
-    async def _read(cls, site: Site, secret: bytes, inherited: bytes | None, create: bool) -> "Archive":
-        head, tag = await site.head()
-        if head is None:
-            if not create:
+    async def claim(cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None) -> "Archive":
+        """`inherited` is the secret of a lost cluster.
+
+        If the head is missing or beyond repair, the archive is empty and has this name: an empty one stands for a new
+        name, and None makes that an error.
+        """
+        await cls._read(site, secret, inherited, name)  # so that a writer with no right to it disturbs nobody
+        await site.require_no_history()
+        await site.bundle.claim()
+        await site.content.claim()
+        return await cls._read(site, secret, inherited, name)
+
+    async def begin(self, least_turn: int) -> None:
+        """Takes the archive over from any earlier writer."""
+        self.catalog.turn = max(self.catalog.turn + 1, least_turn)
+        await self._write_manifests()
+        await self.commit()
+
+    @classmethod
+    async def _read(cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None) -> "Archive":
+        stored, head = await site.bundle.get(HEAD), None
+        with contextlib.suppress(*() if name is None else [Damaged]):
+            head = stored and site.own_head(stored.data)
+        tag = stored.tag if stored else None
+        if head and head.moved_to and name != "":
+            raise ArchiveError(f"the recovery bundle has moved from {site.bundle.place} to {head.moved_to}")
+        if head is None or head.moved_to:
+            if name is None:
                 raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
-            return cls(site, secret, Catalog(f"content-{secrets.token_hex(8)}", site.credentials), tag)
+            return cls(site, secret, Catalog(name or f"{CONTENT}{secrets.token_hex(8)}", site.credentials), tag)
         for key in filter(None, (secret, inherited)):
             with contextlib.suppress(ArchiveError):
                 return cls(site, secret, head.catalog(key), tag)
         raise ArchiveError(f"{site.bundle.place} is damaged, or a restored cluster has taken it over")
+
+    def opens(self, head: Head) -> bool:
+        with contextlib.suppress(ArchiveError):
+            return bool(head.catalog(self.secret))
+        return False
 
     async def _write_manifests(self) -> None:
         """Format 1 listed every slice in the head. Its key files and content files stay as they are."""
@@ -135,13 +124,13 @@ class Archive:
             raise Unavailable("the archive is being opened again")
 
     async def require_current(self) -> None:
-        """Before an object is called missing: a later archivist deletes what this one still refers to."""
-        found = await attempt(self._read(self.site, self.secret, None, create=False))
+        """Before an object is called missing: a later leader deletes what this one still refers to."""
+        found = await attempt(self._read(self.site, self.secret, None, None))
         if found and found.catalog.turn > self.catalog.turn:
             raise TakenOver(self.site.bundle.place)
 
     def next_turn(self) -> Turn:
-        return Turn(self.catalog.turn, next(self._dispatcher))
+        return Turn(self.catalog.turn, next(self._tasks))
 
     async def commit(self) -> None:
         """Callers that come during one write of the head share the next."""
@@ -150,12 +139,36 @@ class Archive:
         async with self._committing:
             self.require_sound()
             if self._committed < wanted:
-                asked, head = self._asked, Head.of(site.cluster, self.catalog, self.secret, site.operator_key)
+                self.catalog.commits += 1
+                asked, version = self._asked, self.catalog.version
+                head = Head.of(site.cluster, self.catalog, self.secret, site.operator_key).encode()
                 try:
-                    self._tag = await site.bundle.swap(HEAD, head.encode(), self._tag)
-                    self._committed = asked
+                    self._tag = await site.bundle.swap(HEAD, head, self._tag)
+                    self._committed, self._version, self.head = asked, version, head
                 finally:
                     self._broken = self._committed < asked
+
+    def committed(self) -> c.ArchiveCommitted:
+        """Goes into the log with whatever relies on the head, so that a later leader can tell an old copy."""
+        return c.ArchiveCommitted(self.catalog.archive, self._version)
+
+    async def beat(self, marker: str) -> pulse.Pulse:
+        """Writes a pulse. A head that is no longer what was written ends this turn, and the next mends it."""
+        async with self._beating:
+            turn, commits = self._version
+            latest = pulse.Pulse(turn, next(self._beats), commits, max(self.catalog.ready, default=0))
+            await pulse.write(self.site, marker, latest, is_first=not self.pulse.beat)
+            self.pulse = latest
+        async with self._committing:
+            if (stored := await self.site.bundle.get(HEAD)) is None or stored.data != self.head:
+                self._broken = True
+                raise TakenOver(self.site.bundle.place)
+        return latest
+
+    async def empty(self, shards: Iterable[int]) -> None:
+        self.catalog.manifests, self.catalog.ready = {}, []
+        await self.commit()
+        await self.sweep(shards)
 
     async def apply(self, shard: int, change: Change) -> None:
         """Commits a change, and then deletes what it has made useless."""
@@ -174,7 +187,7 @@ class Archive:
         turn, used = self.next_turn(), {part.name for part in self.catalog.log}
 
         async def note(shard: int) -> None:
-            async with self.turns[shard]:  # so that each earlier errand has been committed, or never will be
+            async with self.turns[shard]:  # so that each earlier task has been committed, or never will be
                 self.require_sound()
                 if self.site.plain:  # the drafts of a writer that crashed can be read
                     await content.claim_part(f"shard-{shard}")
@@ -185,31 +198,5 @@ class Archive:
                         used.update([keys.name, *(f"{folder}/{name}" for name in keys.content)])
 
         await for_each(shards, note)
-        for store, folder, before in (
-            (bundle, "log", turn),  # of formats 1 and 2
-            (bundle, "manifests", turn),
-            (bundle, "keys", turn),
-            (content, archive, turn),
-        ):
-            await store.delete(
-                [name for name in await store.names(folder) if name not in used and before.follows(name)]
-            )
-
-
-async def for_each(things: Iterable[T], work: Callable[[T], Awaitable[R]]) -> list[R]:
-    """Works on a few at a time. After a failure it lets those finish, so that no write is left in flight."""
-    waiting, failures, results = iter(things), list[Exception](), list[R]()
-
-    async def lane() -> None:
-        try:
-            for thing in waiting:
-                results.append(await work(thing))
-                if failures:
-                    break
-        except Exception as error:
-            failures.append(error)
-
-    await asyncio.gather(*(lane() for _ in range(PARALLEL_SLICES)))
-    if failures:
-        raise failures[0]
-    return results
+        for store, folder in (*((bundle, folder) for folder in KEY_FOLDERS), (content, archive)):
+            await store.delete([name for name in await store.names(folder) if name not in used and turn.follows(name)])

@@ -1,7 +1,7 @@
-"""The recovery bundle: the only place that holds the archive's keys, and a copy of the control log.
+"""The recovery bundle: the only place that holds the archive's keys.
 
-Its `head` is the one object that is ever overwritten. It holds the catalog under the archive's secret, and that secret
-sealed to the operator's key. Every other object is written once, under a fresh key that only the catalog holds. So
+Its `head` is the one object with keys that is overwritten. It holds the catalog under the archive's secret, and that
+secret sealed to the operator's key. Every other one is written once, under a fresh key that only the catalog holds. So
 replacing the head commits a change whole, and in the same stroke destroys every key that the change dropped.
 
     head -> a manifest for each shard -> a key file for each slice -> the keys of its content files
@@ -9,7 +9,8 @@ replacing the head commits a change whole, and in the same stroke destroys every
 
 import re
 import secrets
-from typing import NamedTuple
+import zlib
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -21,11 +22,17 @@ from efface.base.config.layout import Credentials
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
 from efface.snapshots.format.content import ContentFile
+from efface.snapshots.format.copies import Damaged, either, is_twice, twice
+
+T = TypeVar("T")
 
 HEAD = "head"
+KEY_FOLDERS = ("manifests", "keys", "log")  # the last only in formats 1 and 2
+LAST = 1 << 62  # past any snapshot's number
 
-_FORMAT = b"efface-bundle-2\n"
-_FORMAT_1 = b"efface-bundle-1\n"  # has no manifests
+_FORMAT = b"efface-bundle-3\n"
+_FORMAT_2 = b"efface-bundle-2\n"  # has one copy, and no checksum
+_FORMAT_1 = b"efface-bundle-1\n"  # has no manifests either
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 
 
@@ -39,6 +46,7 @@ class View(Struct, array_like=True, frozen=True):
 
     since: int
     rows: dict[str, bytes]  # for each content file, a compressed bitmap of the rows that belong
+    is_partial: bool = False  # a damaged file has been dropped from it
 
 
 class Directory(Struct, array_like=True, frozen=True):
@@ -60,8 +68,15 @@ class KeyFile(Struct, array_like=True, frozen=True):
         """All that it uses in the slice's folder."""
         return [each.name for each in (*self.files, self.directory) if each]
 
+    def view_of(self, snapshot: int) -> View:
+        return next((view for view in reversed(self.views) if view.since <= snapshot), View(0, {}))
+
     def rows_in(self, snapshot: int) -> dict[str, bytes]:
-        return next((view.rows for view in reversed(self.views) if view.since <= snapshot), {})
+        return self.view_of(snapshot).rows
+
+    def spans(self) -> list[tuple[View, int]]:
+        """Each view, with the number of the last snapshot that shows it."""
+        return list(zip(self.views, [*(view.since - 1 for view in self.views[1:]), LAST], strict=False))
 
 
 class KeyFileRef(Struct, array_like=True, frozen=True):
@@ -83,11 +98,11 @@ class ManifestRef(Struct, array_like=True, frozen=True):
 class Turn(NamedTuple):
     """Orders all who write. It starts the name of each object, so that nobody sweeps away a later one's work."""
 
-    archivist: int
-    errand: int
+    leader: int
+    task: int
 
     def new_name(self, folder: str) -> str:
-        return f"{folder}/{self.archivist}.{self.errand}-{secrets.token_hex(8)}"
+        return f"{folder}/{self.leader}.{self.task}-{secrets.token_hex(8)}"
 
     def follows(self, name: str) -> bool:
         """Whether an earlier turn wrote this object."""
@@ -106,17 +121,23 @@ class LogPart(Struct, array_like=True, frozen=True):
 class Catalog(Struct):
     archive: str  # names the folder that holds its content
     credentials: Credentials
-    turn: int = 0  # rises with every archivist
+    turn: int = 0  # rises with every leader
     slices: dict[SliceName, KeyFileRef] = {}  # only in format 1, until the archive is next opened
     log: list[LogPart] = []
     ready: list[int] = []
     manifests: dict[int, ManifestRef] = {}  # by shard
+    commits: int = 0
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return self.turn, self.commits
 
 
 class Head(Struct, array_like=True):
     cluster: str
     sealed_secret: bytes
     sealed_catalog: bytes
+    moved_to: str = ""  # then it holds no keys
 
     @classmethod
     def of(cls, cluster: str, catalog: Catalog, secret: bytes, operator_key: bytes) -> "Head":
@@ -125,15 +146,24 @@ class Head(Struct, array_like=True):
 
     @classmethod
     def decode(cls, data: bytes, place: str) -> "Head":
+        def one(copy: bytes) -> Head:
+            try:
+                if copy.startswith(_FORMAT) and copy[-4:] == _checksum(copy[:-4]):
+                    return msgspec.msgpack.decode(copy[len(_FORMAT) : -4], type=cls)
+                if copy.startswith((_FORMAT_2, _FORMAT_1)):
+                    return msgspec.msgpack.decode(copy[len(_FORMAT) :], type=cls)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+                pass
+            raise Damaged(HEAD)
+
         try:
-            if data.startswith((_FORMAT, _FORMAT_1)):
-                return msgspec.msgpack.decode(data[len(_FORMAT) :], type=cls)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            pass
-        raise ArchiveError(f"{place} is damaged, or is not a recovery bundle that this release reads")
+            return either(HEAD, data, one)
+        except Damaged:
+            raise Damaged(place, "damaged, or is not a recovery bundle that this release reads") from None
 
     def encode(self) -> bytes:
-        return _FORMAT + msgspec.msgpack.encode(self)
+        data = _FORMAT + msgspec.msgpack.encode(self)
+        return twice(data + _checksum(data))
 
     def secret(self, operator_key: X25519PrivateKey) -> bytes:
         try:
@@ -154,17 +184,35 @@ def last_part(name: str) -> str:
 
 
 async def read_manifest(bundle: ObjectStore, ref: ManifestRef | None) -> Manifest:
-    return unseal(ref.key, ref.name, (await fetch(bundle, ref.name)).data, Manifest) if ref else {}
+    return await _read(bundle, ref, Manifest) if ref else {}
 
 
 async def write_manifest(bundle: ObjectStore, turn: Turn, manifest: Manifest) -> ManifestRef:
     ref = ManifestRef(turn.new_name("manifests"), new_key())
-    await bundle.put(ref.name, seal(ref.key, ref.name, manifest))
+    await write(bundle, ref, manifest)
     return ref
 
 
 async def read_key_file(bundle: ObjectStore, ref: KeyFileRef) -> KeyFile:
-    return unseal(ref.key, ref.name, (await fetch(bundle, ref.name)).data, KeyFile)
+    return await _read(bundle, ref, KeyFile)
+
+
+async def write(bundle: ObjectStore, ref: ManifestRef | KeyFileRef, record: object) -> None:
+    await bundle.put(ref.name, twice(seal(ref.key, ref.name, record)))
+
+
+async def has_both_copies(bundle: ObjectStore, ref: ManifestRef | KeyFileRef) -> bool:
+    return (stored := await bundle.get(ref.name)) is not None and is_twice(stored.data)
+
+
+async def _read(bundle: ObjectStore, ref: ManifestRef | KeyFileRef, kind: type[T]) -> T:
+    if (stored := await bundle.get(ref.name)) is None:
+        raise Damaged(ref.name, "missing")
+    return either(ref.name, stored.data, lambda copy: unseal(ref.key, ref.name, copy, kind))
+
+
+def _checksum(data: bytes) -> bytes:
+    return zlib.crc32(data).to_bytes(4, "little")
 
 
 async def read_log_part(bundle: ObjectStore, part: LogPart) -> list[bytes]:

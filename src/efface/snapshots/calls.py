@@ -1,4 +1,4 @@
-"""Calls about snapshots: from the snapshot leader to the clerks in the stewards, and from those to store processes."""
+"""Calls about snapshots: from their leader to the workers in the stewards, and from those to store processes."""
 
 from typing import Generic
 
@@ -6,16 +6,26 @@ from msgspec import Struct
 
 from efface.base.items import Head, Item
 from efface.base.net.rpc import Call, Reply
+from efface.cluster.control.commands import Loss
 from efface.shard.calls import Read, ToShard
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import Turn
+from efface.snapshots.pulse import Pulse
 from efface.snapshots.section import Ticket
 
 
-class SeesArchive(Call[bool]):
-    """Whether this node finds the marker in both the snapshots and the bundle."""
+class Sight(Struct, array_like=True):
+    sees: bool  # the marker, in both the snapshots and the bundle
+    has_pulse: bool
+    leads: bool
+    has_lapsed: bool
+    unwritable: bool
 
+
+class SeesArchive(Call[Sight]):
     marker: str
+    places: dict[str, str] | None = None  # in the stead of those in force, by the setting's name
+    pulse: Pulse | None = None
 
 
 # To a worker
@@ -25,14 +35,22 @@ class Brief(Struct, array_like=True, frozen=True):
     ticket: Ticket
     position: int  # the worker first applies the log this far
     replica: str  # the node whose replica it deals with: as a rule, its own
+    pulse: Pulse  # a worker that does not find it has other storage before it
+
+
+class Answer(Struct, array_like=True):
+    losses: list[Loss]
 
 
 class SnapshotTask(Call[Reply], Generic[Reply]):
     brief: Brief
 
 
-class Saved(Struct, array_like=True):
+class Changed(Answer):
     change: Change
+
+
+class Saved(Changed):
     tenants: list[bytes]
     obstacle: str  # why some tenant could not be saved
 
@@ -44,37 +62,57 @@ class SaveSlices(SnapshotTask[Saved]):
     tenants: list[bytes]
 
 
-class Purged(Struct, array_like=True):
-    change: Change
+class Targets(Struct, array_like=True, frozen=True):
+    """What must be gone from one slice, beside the records that its replica finds for the tombstones."""
+
+    tombstones: bytes
+    elsewhere: list[Head]  # erased records that may have been on this shard
+    gone_artifacts: bytes  # the keys of dead artifacts that will not be rebuilt
+
+
+class Purged(Changed):
     removed: dict[bytes, int]  # by tombstone
-    damage: str  # why some slice could not be purged
-    clerk: str
-    turn: Turn
+    obstacle: str  # why some slice could not be purged
 
 
 class PurgeSlices(SnapshotTask[Purged]):
-    tombstones: dict[bytes, bytes]  # by tenant
-    elsewhere: dict[bytes, list[Head]]  # by tenant: erased records that may have been on this shard
+    targets: dict[bytes, Targets | None]  # by tenant; None if all of it is erased
 
 
-class VerifySlices(SnapshotTask[int]):
-    """Counts what is left of all that this clerk purged in that turn."""
-
-    purged: Turn
+class Verified(Answer):
+    leftovers: int
 
 
-class ThinSlices(SnapshotTask[Change]):
+class VerifySlices(SnapshotTask[Verified]):
+    targets: dict[bytes, Targets | None]
+
+
+class ThinSlices(SnapshotTask[Changed]):
     snapshots: list[int]  # that are kept
+    outdated_through: int
 
 
 class Cursor(Struct, array_like=True, frozen=True):
     tenant: bytes = b""
     file: int = 0
+    is_whole: bool = True  # in a load: nothing of this tenant has been lost so far
 
 
-class Loaded(Struct, array_like=True):
+class Scrubbed(Changed):
     next: Cursor | None  # None after the shard's last file
-    damage: str
+    bytes_read: int
+
+
+class ScrubSlices(SnapshotTask[Scrubbed]):
+    start: Cursor
+
+
+class Loaded(Answer):
+    """A step ends at its first loss."""
+
+    next: Cursor | None
+    again: Cursor  # where to go on if a purge has caused the loss, by replacing the keys
+    obstacle: str
 
 
 class LoadSlices(SnapshotTask[Loaded]):
@@ -89,7 +127,7 @@ class IsRunning(Call[bool]):
 
 
 class AwaitTasks(ToShard[None]):
-    """The reply says that no errand for the shard is running which began before the worker had reached the position."""
+    """The reply says that no task for the shard is running which began before the worker had reached the position."""
 
 
 # To a store

@@ -1,4 +1,4 @@
-"""The archive as a custodian: purge, commit, verify, sign.
+"""The archive as a custodian. Its verifier takes its targets from the ledger and the replicas, and none from the purge.
 
 It follows the nodes. Once a replica has signed for an erasure, that replica knows every record that the erasure
 reached, by any subject, and the nodes' batching is the archive's too.
@@ -9,31 +9,38 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from efface.base.errors import Unavailable
 from efface.base.items import Head, Kind
-from efface.base.tasks import attempt_all, now_s
+from efface.base.tasks import attempt_all, now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
+from efface.cluster.control.state import ClusterState
 from efface.erasure.custodian import ERASURES_A_RECEIPT
-from efface.erasure.driver import report, sign
+from efface.erasure.driver import Removed, discharge, sign
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
-from efface.proof.custody import Debt, Leftovers, verdict
-from efface.proof.receipt import Receipt, Signer
+from efface.proof.custody import Clean, Debt, Leftovers, verdict
+from efface.proof.receipt import Signer
 from efface.shard.calls import REMOVED
-from efface.snapshots import calls, verify
-from efface.snapshots.dispatch import Dispatcher
+from efface.snapshots import calls, pulse, verify
+from efface.snapshots.dispatch import Dispatcher, Waiting
+from efface.snapshots.sites import for_each
 
-PURGED_S = 20.0
+ASK_S = 20.0
 RECKON_S = 0.1  # at least, between two looks through all open erasures
+
+Targets = dict[bytes, calls.Targets | None]
+
+
+class AwaitsRepair(Waiting):
+    """A damaged file cannot be purged, and is kept until a new snapshot does without it."""
 
 
 class ArchiveCustodian:
-    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, errands: Dispatcher) -> None:
+    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, dispatcher: Dispatcher) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, errands, errands.archive
+        self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, dispatcher, dispatcher.archive
         self._reckoned_s = float("-inf")
 
     def debts(self, shards: Iterable[int]) -> dict[int, Debt]:
@@ -58,47 +65,73 @@ class ArchiveCustodian:
 
     async def settle(self, debt: Debt) -> None:
         """The caller holds the shard's turn."""
-        removed, found = dict[bytes, int](), 0
-        if debt.shard in self._archive.catalog.manifests or self._archive.site.plain:
-            removed, found = await self._purge(debt)
-        counts = {
-            erasure: [count if kind == "snapshot_items" else 0 for kind in REMOVED]
-            for erasure, count in removed.items()
-        }
-        await self._mirror.propose(c.Receipted(self._receipt([debt], found), self._env.boot, counts))
+        done = await discharge(self._env, self, debt)
+        receipt = sign(self._mirror, self._signer, CUSTODIAN, [done.clean])
+        await self._mirror.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot, done.removed))
 
-    async def _purge(self, debt: Debt) -> tuple[dict[bytes, int], int]:
-        errands, archive, shard = self._dispatcher, self._archive, debt.shard
-        tombstones = {tenant: debt.tombstones(tenant) for tenant in debt.erasures}
-        elsewhere = {
-            tenant: await self._erased_elsewhere(debt, tenant, tombstones[tenant])
-            for tenant in tombstones
-            if self._state.snapshots.predates_move(tenant) and not self._state.tenants[tenant].gone
-        }
-        await errands.await_writers(shard)
-        witness = self._witness(shard, debt.position)
-        purged = await errands.send(shard, witness, calls.PurgeSlices, tombstones, elsewhere)
-        await archive.apply(shard, purged.change)
-        if purged.damage:
-            raise ArchiveError(purged.damage)
-        manifest = await verify.committed(archive.site, archive.secret, shard)
-        found = await errands.send_to(purged.clerk, shard, witness, manifest, calls.VerifySlices, purged.turn)
-        return purged.removed, found
+    async def close(self, position: int, taken: int) -> None:
+        """Gives up custody. No snapshot was left at this position."""
+        shards, emptied = range(len(self._state.shards)), EmptiedArchive(self._state, self._dispatcher, taken)
+        done = [await discharge(self._env, emptied, Debt(shard, position, whole=True)) for shard in shards]
+        receipt = sign(self._mirror, self._signer, CUSTODIAN, [one.clean for one in done])
+        await self._mirror.propose(c.CloseArchive(receipt, taken))
 
-    def _witness(self, shard: int, through: int) -> str:
+    async def mark(self, debt: Debt) -> Targets:
+        """An artifact that is gone only after this, by some later erasure, is none of this debt's."""
+        return await self._targets(debt)
+
+    async def purge(self, debt: Debt) -> Removed:
+        if not self._may_hold(debt.shard):
+            return {}
+        await self._dispatcher.await_writers(debt.shard)
+        replica, targets = self._signed_replica(debt.shard, debt.position), await self._targets(debt)
+        purged = await self._dispatcher.send(debt.shard, replica, calls.PurgeSlices, targets)
+        await self._archive.apply(debt.shard, purged.change)
+        if purged.obstacle:
+            raise AwaitsRepair(purged.obstacle)
+        return {erasure: [n * (kind == "snapshot_items") for kind in REMOVED] for erasure, n in purged.removed.items()}
+
+    async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
+        site, shard = self._archive.site, debt.shard
+        manifest = await verify.committed(site, self._archive.secret, shard)
+        if manifest is None and not site.plain:  # whatever files there are have no keys
+            await site.require_no_history()
+            return verdict(debt, {})
+        replica = self._signed_replica(shard, debt.position)
+        found = await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, mark)
+        return verdict(debt, {"snapshot": found.leftovers})
+
+    def _may_hold(self, shard: int) -> bool:
+        return shard in self._archive.catalog.manifests or self._archive.site.plain
+
+    async def _targets(self, debt: Debt) -> Targets:
+        async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
+            tombstones = debt.tombstones(tenant)
+            if self._state.tenants[tenant].gone:
+                return tenant, None
+            if not self._may_hold(debt.shard):
+                return tenant, calls.Targets(tombstones, [], b"")
+            has_moved = self._state.snapshots.predates_move(tenant)
+            elsewhere = await self._erased_elsewhere(debt, tenant, tombstones) if has_moved else []
+            return tenant, calls.Targets(tombstones, elsewhere, await self._gone_artifacts(debt, tenant))
+
+        return dict(await for_each(debt.erasures, of))
+
+    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
+        replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
+        pages, bucket = list[bytes](), 0
+        while not pages or bucket:
+            call = calls.ListGoneArtifacts(debt.shard, self._state.position, tenant, bucket)
+            page = await self._env.net.call(replica, call, ASK_S)
+            pages, bucket = [*pages, page.keys], page.next_bucket
+        return b"".join(pages)
+
+    def _signed_replica(self, shard: int, through: int) -> str:
         """One of the replicas that have signed. Taking them in turn spreads the work, and passes a dead one by."""
         signed = [n for n in self._state.shards[shard].trusted if self._ledger.signed_through(n, shard) >= through]
         if not signed:
-            raise Unavailable(f"shard {shard} has yet to sign")
+            raise Waiting(f"shard {shard} has yet to sign")
         return signed[(shard + int(now_s())) % len(signed)]
-
-    async def close(self, position: int, taken: int) -> None:
-        """Gives up custody. No snapshot was left at this position, and the archive has been swept since."""
-        content = self._archive.site.content
-        if await content.names(self._archive.catalog.archive):
-            raise ArchiveError(f"{content.place} still holds files of deleted snapshots")
-        debts = [Debt(shard, position, whole=True) for shard in range(len(self._state.shards))]
-        await self._mirror.propose(c.CloseArchive(self._receipt(debts, 0), taken))
 
     async def _erased_elsewhere(self, debt: Debt, tenant: bytes, tombstones: bytes) -> list[Head]:
         """A record that has moved since the snapshot may have gained the erased subject on its new shard."""
@@ -109,20 +142,38 @@ class ArchiveCustodian:
 
         async def ask(shard: int) -> list[Head]:
             call = calls.ListErased(shard, self._state.position, tenant, tombstones)
-            return await self._env.net.call(self._env.store_of(self._witness(shard, through), shard), call, PURGED_S)
+            replica = self._env.store_of(self._signed_replica(shard, through), shard)
+            return await self._env.net.call(replica, call, ASK_S)
 
         answers = await attempt_all(map(ask, known.shards))
         await self._mirror.propose()  # to learn of any move that came between the answers
         if None in answers or known.flipped_at != flipped_at:
-            raise Unavailable("not all of the tenant's shards have said which records were erased")
+            raise Waiting("not all of the tenant's shards have said which records were erased")
         # Numbers mean nothing outside their own shard.
         return [replace(head, number=0) for heads in answers for head in heads or () if head.kind is Kind.RECORD]
 
-    def _receipt(self, debts: list[Debt], found: int) -> Receipt:
-        clean = []
-        for debt in debts:
-            if isinstance(result := verdict(debt, {"snapshot": found}), Leftovers):
-                report(self._env, debt.shard, result)
-                raise ArchiveError("verification found erased items in the snapshots")
-            clean.append(result)
-        return sign(self._mirror, self._signer, CUSTODIAN, clean)
+
+class EmptiedArchive:
+    """The archive once its last snapshot is deleted. One sweep serves for all shards."""
+
+    def __init__(self, state: ClusterState, dispatcher: Dispatcher, taken: int) -> None:
+        self._state, self._dispatcher, self._archive, self._taken = state, dispatcher, dispatcher.archive, taken
+        self._is_swept = False
+
+    async def mark(self, debt: Debt) -> None:
+        """Nothing may be left, whenever it came."""
+
+    async def purge(self, debt: Debt) -> Removed:
+        if not self._is_swept:
+            await together(*map(self._dispatcher.await_writers, shards := range(len(self._state.shards))))
+            await self._archive.sweep(shards)
+            self._is_swept = True
+        return {}
+
+    async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
+        found = await verify.anything(self._archive.site, self._archive.secret)
+        if not await pulse.is_in(self._archive.site, self._archive.pulse):
+            raise ArchiveError(f"{self._archive.site.content.place} is empty, or no longer the same storage")
+        if self._state.snapshots.taken != self._taken:
+            raise Waiting("another snapshot has been begun")
+        return verdict(debt, {"snapshot": found})

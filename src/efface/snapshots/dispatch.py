@@ -1,24 +1,25 @@
-"""The snapshot leader's side of an errand: which clerk runs it, and when it is given up.
+"""The snapshot leader's side of a task: which worker runs it, and when it is given up.
 
 The node that holds the replica runs it. If that node cannot use the stores, the leader's own worker does, and calls
-the replica from afar.
+the replica from afar. It also does so before damage is believed, since the fault may be in the other node's mount.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, together
 from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control.commands import Loss
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import ManifestRef
 from efface.snapshots.section import Ticket
 
-T = TypeVar("T")
+A = TypeVar("A", bound=calls.Answer)
 
 TASK_S = 3600.0  # one large slice is one step
 ASK_S = 2.0
@@ -26,38 +27,54 @@ UNANSWERED_MAX = 3
 AWAIT_S = 10.0
 
 
+class Waiting(Unavailable):
+    """For other nodes, so another leader would do no better."""
+
+
 class Dispatcher:
-    def __init__(self, mirror: StateFollower, archive: Archive) -> None:
-        self.archive, self._env, self._state = archive, mirror.env, mirror.state
+    def __init__(
+        self, mirror: StateFollower, archive: Archive, on_losses: Callable[[int, list[Loss]], Awaitable[None]]
+    ) -> None:
+        self.archive, self._env, self._state, self._on_losses = archive, mirror.env, mirror.state, on_losses
 
-    async def send(self, shard: int, replica: str, kind: Callable[..., calls.SnapshotTask[T]], *fields: Any) -> T:
-        me, manifests = self._env.node, self.archive.catalog.manifests
-        sight = calls.SeesArchive(self._state.snapshots.marker)
-        if replica != me and await self._env.net.call(Address(replica, "steward"), sight, ASK_S):
-            try:
-                return await self.send_to(replica, shard, replica, manifests.get(shard), kind, *fields)
-            except ArchiveError:
-                self._env.metrics["efface_snapshot_errands_failed_total"] += 1
-        return await self.send_to(me, shard, replica, manifests.get(shard), kind, *fields)
+    async def send(self, shard: int, replica: str, kind: Callable[..., calls.SnapshotTask[A]], *fields: Any) -> A:
+        """Losses are in the log when it returns, unless the shard's manifest has changed, which explains them."""
+        manifest = self.archive.catalog.manifests.get(shard)
+        answer = await self.send_with(manifest, shard, replica, kind, *fields)
+        if answer.losses and manifest == self.archive.catalog.manifests.get(shard):
+            await self._on_losses(shard, answer.losses)
+        return answer
 
-    async def send_to(
+    async def send_with(
         self,
-        clerk: str,
+        manifest: ManifestRef | None,
         shard: int,
         replica: str,
-        manifest: ManifestRef | None,
-        kind: Callable[..., calls.SnapshotTask[T]],
+        kind: Callable[..., calls.SnapshotTask[A]],
         *fields: Any,
-    ) -> T:
-        self.archive.require_sound()  # or the manifest may not be committed, and a worker drops what it does not list
-        ticket = Ticket(self.archive.catalog.archive, shard, manifest, self.archive.next_turn())
-        net, address = self._env.net, Address(clerk, "steward")
-        call = kind(calls.Brief(ticket, self._state.position, replica), *fields)
+    ) -> A:
+        def call() -> calls.SnapshotTask[A]:
+            self.archive.require_sound()  # or the manifest may not be committed, and a worker drops what it lacks
+            ticket = Ticket(self.archive.catalog.archive, shard, manifest, self.archive.next_turn())
+            return kind(calls.Brief(ticket, self._state.position, replica, self.archive.pulse), *fields)
+
+        me, sight = self._env.node, calls.SeesArchive(self._state.snapshots.marker)
+        if replica != me and (await self._env.net.call(Address(replica, "steward"), sight, ASK_S)).sees:
+            try:
+                if not (answer := await self._run(replica, call())).losses:
+                    return answer
+            except ArchiveError:
+                self._env.metrics["efface_snapshot_errands_failed_total"] += 1
+            self.archive.has_litter = True
+        return await self._run(me, call())
+
+    async def _run(self, worker: str, call: calls.SnapshotTask[A]) -> A:
+        net, address, ticket = self._env.net, Address(worker, "steward"), call.brief.ticket
         answer, unanswered = asyncio.ensure_future(net.call(address, call, TASK_S)), 0
         try:
             while not answer.done():
                 if unanswered == UNANSWERED_MAX:
-                    raise Unavailable(f"{clerk} has stopped working on shard {shard}")
+                    raise Unavailable(f"{worker} has stopped working on shard {ticket.shard}")
                 await asyncio.wait([answer], timeout=ASK_S / 2)
                 running = answer.done() or await attempt(net.call(address, calls.IsRunning(ticket.turn), ASK_S))
                 unanswered = 0 if running else unanswered + 1
@@ -69,7 +86,7 @@ class Dispatcher:
                 answer.exception()
 
     async def await_writers(self, shard: int) -> None:
-        """A plain file needs no key, so none may still be on its way from an errand that was given up.
+        """A plain file needs no key, so none may still be on its way from a task that was given up.
 
         Without encryption no node is ever revoked, so erasures wait for each of these nodes anyway.
         """
@@ -77,6 +94,9 @@ class Dispatcher:
             call, holders = calls.AwaitTasks(shard, self._state.position), self._state.shards[shard].holders
 
             async def ask(node: str) -> None:
-                await self._env.net.call(Address(node, "steward"), call, AWAIT_S)
+                try:
+                    await self._env.net.call(Address(node, "steward"), call, AWAIT_S)
+                except Unavailable as failure:
+                    raise Waiting(str(failure)) from failure
 
             await together(*map(ask, dict.fromkeys([*holders, self._env.node])))

@@ -1,86 +1,136 @@
-"""Which control node keeps the archive: the first that answers and sees it.
+"""Which control node leads the snapshots: of those that answer and see the archive, one that has not just failed at it.
 
 Two may both think so for a while. That costs time and no safety, because opening the archive shuts the other out.
 """
 
+import asyncio
 import secrets
-from collections.abc import Callable
+from collections.abc import Mapping
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, attempt_all, now_s
+from efface.base.tasks import attempt_all, now_s
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
-from efface.snapshots import calls
-from efface.snapshots.archive import Site
+from efface.snapshots import calls, pulse
+from efface.snapshots.bundle import HEAD
+from efface.snapshots.sites import MARKERS, Site, Sites
 
 ASK_S = 2.0
+LOOK_S = 1.8
+PROBE_S = 5.0
 TRUST_SIGHT_S = 10.0
-MARKERS = "markers"
-
-
-async def leave_marker(site: Site) -> str:
-    """Writes an object of a new name into both stores. Whoever can read it there sees the same stores."""
-    marker = f"{MARKERS}/{site.cluster}-{secrets.token_hex(8)}"
-    for store in (site.content, site.bundle):
-        await store.claim()
-        await store.put(marker, b"efface-marker-1\n")
-    return marker
+LAPSE_S = 30.0  # for so long after it has failed as the leader, a node lets others go first
 
 
 class Election:
-    def __init__(self, mirror: StateFollower, site: Callable[[], Site]) -> None:
-        self._env, self._state, self._site = mirror.env, mirror.state, site
-        self._seen, self._seen_s = "", 0.0
+    def __init__(self, mirror: StateFollower, sites: Sites) -> None:
+        self._env, self._state, self._sites = mirror.env, mirror.state, sites
+        self._seen, self._seen_s = ("", "", ""), 0.0
+        self._lapsed_s = float("-inf")
         self.leads = False
-        self.lost = False  # every keeper answers, and none sees the archive
-        self._env.net.handle(calls.SeesArchive, self._sees)
+        self.unseen = False  # none of those that answer sees the archive
+        self.lost = False  # and all answer
+        self.blindness = ""  # why this node does not see it
+        self.unwritable = ""  # why this node cannot write to it
+        self._env.net.handle(calls.SeesArchive, self._sight)
+
+    @property
+    def has_lapsed(self) -> bool:
+        return now_s() < self._lapsed_s + LAPSE_S
+
+    def lapse(self) -> None:
+        """Passes the role on, unless no other node is fitter."""
+        self._lapsed_s = now_s()
 
     async def hold(self) -> None:
         marker = self._state.snapshots.marker
-        answers = await self._ask(marker)
-        answering = [keeper for keeper, sees in answers.items() if sees is not None]
-        seeing = [keeper for keeper, sees in answers.items() if sees]
-        self.lost = bool(marker) and not seeing and len(answering) == len(answers)
-        candidates = answering if self.lost or not marker else seeing
-        self.leads = len(answering) >= majority(len(self._state.control)) and candidates[:1] == [self._env.node]
+        answers = await self._ask(calls.SeesArchive(marker))
+        answering = {name: sight for name, sight in answers.items() if sight}
+        seeing = [name for name, sight in answering.items() if sight.sees]
+        self.unseen = bool(marker) and not seeing
+        self.lost = self.unseen and len(answering) == len(answers)
+        ranks = {name: (sight.unwritable, sight.has_lapsed, not sight.leads) for name, sight in answering.items()}
+        best = min(seeing or answering, key=ranks.__getitem__, default=None)
+        self.leads = len(answering) >= majority(len(self._state.control)) and best == self._env.node
 
-    async def prove_shared(self) -> str:
-        """A marker that so many keepers see that every majority has one of them."""
-        site = self._site()
-        marker = await leave_marker(site)
-        answers = await self._ask(marker)
-        blind = [keeper for keeper, sees in answers.items() if sees is False]
+    async def probe(self) -> None:
+        """Tries a write while there is a reason to doubt that this node can."""
+        snapshots, site = self._state.snapshots, self._sites.at()
+        problem, name = "", f"{pulse.name_of(site.cluster)}-{self._env.node}"
+        if snapshots.marker and (self.has_lapsed or self.unwritable or snapshots.trouble):
+            for store in site.stores:
+                try:
+                    async with asyncio.timeout(PROBE_S):
+                        if await store.get(snapshots.marker):  # an empty mount point is to stay empty
+                            last = await store.get(name)
+                            await store.swap(name, secrets.token_bytes(16), last.tag if last else None)
+                except (ArchiveError, TimeoutError) as failure:
+                    problem = str(failure) or f"{store.place} does not answer"
+        self.unwritable = problem
+
+    async def prove_shared(self, marker: str, places: Mapping[str, str] | None = None) -> None:
+        """Leaves a marker that so many control nodes see that every majority has one of them."""
+        site = self._sites.at(places)
+        await site.leave_marker(marker)
+        answers = await self._ask(calls.SeesArchive(marker, dict(places or {})))
+        blind = [name for name, sight in answers.items() if sight and not sight.sees]
         if not blind and sum(map(bool, answers.values())) >= majority(len(self._state.control)):
-            return marker
-        await site.content.delete([marker])
-        await site.bundle.delete([marker])
+            return
+        for store in site.stores:
+            await store.delete([marker])
         if not blind:
             raise Unavailable("too few control nodes answer")
-        raise ArchiveError(
+        raise NotShared(
             f"{', '.join(blind)} cannot see what {self._env.node} wrote to snapshot_dir ({site.content.place}) and"
             f" bundle_path ({site.bundle.place}); every control node must share both"
         )
 
-    async def forget_other_markers(self) -> None:
-        site, marker = self._site(), self._state.snapshots.marker
-        for store in (site.content, site.bundle):
-            ours = (name for name in await store.names(MARKERS) if name.startswith(f"{MARKERS}/{site.cluster}-"))
-            await store.delete([name for name in ours if marker and name != marker])
+    async def require_agreement(self, latest: pulse.Pulse) -> None:
+        """A copy of the places has the marker too. Of nodes that have different copies before them, most are right."""
+        answers = await self._ask(calls.SeesArchive(self._state.snapshots.marker, pulse=latest))
+        others = [name for name, sight in answers.items() if sight and sight.sees and not sight.has_pulse]
+        if len(others) > sum(bool(sight and sight.has_pulse) for sight in answers.values()):
+            raise ArchiveError(f"{', '.join(others)} have other storage at the snapshots' places than {self._env.node}")
 
-    async def _ask(self, marker: str) -> dict[str, bool | None]:
-        keepers, call = self._state.keepers, calls.SeesArchive(marker)
+    async def forget_other_markers(self) -> None:
+        site, snapshots = self._sites.at(), self._state.snapshots
+        kept = {snapshots.marker, *snapshots.abandoned}
+        for store in site.stores if snapshots.marker else ():
+            ours = (name for name in await store.names(MARKERS) if name.startswith(f"{MARKERS}/{site.cluster}-"))
+            await store.delete([name for name in ours if name not in kept])
+
+    async def _ask(self, call: calls.SeesArchive) -> dict[str, calls.Sight | None]:
+        keepers = self._state.keepers
         answers = await attempt_all(self._env.net.call(Address(keeper, "steward"), call, ASK_S) for keeper in keepers)
         return dict(zip(keepers, answers, strict=True))
 
-    async def _sees(self, call: calls.SeesArchive) -> bool:
-        if call.marker and (call.marker != self._seen or now_s() > self._seen_s + TRUST_SIGHT_S):
-            if not await attempt(self._look(call.marker)):
-                return False
-            self._seen, self._seen_s = call.marker, now_s()
-        return True
+    async def _sight(self, call: calls.SeesArchive) -> calls.Sight:
+        problem, has_pulse = "", False
+        try:
+            async with asyncio.timeout(LOOK_S):
+                if call.marker:
+                    await self._look(site := self._sites.at(call.places), call.marker)
+                    has_pulse = bool(call.pulse and await pulse.is_in(site, call.pulse))
+        except (ArchiveError, TimeoutError) as failure:
+            problem = str(failure) or "the snapshots' places do not answer"
+        if call.marker == self._state.snapshots.marker:
+            self.blindness = problem
+        return calls.Sight(not problem, has_pulse, self.leads, self.has_lapsed, bool(self.unwritable))
 
-    async def _look(self, marker: str) -> bool:
-        site = self._site()
-        return bool(await site.content.get(marker) and await site.bundle.get(marker))
+    async def _look(self, site: Site, marker: str) -> None:
+        seen = marker, site.content.place, site.bundle.place
+        if seen == self._seen and now_s() < self._seen_s + TRUST_SIGHT_S:
+            return
+        if self._state.snapshots.restoring:  # `efface restore` writes nothing, so the first leader leaves the marker
+            found = bool(await site.bundle.get(HEAD) and await site.content.names(MARKERS))
+        else:
+            found = await site.has_marker(marker)
+        if not found:
+            raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
+        self._seen, self._seen_s = seen, now_s()
+
+
+class NotShared(ArchiveError):
+    """No other leader would do better."""

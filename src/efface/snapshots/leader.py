@@ -1,4 +1,4 @@
-"""Opens the archive on the control node that is elected to keep it, and reports its troubles.
+"""Opens the archive on the control node that is elected to lead the snapshots, and passes the role on if it fails.
 
 All progress is in the log or in the bundle's head; after any failure, here or on another node, the archive is simply
 opened again.
@@ -7,14 +7,13 @@ opened again.
 import asyncio
 import hashlib
 import logging
-from collections.abc import Callable
-from functools import cache
-from typing import NoReturn
+from collections.abc import Callable, Coroutine
+from typing import Any, NoReturn
 
-from efface.base.config.layout import Credentials
+from efface.base.ages import Age
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import every, now_s, together
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
@@ -23,9 +22,13 @@ from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
 from efface.snapshots import schedule, seed
-from efface.snapshots.archive import Archive, Site
-from efface.snapshots.election import Election
+from efface.snapshots.archive import Archive
+from efface.snapshots.election import Election, NotShared
 from efface.snapshots.leadership import Leadership
+from efface.snapshots.moving import ArchiveMover
+from efface.snapshots.outlook import Outlook
+from efface.snapshots.pulse import PULSE_S
+from efface.snapshots.sites import Sites
 from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
 from efface.snapshots.worker import SnapshotWorker
 
@@ -34,6 +37,9 @@ log = logging.getLogger(__name__)
 IDLE_S = 0.5
 RETRY_S = 1.0
 REPORT_S = 30.0
+FAILING_S = 3.0  # of errors from the stores, before the role passes on
+SILENT_S = 9.0  # the same, with no sign of progress
+SEARCH_S = 10.0  # between two looks for an abandoned archive
 
 
 class SnapshotLeader:
@@ -46,136 +52,227 @@ class SnapshotLeader:
         open_store: Callable[[str], ObjectStore],
     ) -> None:
         self._mirror, self._env, self._state, self._vault = mirror, mirror.env, mirror.state, vault
-        self._snapshots, self._open_store = mirror.state.snapshots, open_store
-        self._site = cache(self._make_site)
-        self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._site)
-        SnapshotWorker(mirror, self._site)
-        self._founded_ms = 0
-        self._troubled_s: float | None = None
-        self._reported_s = -REPORT_S
+        self._snapshots, self._sites = mirror.state.snapshots, Sites(mirror.env, open_store)
+        self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._sites)
+        self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
+        SnapshotWorker(mirror, self._sites)
+        self._founded_ms, self._since_scheduled = 0, Age()
+        self._leadership: Leadership | None = None
+        self._progress_s = now_s()
+        self._failure, self._failing_s = "", 0.0  # of its own use of the stores, and since when
+        self._reported_s = self._searched_s = float("-inf")
 
     async def run(self) -> None:
-        await together(every(IDLE_S, self._elect), self._keep())
-
-    def _make_site(self) -> Site:
-        config, settings = self._env.config, self._env.settings
-        return Site(
-            self._open_store(settings.snapshot_dir),
-            self._open_store(settings.bundle_path),
-            config.cluster_id,
-            Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key),
-            config.recovery_public_key,
-            not settings.encrypt,
-            self._env.disk.run,
+        await together(
+            every(IDLE_S, self._elect),
+            every(IDLE_S, self._judge_itself),
+            every(IDLE_S, self._report),
+            every(RETRY_S, self._election.probe),
+            self._lead(),
         )
 
+    @property
+    def _has_duties(self) -> bool:
+        return bool(self._snapshots.marker or self._snapshots.taking or self._snapshots.moving)
+
     async def _elect(self) -> None:
+        env, snapshots, election = self._env, self._snapshots, self._election
         if not self._founded_ms:
-            first = await self._env.net.call(Address(self._env.node, "log"), control_calls.Follow(0, 0), 10.0)
+            first = await env.net.call(Address(env.node, "log"), control_calls.Follow(0, 0), 10.0)
             self._founded_ms = c.decode(first[0]).at_ms
-        ready_ms = [snapshot.at_ms for snapshot in self._snapshots.by_id.values() if snapshot.state == "ready"]
-        unsaved_ms = self._founded_ms if self._env.settings.snapshot_interval_s else self._env.wall_ms()
-        age_ms = self._env.wall_ms() - (ready_ms[-1] if ready_ms else unsaved_ms)
-        self._env.metrics["efface_snapshot_age_seconds"] = age_ms / 1000
-        due = schedule.due(self._snapshots, self._env.settings, self._founded_ms, self._env.wall_ms())
-        if self._env.node not in self._state.keepers or not (due or self._snapshots.marker or self._snapshots.taking):
-            self._election.leads = False
+        self._outlook.update(self._founded_ms)
+        since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
+        due = schedule.due(snapshots, env.settings, since_s, env.wall_ms())
+        if env.node not in self._state.keepers or not (due or self._has_duties or snapshots.abandoned):
+            election.leads = False
             return
-        led = self._election.leads
-        await self._election.hold()
-        if self._election.leads and due:
-            await self._mirror.propose(*due)
-        elif self._election.leads and not led:
+        led = election.leads
+        await election.hold()
+        if election.leads and due:
+            try:
+                await self._mirror.propose(*due)
+            except Unavailable:
+                election.lapse()
+        elif election.leads != led:
             self._mirror.changed.notify()
 
-    async def _keep(self) -> NoReturn:
+    # Its own health
+
+    async def _judge_itself(self) -> None:
+        election, leadership, now = self._election, self._leadership, now_s()
+        if not (election.leads and self._has_duties):
+            self._failure, self._progress_s = "", now
+        elif election.unseen:
+            self._progress_s = now
+        elif (
+            now > self._progress_s + SILENT_S
+            or (self._failure and now > self._failing_s + FAILING_S)
+            or (leadership and leadership.is_stuck)
+        ):
+            election.lapse()
+        if trouble := self._trouble():
+            self._env.notices.problem("snapshots", f"the snapshots are in trouble: {trouble}")
+        else:
+            self._env.notices.clear("snapshots")
+
+    def _trouble(self) -> str:
+        if not self._failure and now_s() > self._progress_s + SILENT_S:
+            return "their leader makes no progress"
+        return self._failure or (self._leadership.trouble if self._leadership else "")
+
+    def _note(self, failure: Unavailable) -> None:
+        if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
+            self._failure, self._failing_s = str(failure), self._failing_s if self._failure else now_s()
+
+    async def _report(self) -> None:
+        """Puts the reason where every node can show it to whoever waits. Changing reasons do not flood the log."""
+        snapshots, trouble, leadership = self._snapshots, self._trouble(), self._leadership
+        if not self._election.leads or not (trouble or leadership or not snapshots.marker):
+            return
+        known = snapshots.trouble
+        if trouble != known and (not trouble or not known or now_s() > self._reported_s + REPORT_S):
+            if trouble and leadership:
+                await leadership.archive.require_current()
+            self._reported_s = now_s()
+            await self._mirror.propose(c.ArchiveTrouble(trouble))
+        if self._failure and now_s() > self._failing_s + GIVE_UP_S:
+            await self._give_up(self._failure)
+
+    async def _give_up(self, reason: str) -> None:
+        """Whoever waits for one of these learns the cause. Erasures can only wait."""
+        snapshots = self._snapshots
+        if (snapshot := snapshots.taking) and not snapshots.is_frozen:
+            await fail_snapshot(self._mirror, snapshot, reason)
+        if operation := snapshots.rebuilding:
+            await self._mirror.propose(c.EndRebuild(operation, reason))
+        if (name := snapshots.moving) and (stage := snapshots.moves[name].stage) in ("copying", "frozen"):
+            await self._mirror.propose(c.AdvanceArchiveMove(name, stage, reason))
+
+    # Leading
+
+    async def _lead(self) -> NoReturn:
         while True:
             position = self._state.position
             try:
-                await self._step()
+                if self._election.leads:
+                    await together(self._step(), self._until_outdated())
+            except _Ended:
+                pass
             except Unavailable as failure:
-                if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
-                    await attempt(self._report(str(failure)))
+                self._note(failure)
                 await asyncio.sleep(RETRY_S)
             if position == self._state.position:
                 await self._mirror.changed.wait(IDLE_S)
 
-    async def _step(self) -> None:
+    async def _until_outdated(self) -> NoReturn:
+        began = self._mover.situation(), self._election.unseen
+        while self._election.leads and (self._mover.situation(), self._election.unseen) == began:
+            await self._mirror.changed.wait(IDLE_S)
+        raise _Ended
+
+    async def _step(self) -> NoReturn:
         snapshots = self._snapshots
-        if not self._election.leads or not (snapshots.marker or snapshots.taking):
-            self._troubled_s = None
+        move = snapshots.moves[snapshots.moving] if snapshots.moving else None
+        if move and (move.abandon or not snapshots.marker):
+            await together(self._beat(None), self._mover.run(None))
         elif not snapshots.marker:
             await self._register()
+        elif self._election.unseen:
+            await self._miss()
         else:
-            self._require_found()
-            marker, archive = snapshots.marker, await self._open(create=not snapshots.kept)
-            keeping = Leadership(self._mirror, self._ledger, self._signer, archive)
+            await self._keep(await self._open())
+        raise _Ended
+
+    async def _keep(self, archive: Archive) -> None:
+        work: list[Coroutine[Any, Any, object]] = [self._beat(archive), self._mover.run(archive)]
+        if not self._snapshots.is_frozen:
+            self._leadership = Leadership(self._mirror, self._ledger, self._signer, archive, self._election)
+            work.append(self._leadership.run())
+        try:
+            await together(*work)
+        except ArchiveError:
+            await archive.require_current()
+            raise
+        finally:
+            self._leadership = None
+
+    async def _beat(self, archive: Archive | None) -> NoReturn:
+        """Shows that this node can reach the log and write to both places."""
+        while True:
             try:
-                await together(keeping.run(), self._watch(archive, keeping, marker))
-            except ArchiveError:
-                await archive.require_current()
+                await self._mirror.propose()
+                if archive:
+                    await archive.beat(self._snapshots.marker)
+                self._failure, self._progress_s = "", now_s()
+            except TakenOver:
                 raise
+            except Unavailable as failure:
+                self._note(failure)
+            await asyncio.sleep(RETRY_S if self._failure else PULSE_S)
 
-    def _require_found(self) -> None:
-        if self._election.lost and self._snapshots.kept:
-            raise ArchiveError(
-                "no control node finds the snapshots and the recovery bundle; bring them back, or if they are"
-                " destroyed, delete every snapshot"
-            )
-
-    async def _watch(self, archive: Archive, keeping: Leadership, marker: str) -> NoReturn:
-        while self._election.leads and self._snapshots.marker == marker:
-            self._require_found()
-            if trouble := keeping.trouble:
-                await archive.require_current()
-            if keeping.is_working:
-                self._troubled_s = None
-                await attempt(self._publish(trouble))
-            await self._mirror.changed.wait(IDLE_S)
-        raise Unavailable("the archive is closed, or another node is to keep it")
+    async def _miss(self) -> None:
+        """Deleting every snapshot is the operator's word that an archive which no node finds is destroyed."""
+        snapshots = self._snapshots
+        if self._election.lost and not snapshots.kept and self._failure and now_s() > self._failing_s + FAILING_S:
+            log.error("the snapshot archive is abandoned, and certificates will say so")
+            await self._mirror.propose(c.AbandonArchive(snapshots.marker, snapshots.taken, self._env.wall_ms()))
+            return
+        raise ArchiveError(
+            "no control node finds the snapshots and the recovery bundle; bring them back, or if they are destroyed,"
+            " delete every snapshot or run `efface snapshot move --abandon`"
+        )
 
     async def _register(self) -> None:
         """The archive becomes a custodian before its first item, and only if it can be purged from any majority."""
-        snapshot = self._snapshots.taking or ""
-        try:
-            marker = await self._election.prove_shared()
-            await self._open(create=True)
-        except TakenOver:
-            raise
-        except ArchiveError as failure:
-            await fail_snapshot(self._mirror, snapshot, str(failure))
+        snapshots = self._snapshots
+        if not snapshots.taking and now_s() < self._searched_s + SEARCH_S:
             return
-        await self._mirror.propose(c.OpenArchive(marker))
-        await self._election.hold()
+        self._searched_s = now_s()
+        try:
+            site = self._sites.at()
+            found = [marker for marker in list(snapshots.abandoned) if await site.has_marker(marker)]
+            if not (found or snapshots.taking):
+                return
+            await self._election.prove_shared(marker := site.new_marker())
+            archive = await Archive.claim(site, await self._secret(), None, "")
+            await archive.begin(self._state.position)
+            await self._mirror.propose()  # after the takeover, so no earlier leader can register and write unseen
+            if not snapshots.marker:
+                await archive.empty(range(len(self._state.shards)))  # no erasure has reached what it still holds
+                await self._mirror.propose(c.OpenArchive(marker, found))
+                await self._election.hold()
+        except ArchiveError as failure:
+            if not isinstance(failure, NotShared) or not snapshots.taking:
+                raise
+            await fail_snapshot(self._mirror, snapshots.taking, str(failure))
 
-    async def _open(self, create: bool) -> Archive:
-        name, config = f"archive/{self._snapshots.restored_at}", self._env.config
-        if config.settings.encrypt:
-            secret = await self._vault.key(name)
-        else:
-            secret = hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()
-        inherited = seed.read_secret(config.folder) if self._snapshots.restoring else None
-        archive = await Archive.open(self._site(), secret, inherited, create=create)
-        # Only a state from after the takeover knows of every snapshot that earlier writers have put into the archive.
+    async def _open(self) -> Archive:
+        snapshots, site, secret = self._snapshots, self._sites.at(), await self._secret()
         await self._mirror.propose()
+        marker, known = snapshots.marker, snapshots.version  # before the head is read, which can only be newer
+        if snapshots.restoring:
+            archive = await Archive.claim(site, secret, seed.read_secret(self._env.config.folder), None)
+            await site.leave_marker(marker)
+        elif marker and await site.has_marker(marker):
+            archive = await Archive.claim(site, secret, None, snapshots.archive)
+        else:
+            raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
+        if archive.catalog.version < known or not archive.catalog.turn:
+            log.error("the head of the recovery bundle is lost or an old copy, so the snapshots will be taken anew")
+            await self._mirror.propose(c.ArchiveOutdated(snapshots.taken))
+        await archive.begin(max(self._state.position, known[0] + 1))
+        await self._election.require_agreement(await archive.beat(marker))
+        # Only a state from after the takeover knows of every snapshot that earlier writers have put into the archive.
+        await self._mirror.propose(archive.committed())
         await self._election.forget_other_markers()
         return archive
 
-    async def _publish(self, trouble: str) -> None:
-        """Puts the reason where every node can show it to whoever waits. Changing reasons do not flood the log."""
-        known = self._snapshots.trouble
-        if trouble != known and (not trouble or not known or now_s() > self._reported_s + REPORT_S):
-            self._reported_s = now_s()
-            if trouble:
-                log.error("the snapshot archive is in trouble: %s", trouble)
-            await self._mirror.propose(c.ArchiveTrouble(trouble))
+    async def _secret(self) -> bytes:
+        name, config = f"archive/{self._snapshots.restored_at}", self._env.config
+        if config.settings.encrypt:
+            return await self._vault.key(name)
+        return hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()
 
-    async def _report(self, trouble: str) -> None:
-        now = now_s()
-        self._troubled_s = now if self._troubled_s is None else self._troubled_s
-        await self._publish(trouble)
-        if now > self._troubled_s + GIVE_UP_S:
-            if snapshot := self._snapshots.taking:
-                await fail_snapshot(self._mirror, snapshot, trouble)
-            if operation := self._snapshots.rebuilding:
-                await self._mirror.propose(c.EndRebuild(operation, trouble))
+
+class _Ended(Exception):
+    """A step has ended, or what it began for has changed."""

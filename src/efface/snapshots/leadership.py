@@ -5,8 +5,11 @@ for each other: one that is slow, stuck or damaged holds up only its own tenants
 """
 
 import asyncio
-from collections.abc import Coroutine
-from typing import Any, NoReturn
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any, NoReturn, TypeVar
+
+from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
@@ -15,38 +18,59 @@ from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.snapshots import LOSSES_KEPT
 from efface.erasure.ledger import Ledger
 from efface.proof.custody import Debt
 from efface.proof.receipt import Signer
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive, Change
-from efface.snapshots.custody import ArchiveCustodian
-from efface.snapshots.dispatch import Dispatcher
+from efface.snapshots.custody import ArchiveCustodian, AwaitsRepair
+from efface.snapshots.dispatch import Dispatcher, Waiting
+from efface.snapshots.election import Election
+from efface.snapshots.inventory import Inventory
 from efface.snapshots.loading import Loader
+from efface.snapshots.section import Section, Ticket
+from efface.snapshots.sites import for_each
 from efface.snapshots.taking import Taking, fail_snapshot
+
+log = logging.getLogger(__name__)
+
+A = TypeVar("A", bound=calls.Answer)
 
 IDLE_S = 0.5
 TICK_S = 0.05
 RETRY_S = 1.0
 SWEEP_S = 30.0  # at least, from one sweep to the next
+STUCK_S = 8.0  # of purges that fail, before it is a trouble whatever the cause
+UNFINISHED_S = 30.0  # from a snapshot's last step until it fails for want of the bundle
+SCRUB_REST_S = 20.0  # at least, between two steps of one shard
+SCRUB_BYTES_S = 256 << 10  # of each shard, so 22 GB a day
 
 
 class Leadership:
-    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, archive: Archive) -> None:
+    def __init__(
+        self, mirror: StateFollower, ledger: Ledger, signer: Signer, archive: Archive, election: Election
+    ) -> None:
         self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
-        self._archive, self._dispatcher = archive, Dispatcher(mirror, archive)
-        self._custodian = ArchiveCustodian(mirror, ledger, signer, self._dispatcher)
+        self.archive, self._dispatcher = archive, Dispatcher(mirror, archive, self._report_losses)
+        self._custodian, self._election = ArchiveCustodian(mirror, ledger, signer, self._dispatcher), election
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._thinned: dict[int, tuple[list[int], str | None]] = {}  # what each shard was last thinned for
+        self._scrubs = dict.fromkeys(range(len(self._state.shards)), (now_s() + SCRUB_REST_S, calls.Cursor()))
         self._taking: Taking | None = None
-        self._litter = True  # an errand may have left objects that nothing refers to
         self._troubles: dict[tuple[int, str], str] = {}  # by shard and kind of work
+        self._failing_s: dict[int, float] = {}  # since when each shard's purges fail
         self._load_trouble = ""
-        self.is_working = False  # it has been through its duties once
 
     @property
     def trouble(self) -> str:
         return self._load_trouble or (self._troubles[min(self._troubles)] if self._troubles else "")
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether another leader should try. It would begin a snapshot or a rebuild anew, so not during one."""
+        is_busy = self._snapshots.taking or self._snapshots.rebuilding
+        return not is_busy and any(now_s() > since_s + STUCK_S for since_s in self._failing_s.values())
 
     async def run(self) -> None:
         await together(self._tend_shards(), self._keep_head(), self._sweep(), self._load())
@@ -66,7 +90,8 @@ class Leadership:
                 idle = [shard for shard in range(len(self._state.shards)) if shard not in self._tending]
                 debts = self._custodian.debts(idle)
                 for shard in idle:
-                    if shard in debts or self._thinned.get(shard) != wanted or (taking and taking.has_step(shard)):
+                    has_step = taking.has_step(shard) if taking else self._is_scrub_due(shard)
+                    if shard in debts or self._thinned.get(shard) != wanted or has_step:
                         self._tending[shard] = group.create_task(self._tend(shard, debts.get(shard)))
                 await self._pause(position, self._tending)
         raise AssertionError("unreachable")
@@ -83,50 +108,88 @@ class Leadership:
         return self._snapshots.kept, self._snapshots.taking
 
     async def _tend(self, shard: int, debt: Debt | None) -> None:
-        async with self._archive.turns[shard]:
+        async with self.archive.turns[shard]:
             went_well = [await self._try(shard, "thin", self._thin(shard))]
             if debt:
                 went_well.append(await self._try(shard, "purge", self._custodian.settle(debt)))
             if taking := self._follow_taking():
                 went_well.append(await self._try(shard, "save", taking.step(shard)))
+            elif not debt and self._is_scrub_due(shard):
+                went_well.append(await self._try(shard, "scrub", self._scrub(shard)))
         if not all(went_well):
             await asyncio.sleep(RETRY_S)
 
     async def _try(self, shard: int, kind: str, work: Coroutine[Any, Any, None]) -> bool:
         try:
             await work
+        except TakenOver:
+            self.archive.has_litter = True
+            return False
         except Unavailable as failure:
-            self._litter = True
-            if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
+            self.archive.has_litter, is_stuck = True, False
+            if kind == "purge" and not isinstance(failure, Waiting):
+                is_stuck = now_s() > self._failing_s.setdefault(shard, now_s()) + STUCK_S
+            elif kind == "purge":
+                self._failing_s.pop(shard, None)
+            if is_stuck or isinstance(failure, ArchiveError | AwaitsRepair):
                 self._troubles[shard, kind] = str(failure)
             return False
         self._troubles.pop((shard, kind), None)
+        if kind == "purge":
+            self._failing_s.pop(shard, None)
         return True
 
     async def _thin(self, shard: int) -> None:
-        catalog, kept, wanted = self._archive.catalog, self._snapshots.kept, self._retention()
+        catalog, kept, wanted = self.archive.catalog, self._snapshots.kept, self._retention()
         if self._thinned.get(shard) != wanted and shard in catalog.manifests:
             catalog.ready = [number for number in catalog.ready if number in kept]
             if kept:
-                nodes = self._state.shards[shard].trusted or (self._env.node,)
-                change = await attempt(self._dispatcher.send(shard, nodes[shard % len(nodes)], calls.ThinSlices, kept))
-                change = change or await self._dispatcher.send(shard, self._env.node, calls.ThinSlices, kept)
-                await self._archive.apply(shard, change)
+                thinned = await self._send_to_any(shard, calls.ThinSlices, kept, self._snapshots.outdated_through)
+                await self.archive.apply(shard, thinned.change)
             else:  # reads nothing, so that deleting every snapshot gets past any damage
-                await self._archive.apply(shard, Change(None, [], []))
-                self._litter = True
+                await self.archive.apply(shard, Change(None, [], []))
+                self.archive.has_litter = True
         self._thinned[shard] = wanted
+
+    def _is_scrub_due(self, shard: int) -> bool:
+        is_due = now_s() >= self._scrubs[shard][0] and not self._snapshots.restoring
+        return is_due and (shard in self.archive.catalog.manifests or (shard, "scrub") in self._troubles)
+
+    async def _scrub(self, shard: int) -> None:
+        scrubbed = await self._send_to_any(shard, calls.ScrubSlices, self._scrubs[shard][1])
+        await self.archive.apply(shard, scrubbed.change)
+        rest_s = max(SCRUB_REST_S, scrubbed.bytes_read / SCRUB_BYTES_S)
+        self._scrubs[shard] = now_s() + rest_s, scrubbed.next or calls.Cursor()
+
+    async def _send_to_any(self, shard: int, kind: Callable[..., calls.SnapshotTask[A]], *fields: Any) -> A:
+        """For a task that needs no replica."""
+        nodes = self._state.shards[shard].trusted or (self._env.node,)
+        answer = await attempt(self._dispatcher.send(shard, nodes[shard % len(nodes)], kind, *fields))
+        return answer or await self._dispatcher.send(shard, self._env.node, kind, *fields)
+
+    async def _report_losses(self, shard: int, losses: list[c.Loss]) -> None:
+        """A snapshot that has yet to save a slice will do without what is damaged there."""
+        await self.archive.require_current()
+        snapshots, taking, news = self._snapshots, self._follow_taking(), []
+        unsaved = snapshots.by_id[snapshots.taking].number if snapshots.taking else snapshots.taken + 1
+        for loss in losses:
+            last = unsaved if taking and taking.has_saved(shard, loss.tenant) else unsaved - 1
+            if snapshots.is_news(known := replace(loss, last=min(loss.last, last))):
+                log.error("%s is damaged or missing, and a new snapshot will do without it", loss.name)
+                news.append(known)
+        self.archive.has_litter = True
+        for at in range(0, len(news), LOSSES_KEPT):
+            await self._mirror.propose(c.SnapshotsDamaged(news[at : at + LOSSES_KEPT]))
 
     # What concerns all shards
 
     async def _keep_head(self) -> NoReturn:
         while True:
             position = self._state.position
-            self._archive.require_sound()
+            self.archive.require_sound()
             try:
                 await self._drop_earlier_copy_of_log()
                 await self._end_snapshot()
-                self.is_working = True
             except ArchiveError:
                 raise
             except Unavailable:  # of the log, which is no reason to drop what the shards are doing
@@ -135,44 +198,58 @@ class Leadership:
 
     async def _drop_earlier_copy_of_log(self) -> None:
         """Formats 1 and 2 listed it in the head. It goes once the tail holds the same entries."""
-        if parts := self._archive.catalog.log:
+        if parts := self.archive.catalog.log:
             ask = Follow(parts[-1].last - 1, 0)
             ours = await self._env.net.call(Address(self._env.node, "log"), ask, 10.0)
             if ours and c.link_of(ours[0]) == parts[-1].link:
                 await self._mirror.bundled(self._state.position)
-                self._archive.catalog.log = []
-                await self._archive.commit()
-                self._litter = True
+                self.archive.catalog.log = []
+                await self.archive.commit()
+                self.archive.has_litter = True
 
     async def _end_snapshot(self) -> None:
-        catalog = self._archive.catalog
         if (taking := self._follow_taking()) and taking.done:
-            await self._mirror.bundled(self._state.position)  # a restore looks the snapshot up in the log
-            catalog.ready = sorted({*catalog.ready, taking.number})
-            await self._archive.commit()
-            await self._mirror.propose(c.EndSnapshot(taking.snapshot, ""))
+            try:
+                await self._make_restorable(taking)
+            except Unavailable as failure:
+                if isinstance(failure, TakenOver) or taking.idle_s < UNFINISHED_S:
+                    raise
+                await fail_snapshot(self._mirror, taking.snapshot, str(failure))
+                return
+            await self._mirror.propose(self.archive.committed(), c.EndSnapshot(taking.snapshot, ""))
         elif taking and taking.failure:
             await fail_snapshot(self._mirror, taking.snapshot, taking.failure)
+
+    async def _make_restorable(self, taking: Taking) -> None:
+        """Looks for all of the snapshot as a restore would, in the places as this node and most others have them."""
+        archive, catalog = self.archive, self.archive.catalog
+        inventory = await Inventory.take(archive.site, catalog.archive)
+
+        async def check(shard: int) -> None:
+            async with archive.turns[shard]:
+                ticket = Ticket(catalog.archive, shard, catalog.manifests.get(shard), archive.next_turn())
+                if losses := await inventory.missing(await Section.read(archive.site, ticket)):
+                    await archive.beat(self._snapshots.marker)  # nothing was missed on an empty mount point
+                    await self._report_losses(shard, losses)
+
+        await for_each(list(catalog.manifests), check)
+        await self._mirror.bundled(self._state.position)  # a restore looks the snapshot up in the log
+        catalog.ready = sorted({*catalog.ready, taking.number})
+        await archive.commit()
+        await self._election.require_agreement(await archive.beat(self._snapshots.marker))
 
     async def _sweep(self) -> NoReturn:
         shards, swept_s = range(len(self._state.shards)), float("-inf")
         while True:
             position, taken = self._state.position, self._snapshots.taken
-            if not self._snapshots.kept and not self._archive.catalog.manifests:
-                if not await self._try(-1, "sweep", self._close(position, taken)):
+            if not self._snapshots.kept and not self.archive.catalog.manifests:
+                if not await self._try(-1, "sweep", self._custodian.close(position, taken)):
                     await asyncio.sleep(RETRY_S)
-            elif self._litter and now_s() >= swept_s + SWEEP_S:
-                self._litter = False
-                is_swept = await self._try(-1, "sweep", self._archive.sweep(shards))
+            elif self.archive.has_litter and now_s() >= swept_s + SWEEP_S:
+                self.archive.has_litter = False
+                is_swept = await self._try(-1, "sweep", self.archive.sweep(shards))
                 swept_s = now_s() if is_swept else now_s() + RETRY_S - SWEEP_S
             await self._pause(position, False)
-
-    async def _close(self, position: int, taken: int) -> None:
-        shards = range(len(self._state.shards))
-        await together(*map(self._dispatcher.await_writers, shards))
-        await self._archive.sweep(shards)
-        if taken == self._snapshots.taken and not self._archive.catalog.manifests:
-            await self._custodian.close(position, taken)
 
     # Reading it back
 

@@ -19,13 +19,13 @@ PAUSE_S = 0.2
 
 
 class Loader:
-    def __init__(self, mirror: StateFollower, errands: Dispatcher, number: int) -> None:
+    def __init__(self, mirror: StateFollower, dispatcher: Dispatcher, number: int) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._dispatcher, self._number = errands, number
+        self._dispatcher, self._number = dispatcher, number
         self._cursors: dict[tuple[int, str], calls.Cursor | None] = {}  # by shard and node; None once it is filled
         self._troubled_s: dict[tuple[int, str], float] = {}
         self._busy: set[str] = set()
-        self._progress_s = now_s()
+        self._progress_s, self._has_losses = now_s(), False
         self._repairing: tuple[int, set[str]] = 0, set()  # as of a position
 
     async def restore(self) -> None:
@@ -48,7 +48,7 @@ class Loader:
 
         done = set(self._state.snapshots.rebuilds[operation].shards_done)
         await together(*(rebuild_shard(shard) for shard in range(len(self._state.shards)) if shard not in done))
-        await self._mirror.propose(c.EndRebuild(operation, ""))
+        await self._mirror.propose(c.EndRebuild(operation, "the snapshot is damaged" if self._has_losses else ""))
 
     async def _rebuild(self, number: int) -> None:
         """Follows the shard's replicas as they are lost and made again, until it has all and each is filled."""
@@ -93,15 +93,19 @@ class Loader:
         start, manifest = self._cursors.get(replica) or calls.Cursor(), manifests.get(shard)
         try:
             loaded = await self._dispatcher.send(shard, node, calls.LoadSlices, self._number, start)
+        except ArchiveError as failure:
+            loaded = calls.Loaded([], start, start, str(failure))
         except Unavailable:
             await asyncio.sleep(PAUSE_S)
             return False
-        self._cursors[replica] = loaded.next
-        if loaded.next != start or manifests.get(shard) != manifest:  # a purge takes away the keys that it replaces
+        was_replaced = manifests.get(shard) != manifest  # a purge takes away the keys that it replaces
+        self._cursors[replica] = loaded.again if loaded.losses and was_replaced else loaded.next
+        self._has_losses |= bool(loaded.losses) and not was_replaced
+        if loaded.next != start or was_replaced:
             self._progress_s = now_s()
             self._troubled_s.pop(replica, None)
-        elif loaded.damage:
+        elif loaded.obstacle:
             if now_s() > self._troubled_s.setdefault(replica, now_s()) + GIVE_UP_S:
-                raise ArchiveError(loaded.damage)
+                raise ArchiveError(loaded.obstacle)
             await asyncio.sleep(PAUSE_S)
-        return not loaded.damage
+        return not loaded.obstacle

@@ -2,10 +2,14 @@
 
 A row goes when a tombstone names its key or one of its subjects; when the live replicas have purged its key, which
 covers a subject added after the snapshot; or when it is a version of an artifact with an erased source.
+
+Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
+it. Until then its keys may open the last copies of its rows, in some copy of the snapshots.
 """
 
+import contextlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
@@ -17,10 +21,13 @@ from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head
 from efface.bundle.stores.objects import fetch
 from efface.engine.lineage.encoding import decode
-from efface.snapshots.archive import Site
+from efface.snapshots import slices
+from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content, directory
 from efface.snapshots.format.content import ContentFile, Index
+from efface.snapshots.format.copies import Damaged
 from efface.snapshots.section import Section
+from efface.snapshots.sites import Site
 
 
 @dataclass(frozen=True)
@@ -35,18 +42,42 @@ class Erased:
         return self.tombstones.union(head.key for head in self.purged)
 
 
-async def purge(section: Section, tenant: bytes, erased: Erased) -> Counter[bytes]:
-    """Stages the purge. Returns how many stored items each tombstone took."""
-    before = await section.key_file(tenant)
+async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0) -> Counter[bytes]:
+    """Stages the purge, given the newest whole snapshot. Returns how many stored items each tombstone took."""
+    site, before = section.site, await section.key_file(tenant)
     files, search = {file.name: file for file in before.files}, _Search(erased)
-    for file in await directory.files_to_open(section.site, before, erased.of_records):
-        index = await content.read_index(section.site.content, file)
-        files[file.name] = await _purge_file(section.site, file, index, search)
-    if (after := replace(before, files=list(files.values()))) != before:
+    for file in await directory.files_to_open(site, before, erased.of_records):
+        try:
+            index = await content.read_index(site.content, file)
+        except Damaged:
+            slices.note_losses(section, tenant, before, file)
+            if not whole or any(file.name in view.rows and last >= whole for view, last in before.spans()):
+                raise
+            del files[file.name]
+            continue
+        if file.artifacts and len(files) < len(before.files) and search.traceable is None:
+            search.traceable = await _numbers_in(site, files.values())
+        files[file.name] = await _purge_file(site, file, index, search)
+    views = [_only(view, files) for view in before.views]
+    if (after := KeyFile(list(files.values()), views, before.directory)) != before:
         await section.stage(tenant, before, after)
     if section.site.plain:
         await section.drop_strays(tenant, before.objects)
     return search.removed
+
+
+def _only(view: View, files: Container[str]) -> View:
+    rows = {name: rows for name, rows in view.rows.items() if name in files}
+    return view if len(rows) == len(view.rows) else View(view.since, rows, is_partial=True)
+
+
+async def _numbers_in(site: Site, files: Iterable[ContentFile]) -> NDArray[np.uint64]:
+    numbers = [np.zeros(0, np.uint64)]
+    for file in files:
+        if not file.artifacts:
+            with contextlib.suppress(Damaged):
+                numbers.append(content.column((await content.read_index(site.content, file)).numbers))
+    return np.unique(np.concatenate(numbers))
 
 
 async def _purge_file(site: Site, file: ContentFile, index: Index, search: "_Search") -> ContentFile:
@@ -69,6 +100,7 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
+        self.traceable: NDArray[np.uint64] | None = None  # once a file is dropped: the records that are left
         self._tombstones = erased.tombstones
         self._by_key = {digest: frozenset([digest]) for digest in erased.tombstones}
         self._by_number: dict[int, frozenset[bytes]] = {}
@@ -113,6 +145,8 @@ class _Search:
                 suspects = sources[erased.sift(sources)].tolist()
                 if found := [self._by_number[number] for number in suspects if number in self._by_number]:
                     causes[row] = causes.get(row, frozenset()).union(*found)
+                elif self.traceable is not None and not np.isin(sources, self.traceable).all():
+                    causes.setdefault(row, frozenset())
 
 
 class _Sieve:

@@ -2,6 +2,8 @@
 
 The new nodes start with the lost cluster's whole log and one entry more, which replaces the nodes. So every tombstone
 is in force before the first item is loaded, and completed erasures replay to the same certificates.
+
+Whatever can refuse it comes first. Its only write to the lost cluster's places is the claim of the bundle.
 """
 
 import asyncio
@@ -9,145 +11,210 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, Literal
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from efface.base.config import layout
+from efface.base.config import layout, shared
 from efface.base.config.authority import inherit
 from efface.base.config.files import write_file
-from efface.base.config.settings import ConfigError, NodeConfig, parse_settings
+from efface.base.config.settings import PLACE_KEYS, ConfigError, NodeConfig, Settings, parse_settings
 from efface.bundle import succession
+from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.places import open_store
-from efface.bundle.tail import Bundle, Tail
+from efface.bundle.tail import Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import entrusting
-from efface.cluster.control.state import ClusterState
-from efface.snapshots import seed
-from efface.snapshots.archive import Site, for_each
-from efface.snapshots.bundle import (
-    HEAD,
-    Catalog,
-    Head,
-    SliceName,
-    content_folder,
-    read_key_file,
-    read_log_part,
-    read_manifest,
-)
-from efface.snapshots.election import leave_marker
+from efface.snapshots import drill, liveness, seed
+from efface.snapshots.checking import Findings, check
+from efface.snapshots.remains import Pages, Remains
+
+READ_TRIES = 3
+
+Mode = Literal["lost", "take over", "drill"]
+
+
+@dataclass(frozen=True)
+class Source:
+    """Where the lost cluster's backups are, and which snapshot is wanted."""
+
+    snapshots: str
+    bundle: str
+    operator_key: X25519PrivateKey
+    snapshot: str | None = None
+    unite: Callable[[Pages], Pages] = lambda pages: pages  # adds what surviving nodes' logs know
+
+
+@dataclass(frozen=True)
+class Survey:
+    remains: Remains
+    snapshot: str
+    restorable: dict[str, bool]  # whether each has all its files
 
 
 @dataclass(frozen=True)
 class Restoration:
     nodes: list[NodeConfig]
-    snapshot: str
-    snapshot_ms: int  # when it was begun
-    log_ms: int  # of the last entry that the bundle holds
+    survey: Survey
+    findings: Findings | None  # unless the snapshot is too large to be read while the old cluster is being shut out
+
+
+async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
+    """Replays the log, copying it to the file, and chooses the snapshot."""
+    places = parse_settings({"snapshot_dir": source.snapshots, "bundle_path": source.bundle})
+    content, bundle = open_store(places.snapshot_dir), open_store(places.bundle_path)
+    for tries_left in reversed(range(READ_TRIES)):
+        remains = await Remains.open(content, bundle, source.operator_key)
+        if log_file:
+            log_file.truncate(log_file.seek(0))
+            seed.begin_log(log_file)
+        try:
+            await remains.replay(
+                source.unite(remains.pages()), partial(seed.write_page, log_file) if log_file else None
+            )
+            break
+        except ArchiveError:  # a living cluster merges the log's parts
+            if not tries_left:
+                raise
+    restorable = await remains.restorable()
+    return Survey(remains, _choose(restorable, source.snapshot, content.place), restorable)
 
 
 async def restore(
     root: Path,
     addresses: Sequence[str],
     settings: Mapping[str, Any],
-    operator_key: X25519PrivateKey,
-    snapshot: str | None,
+    source: Source,
+    mode: Mode = "lost",
 ) -> Restoration:
-    """Writes the new cluster's folder. `settings` names the snapshots and the bundle, which it will take over."""
-    places = parse_settings(settings)
-    content, bundle = open_store(places.snapshot_dir), open_store(places.bundle_path)
-    if (stored := await bundle.get(HEAD)) is None:
-        raise ConfigError(f"{bundle.place} holds no recovery bundle")
-    head = Head.decode(stored.data, bundle.place)
-    secret = head.secret(operator_key)
-    catalog = head.catalog(secret)
-    public_key = operator_key.public_key().public_bytes_raw()
-    site = Site(content, bundle, head.cluster, catalog.credentials, public_key, False, asyncio.to_thread)
-
+    """Writes the new cluster's folder."""
+    if mode != "drill":
+        if given := settings.keys() & set(PLACE_KEYS):
+            raise ConfigError(f"{min(given)} is what is restored from; `efface snapshot move` can change it later")
+        settings = {**settings, "snapshot_dir": source.snapshots, "bundle_path": source.bundle}
+    _require_foundable(root, addresses, settings)
+    findings: Findings | None
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
-        log = Bundle(bundle, head.cluster, catalog.credentials, public_key)
-        if await log.read() is None:
-            await succession.begin(log, _earlier_pages(site, catalog))
-        tail = await succession.claim(log)
-        state, last = await _replay(log, tail, log_file)
-        whole = await _whole_snapshots(site, catalog, state)
-        chosen = _choose(whole, snapshot, content.place)
-        heritage = inherit(state.admissions.authority, catalog.credentials.signing_key, operator_key, drill=False)
-        lineage = layout.Ancestor(head.cluster, catalog.credentials, public_key, list(state.nodes), heritage)
-        nodes = layout.init_cluster(root, addresses, len(state.shards), settings, lineage)
+        if mode == "drill":
+            found = await survey(source, log_file)
+            secret, tail, findings = await _export(root, settings, source, found, log_file)
+        else:
+            findings = await _shut_out(root, source, mode == "take over")
+            found = await survey(source, log_file)  # now it holds all that the old cluster ever acknowledged
+            secret, tail = found.remains.secret, await found.remains.log.require()
+        nodes = _found(root, addresses, settings, source, found, mode == "drill")
         try:
-            first, marker = nodes[0], await leave_marker(site)
-            restored = c.Restored(first.founders, first.control, first.admin_token_hash, chosen, whole, marker)
-            commands: list[c.Command] = [restored, c.ClaimBundle(tail.origin, tail.generation)]
-            commands += [*entrusting(first, state.admissions), *map(c.Withdraw, state.nodes)]
-            entry = c.Entry(c.FORMAT, state.position + 1, c.link_of(last), time.time_ns() // 1_000_000, 0, commands)
-            seed.write_page(log_file, [c.encode(entry)])
+            seed.write_page(log_file, [c.encode(_first_entry(nodes[0], settings, found, tail, mode == "drill"))])
             for node in nodes:
                 _plant(node.folder, log_file, secret)
         except BaseException:
             for node in nodes:  # started without its seed, a node would found an empty cluster under the old name
                 shutil.rmtree(node.folder)
             raise
-    return Restoration(nodes, chosen, state.snapshots.by_id[chosen].at_ms, c.decode(last).at_ms)
+    return Restoration(nodes, found, findings)
 
 
-async def _earlier_pages(site: Site, catalog: Catalog) -> AsyncIterator[list[bytes]]:
-    """Formats 1 and 2 have no tail, and list the log's parts in the head."""
-    for part in catalog.log:
-        yield await read_log_part(site.bundle, part)
+def _require_foundable(root: Path, addresses: Sequence[str], settings: Mapping[str, Any]) -> None:
+    """Tries the same founding elsewhere, so that a typing error shuts nobody out."""
+    with tempfile.TemporaryDirectory() as trial:
+        layout.init_cluster(Path(trial), addresses, None, settings)
+        names = os.listdir(trial)
+    if taken := [name for name in names if (root / name).exists()] + [path.name for path in root.glob("n[0-9]*")]:
+        raise ConfigError(f"{root} already holds {min(taken)}, and restore never overwrites: choose another folder")
 
 
-async def _replay(log: Bundle, tail: Tail, log_file: BinaryIO) -> tuple[ClusterState, bytes]:
-    """Copies the log to the file. Returns the state that it leads to, and its last entry."""
-    state, last = ClusterState(), b""
-    seed.begin_log(log_file)
-    async for page in log.pages(tail):
-        seed.write_page(log_file, page)
-        for last in page:
-            entry = c.decode(last)
-            state.position = entry.position
-            for command in entry.commands:
-                state.apply(command)
-    return state, last
+async def _shut_out(root: Path, source: Source, take_over: bool) -> Findings | None:
+    found = await survey(source)
+    remains = found.remains
+    if take_over and await liveness.writers(remains) == [remains.site.content]:
+        raise ConfigError(f"{source.bundle} is a copy: a cluster writes to {source.snapshots}, and not to it")
+    if not take_over and (sign := await liveness.sign_of_life(remains)):
+        raise ConfigError(
+            f"the cluster is not lost: {sign}. Nothing was changed. To practise, add --drill; to shut it out for good,"
+            " add --take-over"
+        )
+    if remains.is_outdated:
+        raise ConfigError(
+            f"{source.bundle} is an old copy of the recovery bundle: {source.snapshots} shows that the cluster went"
+            " on, and erasures since would be forgotten. Give the current bundle, or a surviving node's log with --log"
+        )
+    root.mkdir(parents=True, exist_ok=True)
+    tempfile.TemporaryFile(dir=root).close()
+    if remains.tail is None:
+        await succession.begin(remains.log, remains.pages())
+    reading = asyncio.ensure_future(check(remains, found.snapshot))
+    try:
+        await succession.claim(remains.log)
+        return reading.result() if reading.done() and not reading.exception() else None
+    finally:
+        reading.cancel()
 
 
-async def _whole_snapshots(site: Site, catalog: Catalog, state: ClusterState) -> list[str]:
-    """Those of which every file is there, oldest first. An old copy of the folder lacks the later ones."""
-    present = set(await site.content.names(catalog.archive))
-    numbers = {name: known.number for name, known in state.snapshots.by_id.items() if known.number in catalog.ready}
-    broken: set[str] = set()
-
-    slices = dict(catalog.slices)
-    for shard, ref in catalog.manifests.items():
-        manifest = await read_manifest(site.bundle, ref)
-        slices |= {SliceName(shard, tenant): keys for tenant, keys in manifest.items()}
-
-    async def check(name: SliceName) -> None:
-        folder, content = content_folder(catalog.archive, name), slices[name].content
-        if content and present.issuperset(f"{folder}/{file}" for file in content):
-            return
-        keys = await read_key_file(site.bundle, slices[name])
-        for snapshot, number in numbers.items():
-            if not present.issuperset(keys.rows_in(number)):
-                broken.add(snapshot)
-
-    await for_each([name for name in slices if not _gone(state, name)], check)
-    return [name for name in numbers if name not in broken]
+async def _export(
+    root: Path, settings: Mapping[str, Any], source: Source, found: Survey, log_file: BinaryIO
+) -> tuple[bytes, Tail, Findings]:
+    chosen, remains = parse_settings(settings), found.remains
+    places = [place if name in settings else os.path.abspath(root / "node" / place) for name, place in _places(chosen)]
+    for place in places:
+        if any(Path(place).is_relative_to(store.place) for store in remains.site.stores):
+            raise ConfigError(f"a drill only reads the cluster's places, and {place} lies in one of them")
+    content, bundle = map(open_store, places)
+    await drill.require_vacant(content, bundle)
+    secret = await drill.export(remains, found.snapshot, content, bundle)
+    generation = remains.state.bundle.generation + 1
+    tail = await succession.begin(remains.log.at(bundle), _pages_of(log_file), generation=generation)
+    copied = await Remains.open(content, bundle, source.operator_key)
+    copied.state = remains.state
+    return secret, tail, await check(copied, found.snapshot)
 
 
-def _gone(state: ClusterState, name: SliceName) -> bool:
-    return name.tenant not in state.tenants or state.tenants[name.tenant].gone
+def _places(settings: Settings) -> list[tuple[str, str]]:
+    return [("snapshot_dir", settings.snapshot_dir), ("bundle_path", settings.bundle_path)]
 
 
-def _choose(whole: list[str], wanted: str | None, place: str) -> str:
-    if not whole:
+async def _pages_of(log_file: BinaryIO) -> Pages:
+    log_file.flush()
+    log_file.seek(0)
+    for page in seed.read_pages(log_file):
+        yield page
+
+
+def _choose(restorable: dict[str, bool], wanted: str | None, place: str) -> str:
+    if not restorable:
         raise ConfigError(f"{place} holds no whole snapshot that this bundle has the keys to")
-    if wanted is not None and wanted not in whole:
-        raise ConfigError(f"{wanted} cannot be restored from {place}; these can: {', '.join(whole)}")
-    return wanted or whole[-1]
+    if wanted is not None and wanted not in restorable:
+        raise ConfigError(f"{wanted} cannot be restored from {place}; these can: {', '.join(restorable)}")
+    return wanted or max(reversed(restorable), key=restorable.__getitem__)
+
+
+def _found(
+    root: Path, addresses: Sequence[str], settings: Mapping[str, Any], source: Source, found: Survey, is_drill: bool
+) -> list[NodeConfig]:
+    site, state = found.remains.site, found.remains.state
+    inherited = {
+        name: value for name, value in state.settings.values.items() if name in (*shared.CHANGEABLE, "encrypt")
+    }
+    heritage = inherit(state.admissions.authority, site.credentials.signing_key, source.operator_key, drill=is_drill)
+    ancestor = layout.Ancestor(site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage)
+    return layout.init_cluster(root, addresses, len(state.shards), inherited | dict(settings), ancestor)
+
+
+def _first_entry(first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool) -> c.Entry:
+    state, position = found.remains.state, found.remains.state.position + 1
+    kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
+    commands: list[c.Command] = [
+        c.Restored(first.founders, first.control, first.admin_token_hash, found.snapshot, kept, marker, is_drill),
+        c.ClaimBundle(tail.origin, tail.generation),
+        *entrusting(first, state.admissions),
+        *map(c.Withdraw, state.nodes),
+    ]
+    if changes := {name: getattr(first.settings, name) for name in shared.CHANGEABLE if name in given}:
+        commands.append(c.ChangeSettings(position, changes, "restore"))
+    return c.Entry(c.FORMAT, position, c.link_of(found.remains.last_entry), time.time_ns() // 1_000_000, 0, commands)
 
 
 def _plant(folder: Path, log_file: BinaryIO, secret: bytes) -> None:

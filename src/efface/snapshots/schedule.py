@@ -1,23 +1,48 @@
 """When the next automatic snapshot is due, and which automatic ones have been outlived. Pure rules."""
 
+from itertools import takewhile
+
 from efface.base.config.settings import Settings
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import Snapshots
 
-RETRY_FAILED_S = 3600.0
+EARLY_S = (60.0, 3600.0)  # before a new cluster's first two, so that its first day is not left without any
+RETRY_S = 5.0  # four times as long after each further one that is not whole
+RETRY_MAX_S = 3600.0
+FAILURES_KEPT = 7
 
 
-def due(snapshots: Snapshots, settings: Settings, founded_ms: int, now_ms: int) -> list[c.Command]:
-    """Snapshots that somebody asked for stay until somebody deletes them."""
-    automatic = {name: snapshot for name, snapshot in snapshots.by_id.items() if snapshot.scheduled}
-    commands: list[c.Command] = []
-    for state in ("ready", "failed"):
-        outlived = [name for name, snapshot in automatic.items() if snapshot.state == state][: -settings.snapshot_keep]
-        commands += [c.DeleteSnapshot(name, None) for name in outlived if not snapshots.in_use(name)]
-    wait_s = settings.snapshot_interval_s
-    if automatic and list(automatic.values())[-1].state == "failed":
-        wait_s = min(wait_s, RETRY_FAILED_S)
-    last_ms = snapshots.last_scheduled_ms or founded_ms
-    if wait_s and not snapshots.taking and not snapshots.restoring and now_ms >= last_ms + wait_s * 1000:
+def due(snapshots: Snapshots, settings: Settings, since_last_s: float, now_ms: int) -> list[c.Command]:
+    """`since_last_s` counts from the last automatic snapshot, or from the founding."""
+    commands: list[c.Command] = [c.DeleteSnapshot(name, None) for name in _outlived(snapshots, settings.snapshot_keep)]
+    if since_last_s >= _wait_s(snapshots, settings) and not (snapshots.taking or snapshots.restoring):
         commands.append(c.TakeSnapshot(f"auto-{snapshots.taken + 1}", now_ms, None))
     return commands
+
+
+def needs_repair(snapshots: Snapshots) -> bool:
+    """Whether the snapshot that a restore would choose is damaged."""
+    ready = [snapshot for snapshot in snapshots.by_id.values() if snapshot.state == "ready"]
+    return bool(ready) and not ready[-1].is_whole
+
+
+def _wait_s(snapshots: Snapshots, settings: Settings) -> float:
+    """Damage is repaired by a new snapshot, even where none is scheduled."""
+    wait_s = settings.snapshot_interval_s or float("inf")
+    unsound = list(takewhile(lambda snapshot: not snapshot.is_whole, reversed(snapshots.by_id.values())))
+    tries = sum(snapshot.scheduled for snapshot in unsound)
+    if needs_repair(snapshots) or (tries and settings.snapshot_interval_s):
+        return min(wait_s, RETRY_S * 4.0 ** min(max(tries - 1, 0), FAILURES_KEPT), RETRY_MAX_S)
+    if settings.snapshot_interval_s and snapshots.taken < len(EARLY_S):
+        return min(wait_s, EARLY_S[snapshots.taken])
+    return wait_s
+
+
+def _outlived(snapshots: Snapshots, keep: int) -> list[str]:
+    """Snapshots that somebody asked for stay until somebody deletes them. Only whole ones push a ready one out."""
+    automatic = {name: snapshot for name, snapshot in snapshots.by_id.items() if snapshot.scheduled}
+    whole = [snapshot.number for snapshot in automatic.values() if snapshot.is_whole]
+    oldest = whole[-keep] if len(whole) >= keep else 0
+    ready = [name for name, snapshot in automatic.items() if snapshot.state == "ready" and snapshot.number < oldest]
+    failed = [name for name, snapshot in automatic.items() if snapshot.state == "failed"][:-FAILURES_KEPT]
+    return [name for name in ready + failed if not snapshots.in_use(name)]

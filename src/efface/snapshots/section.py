@@ -1,6 +1,7 @@
 """One shard's part of the archive, as one task reads or changes it.
 
 It only adds objects. What it makes useless is named in its `Change`, and deleted once the leader has committed that.
+Keys that cannot be read are left out, and noted among its losses.
 """
 
 from collections.abc import Iterable
@@ -8,9 +9,11 @@ from dataclasses import replace
 
 from msgspec import Struct
 
-from efface.bundle.sealing import new_key, seal
-from efface.snapshots.archive import Change, Site, for_each
+from efface.bundle.sealing import new_key
+from efface.cluster.control.commands import Loss
+from efface.snapshots.archive import Change
 from efface.snapshots.bundle import (
+    LAST,
     KeyFile,
     KeyFileRef,
     Manifest,
@@ -21,8 +24,11 @@ from efface.snapshots.bundle import (
     last_part,
     read_key_file,
     read_manifest,
+    write,
     write_manifest,
 )
+from efface.snapshots.format.copies import Damaged
+from efface.snapshots.sites import Site, for_each
 
 
 class Ticket(Struct, array_like=True, frozen=True):
@@ -38,12 +44,19 @@ class Section:
     def __init__(self, site: Site, ticket: Ticket, manifest: Manifest) -> None:
         self.site, self.shard, self.turn, self.slices = site, ticket.shard, ticket.turn, dict(manifest)
         self._ticket, self._before = ticket, manifest
+        self.losses: list[Loss] = []
+        self.renews_manifest = False  # even if nothing in it has changed
         self._dropped_keys: list[str] = []
         self._dropped_content: list[str] = []
 
     @classmethod
     async def read(cls, site: Site, ticket: Ticket) -> "Section":
-        return cls(site, ticket, await read_manifest(site.bundle, ticket.manifest))
+        try:
+            return cls(site, ticket, await read_manifest(site.bundle, ticket.manifest))
+        except Damaged as damage:
+            section = cls(site, ticket, {})
+            section.losses, section.renews_manifest = [Loss(damage.name, b"", 0, 0, LAST)], True
+            return section
 
     @classmethod
     async def claim(cls, site: Site, ticket: Ticket) -> "Section":
@@ -54,7 +67,7 @@ class Section:
 
     async def finish(self) -> Change:
         ref = self._ticket.manifest
-        if self.slices != self._before:
+        if self.slices != self._before or self.renews_manifest:
             self._dropped_keys += [ref.name] if ref else []
             ref = await write_manifest(self.site.bundle, self.turn, self.slices) if self.slices else None
         return Change(ref, self._dropped_keys, self._dropped_content)
@@ -66,8 +79,12 @@ class Section:
         self._dropped_content += names
 
     async def key_file(self, tenant: bytes) -> KeyFile:
-        ref = self.slices.get(tenant)
-        return await read_key_file(self.site.bundle, ref) if ref else KeyFile([], [])
+        if ref := self.slices.get(tenant):
+            try:
+                return await read_key_file(self.site.bundle, ref)
+            except Damaged:
+                self.losses.append(Loss(ref.name, tenant, await self.drop_slice(tenant), ref.views_since[0], LAST))
+        return KeyFile([], [])
 
     async def stage(self, tenant: bytes, before: KeyFile, after: KeyFile) -> None:
         """Replaces a slice's key file. Content files that no view uses go."""
@@ -79,7 +96,7 @@ class Section:
             since, items = [view.since for view in after.views], sum(file.items for file in after.files)
             content = list(map(last_part, after.objects))
             ref = KeyFileRef(self.turn.new_name("keys"), new_key(), since, items, content)
-            await self.site.bundle.put(ref.name, seal(ref.key, ref.name, after))
+            await write(self.site.bundle, ref, after)
             self.slices[tenant] = ref
         elif replaced:
             del self.slices[tenant]
@@ -100,12 +117,17 @@ class Section:
         self._dropped_keys.append(ref.name)
         return ref.items
 
-    async def retain(self, snapshots: list[int]) -> None:
-        """Keeps only these snapshots. A view that none of them shows goes, with the files that only it used."""
+    async def retain(self, snapshots: list[int], outdated_through: int = 0) -> None:
+        """Keeps only these snapshots. A view that none of them shows goes, with the files that only it used.
+
+        The snapshots after an outdated one were written afresh, so they show none of its views.
+        """
 
         async def thin(tenant: bytes) -> None:
             since = self.slices[tenant].views_since
-            spans = zip(since, [*since[1:], float("inf")], strict=True)
+            cut = outdated_through + 1
+            ends = zip(since, [*since[1:], LAST], strict=True)
+            spans = ((first, min(end, cut) if first < cut else end) for first, end in ends)
             needed = {first for first, end in spans if any(first <= number < end for number in snapshots)}
             if not needed:
                 await self.drop_slice(tenant)

@@ -42,14 +42,18 @@ def _read_log(folder: Path) -> Iterator[list[bytes]]:
     """Pages of entries. None for a cluster that was never restored."""
     if os.path.exists(folder / LOG_FILE):
         with open(folder / LOG_FILE, "rb") as file:
-            if file.read(len(_FORMAT)) != _FORMAT:
-                raise ValueError(f"{folder / LOG_FILE} is not in a format that this release reads")
-            while head := file.read(_PAGE_HEAD.size):
-                length, checksum = _PAGE_HEAD.unpack(head.ljust(_PAGE_HEAD.size, b"\xff"))
-                page = file.read(min(length, os.fstat(file.fileno()).st_size))
-                if not page or zlib.crc32(page) != checksum:
-                    raise ValueError(f"{folder / LOG_FILE} is damaged: copy it from another node's folder")
-                yield msgspec.msgpack.decode(page, type=list[bytes])
+            yield from read_pages(file)
+
+
+def read_pages(file: BinaryIO) -> Iterator[list[bytes]]:
+    if file.read(len(_FORMAT)) != _FORMAT:
+        raise ValueError(f"{file.name} is not in a format that this release reads")
+    while head := file.read(_PAGE_HEAD.size):
+        length, checksum = _PAGE_HEAD.unpack(head.ljust(_PAGE_HEAD.size, b"\xff"))
+        page = file.read(min(length, os.fstat(file.fileno()).st_size))
+        if not page or zlib.crc32(page) != checksum:
+            raise ValueError(f"{file.name} is damaged: copy it from another node's folder")
+        yield msgspec.msgpack.decode(page, type=list[bytes])
 
 
 def read_secret(folder: Path) -> bytes | None:

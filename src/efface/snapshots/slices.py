@@ -1,5 +1,9 @@
-"""Saves one slice into a snapshot, and reads it back. Only items that changed since its last view are written."""
+"""Saves one slice into a snapshot, and reads it back. Only items that changed since its last view are written.
 
+The others are reused only after they have been read back, so a new snapshot inherits no damage.
+"""
+
+import contextlib
 import zlib
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -10,14 +14,17 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind
-from efface.bundle.stores.objects import ArchiveError, fetch
+from efface.base.items import Item, Kind, artifact_detail
+from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control.commands import Loss
+from efface.engine.lineage.encoding import decode
 from efface.engine.slice import size_of
-from efface.snapshots.archive import Site
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content, directory
-from efface.snapshots.format.content import ContentFile, Index
+from efface.snapshots.format.content import ContentFile, Index, Inspection
+from efface.snapshots.format.copies import Damaged
 from efface.snapshots.section import Section
+from efface.snapshots.sites import Site
 
 FILE_BYTES = 16 << 20
 SMALL_FILES_MAX = 16
@@ -27,12 +34,14 @@ READ_BATCH = 512
 Fetch = Callable[[list[bytes]], AsyncIterator[list[Item]]]
 
 
-async def save(section: Section, number: int, tenant: bytes, seqnos: dict[bytes, int], fetch_items: Fetch) -> None:
+async def save(
+    section: Section, number: int, tenant: bytes, seqnos: dict[bytes, int], fetch_items: Fetch, afresh: bool = False
+) -> None:
     """Stages the slice, whose items have these seqnos, as part of snapshot `number`."""
     before = await section.key_file(tenant)
     files, missing = list(before.files), dict(seqnos)
     earlier = before.rows_in(number)
-    rows = await _reuse(section.site, [file for file in files if file.name in earlier], missing)
+    rows = {} if afresh else await _reuse(section, tenant, before, number, missing)
 
     async def write(items: list[Item]) -> None:
         file_name = section.turn.new_name(section.folder_of(tenant))
@@ -73,10 +82,73 @@ def files_in(keys: KeyFile, number: int) -> list[tuple[ContentFile, bytes]]:
     ]
 
 
-async def read(site: Site, file: ContentFile, rows: bytes) -> AsyncIterator[list[Item]]:
-    items = content.unpack(file, (await fetch(site.content, file.name)).data, _unpack_rows(rows, file))
-    while batch := await site.offload(partial(list[Item], islice(items, READ_BATCH))):
-        yield batch
+async def read(
+    section: Section, tenant: bytes, keys: KeyFile, file: ContentFile, number: int, whole: bool = True
+) -> AsyncIterator[list[Item]]:
+    """The file's part of a snapshot. What is damaged is left out, and noted among the section's losses.
+
+    Unless the slice's records were `whole`, an artifact made from a lost one comes without content, since no erasure
+    could find it any more.
+    """
+    site, wanted, lost = section.site, _unpack_rows(keys.rows_in(number)[file.name], file), 0
+    whole = whole and not keys.view_of(number).is_partial
+    known = None if whole or not file.artifacts else await _readable_numbers(site, keys, number)
+    try:
+        items = content.unpack(file, await content.read(site.content, file), wanted)
+        while batch := await site.offload(partial(list[Item | None], islice(items, READ_BATCH))):
+            if known is not None:
+                batch = [item and _if_traceable(item, known) for item in batch]
+            yield (sound := [item for item in batch if item])
+            lost += len(batch) - len(sound)
+    except Damaged:
+        lost = _items_in(wanted, file)
+    if lost:
+        section.losses.append(Loss(file.name, tenant, lost, number, number))
+
+
+async def inspect(section: Section, tenant: bytes, keys: KeyFile, file: ContentFile) -> Inspection | None:
+    """Reads a file back, and notes what each snapshot has lost in it. None if that is all of it."""
+    try:
+        data = await content.read(section.site.content, file)
+        found = await section.site.offload(partial(content.inspect, file, data))
+    except Damaged:
+        note_losses(section, tenant, keys, file)
+        return None
+    if found.damaged.any():
+        note_losses(section, tenant, keys, file, found.damaged)
+    return found
+
+
+def note_losses(
+    section: Section, tenant: bytes, keys: KeyFile, file: ContentFile, damaged: NDArray[np.bool_] | None = None
+) -> None:
+    """Of the damaged rows, or else of all."""
+    for view, last in keys.spans():
+        if file.name in view.rows:
+            rows = _unpack_rows(view.rows[file.name], file)
+            if items := _items_in(rows if damaged is None else rows & damaged, file):
+                section.losses.append(Loss(file.name, tenant, items, view.since, last))
+
+
+def _items_in(rows: NDArray[np.bool_], file: ContentFile) -> int:
+    """At most. Without the index nobody can tell which rows are outlines."""
+    return min(int((rows & file.tree.held()).sum()), max(file.items, 1))
+
+
+async def _readable_numbers(site: Site, keys: KeyFile, number: int) -> NDArray[np.uint64]:
+    known = [np.zeros(0, np.uint64)]
+    for file, rows in files_in(keys, number):
+        if not file.artifacts:
+            with contextlib.suppress(Damaged):
+                found = await site.offload(partial(content.inspect, file, await content.read(site.content, file)))
+                known.append(content.column(found.index.numbers)[_unpack_rows(rows, file) & ~found.damaged])
+    return np.unique(np.concatenate(known))
+
+
+def _if_traceable(item: Item, known: NDArray[np.uint64]) -> Item | None:
+    if not (item.body and item.body.chunks) or np.isin(decode(item.head.sources), known).all():
+        return item
+    return content.to_rebuild(item.head, item.body) if artifact_detail(item.body.detail).recipe else None
 
 
 class _Draft:
@@ -95,8 +167,11 @@ class _Draft:
         return items
 
 
-async def _reuse(site: Site, files: list[ContentFile], missing: dict[bytes, int]) -> dict[str, bytes]:
+async def _reuse(
+    section: Section, tenant: bytes, keys: KeyFile, number: int, missing: dict[bytes, int]
+) -> dict[str, bytes]:
     """The rows of earlier files that are still current and worth keeping. Takes their keys out of `missing`."""
+    site, files = section.site, [file for file, _ in files_in(keys, number)]
     small = [file for file in files if file.size < FILE_BYTES // 4]
     merged = {file.name for file in small} if len(small) > SMALL_FILES_MAX else set()
     rows = {}
@@ -105,10 +180,12 @@ async def _reuse(site: Site, files: list[ContentFile], missing: dict[bytes, int]
         if worn or file.name in merged or file.plain != site.plain:
             continue
         try:
-            index = await content.read_index(site.content, file)
-        except ArchiveError:  # a new snapshot must not depend on a file that is lost or damaged
+            found = await inspect(section, tenant, keys, file)
+        except ArchiveError:  # a new snapshot must not depend on a file that cannot be read
             continue
-        if current := await site.offload(partial(_claim_current, index, missing)):
+        if not found or found.mended or found.damaged.any():
+            continue
+        if current := await site.offload(partial(_claim_current, found.index, missing)):
             rows[file.name] = current
     return rows
 

@@ -30,8 +30,8 @@ async def fail_snapshot(mirror: StateFollower, snapshot: str, reason: str) -> No
 
 
 class Taking:
-    def __init__(self, mirror: StateFollower, errands: Dispatcher, snapshot: str) -> None:
-        self._state, self._dispatcher = mirror.state, errands
+    def __init__(self, mirror: StateFollower, dispatcher: Dispatcher, snapshot: str) -> None:
+        self._state, self._dispatcher = mirror.state, dispatcher
         self.snapshot, self.number = snapshot, self._state.snapshots.by_id[snapshot].number
         self._due: dict[int, dict[bytes, None]] = {}  # by shard
         # Last the tenant's first shard: its stand-ins for other shards' records then have all their subjects.
@@ -41,6 +41,7 @@ class Taking:
                 self._before_first[tenant] = len(known.shards) - 1
                 for shard in known.shards[1:] or known.shards:
                     self._due.setdefault(shard, {})[tenant] = None
+        self._saved: dict[int, set[bytes]] = {}  # by shard
         self._saving: set[str] = set()  # a node saves one shard at a time
         self._failed_s: dict[tuple[int, str], float] = {}  # by shard and node
         self._troubled_s: dict[int, float] = {}
@@ -51,9 +52,17 @@ class Taking:
         return not self._due
 
     @property
+    def idle_s(self) -> float:
+        return now_s() - self._progress_s
+
+    @property
     def failure(self) -> str:
-        is_stuck = not self._saving and now_s() > self._progress_s + STUCK_S
+        is_stuck = not self._saving and self.idle_s > STUCK_S
         return self._trouble or (self._obstacle or "no replica of some shard is in sync" if is_stuck else "")
+
+    def has_saved(self, shard: int, tenant: bytes) -> bool:
+        """With no tenant, anything of the shard."""
+        return shard in self._saved and (not tenant or tenant in self._saved[shard])
 
     def has_step(self, shard: int) -> bool:
         return shard in self._due and not self._saving.issuperset(self._state.shards[shard].trusted)
@@ -86,6 +95,7 @@ class Taking:
         for tenant in saved.tenants:
             self._progress_s, first = now_s(), known[tenant].shards[0]
             del due[tenant]
+            self._saved.setdefault(shard, set()).add(tenant)
             self._before_first[tenant] -= 1
             if not self._before_first[tenant]:
                 self._due.setdefault(first, {})[tenant] = None

@@ -5,12 +5,12 @@ that the directory names, which was made from their indexes and is as authentic 
 """
 
 from bisect import bisect_right
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Iterable
 
 from efface.bundle.stores.objects import ArchiveError, fetch
 from efface.engine.lineage.encoding import decode
-from efface.snapshots.archive import Site, for_each
 from efface.snapshots.bundle import (
+    Catalog,
     KeyFile,
     KeyFileRef,
     ManifestRef,
@@ -22,27 +22,41 @@ from efface.snapshots.bundle import (
 from efface.snapshots.format import content, directory
 from efface.snapshots.format.content import ContentFile, Index
 from efface.snapshots.purge import Erased
+from efface.snapshots.section import Ticket
+from efface.snapshots.sites import Site, for_each
 
 
 async def committed(site: Site, secret: bytes, shard: int) -> ManifestRef | None:
     """The shard's manifest, according to the head that is in the bundle now."""
-    head, _ = await site.head()
-    if head is None:
-        raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
-    return head.catalog(secret).manifests.get(shard)
+    return (await _catalog(site, secret)).manifests.get(shard)
 
 
 async def leftovers(
-    site: Site, archive: str, ref: ManifestRef | None, erased: Mapping[SliceName, Erased | None]
+    site: Site, ticket: Ticket, tenants: Iterable[bytes], erased: Callable[[bytes], Awaitable[Erased | None]]
 ) -> int:
-    """Counts the rows and files that should be gone. None stands for a slice whose whole tenant is erased."""
-    await site.require_no_history(archive)
-    manifest = await read_manifest(site.bundle, ref)
+    """Counts the rows and files that should be gone. `erased` gives None for a tenant of which nothing may be left."""
+    await site.require_no_history(f"{ticket.archive}/{ticket.shard}-")
+    manifest = await read_manifest(site.bundle, ticket.manifest)
 
-    async def in_slice(name: SliceName) -> int:
-        return await _in_slice(site, content_folder(archive, name), manifest.get(name.tenant), erased[name])
+    async def in_slice(tenant: bytes) -> int:
+        folder = content_folder(ticket.archive, SliceName(ticket.shard, tenant))
+        return await _in_slice(site, folder, manifest.get(tenant), await erased(tenant))
 
-    return sum(await for_each(erased, in_slice))
+    return sum(await for_each(tenants, in_slice))
+
+
+async def anything(site: Site, secret: bytes) -> int:
+    """Counts the keys and the plain files of an archive that should be empty."""
+    await site.require_no_history()
+    catalog = await _catalog(site, secret)
+    return len(catalog.manifests) + (len(await site.content.names(catalog.archive)) if site.plain else 0)
+
+
+async def _catalog(site: Site, secret: bytes) -> Catalog:
+    head, _ = await site.head()
+    if head is None:
+        raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
+    return head.catalog(secret)
 
 
 async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Erased | None) -> int:

@@ -1,12 +1,14 @@
-"""Runs the snapshot leader's errands on each node, so that content goes straight between a replica and the stores.
+"""Runs the snapshot leader's tasks on each node, so that content goes straight between a replica and the stores.
 
 A task is one step for one shard. It commits nothing: its objects count only if the leader takes its answer, so
 one that is late, repeated or given up does no harm.
 """
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from functools import partial
 from typing import Any, TypeVar
 
 from efface.base.digests import unpack
@@ -17,11 +19,13 @@ from efface.base.tasks import Signal, now_s
 from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.shard.routing import settle_links
-from efface.snapshots import calls, slices, verify
-from efface.snapshots.archive import Change, Site, for_each
-from efface.snapshots.bundle import SliceName, Turn
+from efface.snapshots import calls, pulse, slices, verify
+from efface.snapshots.bundle import Turn
+from efface.snapshots.format.copies import Damaged
 from efface.snapshots.purge import Erased, purge
+from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section
+from efface.snapshots.sites import Sites, for_each
 
 T = TypeVar("T")
 E = TypeVar("E", bound=calls.SnapshotTask[Any])
@@ -30,19 +34,20 @@ STEP_S = 2.0
 READ_S = 20.0
 LOAD_S = 60.0
 AWAIT_S = 5.0
+PULSE_READ_S = 5.0
 EXPORT_KEYS = 512
 
 
 class SnapshotWorker:
-    def __init__(self, mirror: StateFollower, site: Callable[[], Site]) -> None:
-        self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, site
+    def __init__(self, mirror: StateFollower, sites: Sites) -> None:
+        self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, sites.at
         self._running: dict[Turn, int] = {}  # with the shard
         self._ended = Signal()
-        self._unverified: dict[int, tuple[Turn, dict[SliceName, Erased | None]]] = {}  # by shard
         self._take(calls.SaveSlices, self._save)
         self._take(calls.PurgeSlices, self._purge)
         self._take(calls.VerifySlices, self._verify)
         self._take(calls.ThinSlices, self._thin)
+        self._take(calls.ScrubSlices, self._scrub)
         self._take(calls.LoadSlices, self._load)
         self._env.net.handle(calls.IsRunning, lambda call: call.turn in self._running)
         self._env.net.handle(calls.AwaitTasks, self._await_tasks)
@@ -53,7 +58,10 @@ class SnapshotWorker:
             self._running[ticket.turn] = ticket.shard
             try:
                 await self._mirror.reach(call.brief.position)
-                return await run(call)
+                await self._require_pulse(call.brief)
+                answer = await run(call)
+                await self._require_pulse(call.brief)  # what it found absent, it did not miss on an empty mount point
+                return answer
             except TakenOver:
                 raise
             except ArchiveError as failure:
@@ -63,6 +71,15 @@ class SnapshotWorker:
                 self._ended.notify()
 
         self._env.net.handle(kind, handle)
+
+    async def _require_pulse(self, brief: calls.Brief) -> None:
+        site = self._site()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(PULSE_READ_S):
+                if await pulse.is_in(site, brief.pulse):
+                    return
+        places = f"{site.content.place} and {site.bundle.place}"
+        raise ArchiveError(f"{self._env.node} does not find in {places} what the snapshot leader has just written")
 
     async def _await_tasks(self, call: calls.AwaitTasks) -> None:
         await self._mirror.reach(call.position)
@@ -85,6 +102,7 @@ class SnapshotWorker:
             raise Unavailable("the snapshot has ended")
         number = snapshots.by_id[call.snapshot].number
         section = await Section.claim(self._site(), brief.ticket)
+        afresh = snapshots.has_outdated  # the earlier files may hold erased rows again
         deadline_s, saved, obstacles = now_s() + STEP_S, list[bytes](), list[str]()
 
         def due() -> Iterator[bytes]:
@@ -95,7 +113,7 @@ class SnapshotWorker:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
                     seqnos = await self._seqnos(brief, tenant)
-                    await slices.save(section, number, tenant, seqnos, lambda keys: self._items(brief, tenant, keys))
+                    await slices.save(section, number, tenant, seqnos, partial(self._items, brief, tenant), afresh)
                 saved.append(tenant)
             except ArchiveError:
                 raise
@@ -103,7 +121,7 @@ class SnapshotWorker:
                 obstacles.append(str(failure))
 
         await for_each(due(), save)
-        return calls.Saved(await section.finish(), saved, next(iter(obstacles), ""))
+        return calls.Saved(section.losses, await section.finish(), saved, next(iter(obstacles), ""))
 
     async def _settle_links(self, shard: int, tenant: bytes) -> None:
         """A record that is saved already may have a subject that the first shard has yet to learn of."""
@@ -128,73 +146,75 @@ class SnapshotWorker:
             self._env.metrics["efface_snapshot_items_saved_total"] += len(items)
             yield items
 
-    async def _thin(self, call: calls.ThinSlices) -> Change:
+    async def _thin(self, call: calls.ThinSlices) -> calls.Changed:
         section = await Section.claim(self._site(), call.brief.ticket)
-        await section.retain(call.snapshots)
-        return await section.finish()
+        await section.retain(call.snapshots, call.outdated_through)
+        return calls.Changed(section.losses, await section.finish())
+
+    async def _scrub(self, call: calls.ScrubSlices) -> calls.Scrubbed:
+        ticket, deadline_s = call.brief.ticket, now_s() + STEP_S
+        section = await Section.claim(self._site(), ticket)
+        cursor, read = await scrub(section, ticket.manifest, call.start, lambda: now_s() < deadline_s)
+        self._env.metrics["efface_snapshot_bytes_scrubbed_total"] += read
+        return calls.Scrubbed(section.losses, await section.finish(), cursor, read)
 
     # Erasing
 
     async def _purge(self, call: calls.PurgeSlices) -> calls.Purged:
-        section = await Section.claim(self._site(), call.brief.ticket)
-        erased: dict[SliceName, Erased | None] = {}
+        section, whole = await Section.claim(self._site(), call.brief.ticket), self._state.snapshots.newest_whole
         removed, damage = Counter[bytes](), list[str]()
 
         async def purge_slice(tenant: bytes) -> None:
-            name = SliceName(section.shard, tenant)
-            try:
-                if self._state.tenants[tenant].gone:
-                    erased[name] = None
-                    removed[self._env.digests.of(tenant, "everything")] += await section.drop_slice(tenant)
-                elif tenant in section.slices or section.site.plain:  # a writer that crashed may have left plain files
-                    erased[name] = what = await self._erased(call, tenant)
-                    removed.update(await purge(section, tenant, what))
-            except TakenOver:
-                raise
-            except ArchiveError as failure:
-                damage.append(f"{failure}; bring it back, or take a new snapshot and delete the older ones")
+            if (targets := call.targets[tenant]) is None:
+                removed[self._env.digests.of(tenant, "everything")] += await section.drop_slice(tenant)
+            elif tenant in section.slices or section.site.plain:  # a writer that crashed may have left plain files
+                erased = await self._erased(call.brief, tenant, targets)
+                try:
+                    removed.update(await purge(section, tenant, erased, whole))
+                except Damaged as failure:
+                    damage.append(f"{failure}, and is given up once a new snapshot does without it")
 
-        await for_each(call.tombstones, purge_slice)
-        change = await section.finish()
-        self._unverified[section.shard] = section.turn, erased
-        return calls.Purged(change, +removed, min(damage, default=""), self._env.node, section.turn)
+        await for_each(call.targets, purge_slice)
+        return calls.Purged(section.losses, await section.finish(), +removed, min(damage, default=""))
 
-    async def _erased(self, call: calls.PurgeSlices, tenant: bytes) -> Erased:
-        brief, tombstones = call.brief, call.tombstones[tenant]
-        records = await self._ask(brief, calls.ListErased, tenant, tombstones) + call.elsewhere.get(tenant, [])
-        page = await self._ask(brief, calls.ListGoneArtifacts, tenant, 0)
-        pages = [page.keys]
-        while page.next_bucket:
-            page = await self._ask(brief, calls.ListGoneArtifacts, tenant, page.next_bucket)
-            pages.append(page.keys)
-        return Erased(frozenset(unpack(tombstones)), records, b"".join(pages))
+    async def _verify(self, call: calls.VerifySlices) -> calls.Verified:
+        site, ticket = self._site(), call.brief.ticket
 
-    async def _verify(self, call: calls.VerifySlices) -> int:
-        ticket = call.brief.ticket
-        if ticket.shard not in self._unverified or self._unverified[ticket.shard][0] != call.purged:
-            raise Unavailable(f"{self._env.node} has restarted or purged again since")
-        _, erased = self._unverified.pop(ticket.shard)
-        return await verify.leftovers(self._site(), ticket.archive, ticket.manifest, erased)
+        async def erased(tenant: bytes) -> Erased | None:
+            targets = call.targets[tenant]
+            return await self._erased(call.brief, tenant, targets) if targets else None
+
+        return calls.Verified([], await verify.leftovers(site, ticket, call.targets, erased))
+
+    async def _erased(self, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
+        records = await self._ask(brief, calls.ListErased, tenant, targets.tombstones) + targets.elsewhere
+        if self._state.tenants[tenant].gone:
+            raise Unavailable("the tenant has been erased meanwhile, so its replicas know no records")
+        return Erased(frozenset(unpack(targets.tombstones)), records, targets.gone_artifacts)
 
     # Reading back
 
     async def _load(self, call: calls.LoadSlices) -> calls.Loaded:
-        """A purge may replace the keys meanwhile, so the answer says how far it came before it missed a file."""
         cursor, deadline_s = call.start, now_s() + STEP_S
         try:
             section = await Section.read(self._site(), call.brief.ticket)
             for tenant in sorted(tenant for tenant in section.slices if tenant >= call.start.tenant):
-                cursor = calls.Cursor(tenant, cursor.file if tenant == cursor.tenant else 0)
-                keys = None if self._state.tenants[tenant].gone else await section.key_file(tenant)
-                for file, rows in slices.files_in(keys, call.number)[cursor.file :] if keys else ():
-                    async for items in slices.read(section.site, file, rows):
+                cursor = cursor if tenant == cursor.tenant else calls.Cursor(tenant)
+                if self._state.tenants[tenant].gone:
+                    continue
+                keys = await section.key_file(tenant)
+                if section.losses:
+                    return calls.Loaded(section.losses, calls.Cursor(tenant + b"\0"), cursor, "")
+                for file, _ in slices.files_in(keys, call.number)[cursor.file :]:
+                    async for items in slices.read(section, tenant, keys, file, call.number, cursor.is_whole):
                         await self._send(call.brief, tenant, items)
-                    cursor = calls.Cursor(tenant, cursor.file + 1)
-                    if now_s() > deadline_s:
-                        return calls.Loaded(cursor, "")
+                    after = calls.Cursor(tenant, cursor.file + 1, cursor.is_whole and not section.losses)
+                    if section.losses or now_s() > deadline_s:
+                        return calls.Loaded(section.losses, after, cursor, "")
+                    cursor = after
         except ArchiveError as failure:
-            return calls.Loaded(cursor, str(failure))
-        return calls.Loaded(None, "")
+            return calls.Loaded([], cursor, cursor, str(failure))
+        return calls.Loaded(section.losses, None, cursor, "")
 
     async def _send(self, brief: calls.Brief, tenant: bytes, items: list[Item]) -> None:
         snapshots, began_s = self._state.snapshots, now_s()

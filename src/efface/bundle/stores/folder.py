@@ -6,6 +6,9 @@ their renames then fail, however late they come.
 
 A swap does the same among equals. It makes its draft, deletes every other draft of that object, compares, and renames.
 Of two rivals at least one sees the other's draft, and then reads the object only after that draft has landed or gone.
+
+What is written belongs to whoever owns the folder, even when root writes it. If the folder's group may write to it,
+that holds for all inside, so that machines whose users have different numbers can share it.
 """
 
 import asyncio
@@ -15,8 +18,10 @@ import os
 import random
 import secrets
 import shutil
+import stat
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,20 +30,24 @@ from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, TakenOv
 
 T = TypeVar("T")
 
+THREADS = 16
+TIMEOUT_S = 120.0
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
 
 
 class FolderStore:
-    def __init__(self, root: Path, drafts: Path | None = None) -> None:
+    def __init__(self, root: Path, drafts: Path | None = None, threads: ThreadPoolExecutor | None = None) -> None:
         self.place = str(root)
         self._root, self._drafts = root, drafts
+        self._threads = threads or ThreadPoolExecutor(THREADS)  # its own, so that a mount that hangs holds up no other
 
     async def claim(self) -> None:
         self._drafts = await self._run(lambda: self._claim(self._root / "drafts"))
 
     async def claim_part(self, part: str) -> "FolderStore":
-        return FolderStore(self._root, await self._run(lambda: self._claim(self._root / "drafts" / part)))
+        drafts = await self._run(lambda: self._claim(self._root / "drafts" / part))
+        return FolderStore(self._root, drafts, self._threads)
 
     async def get(self, name: str) -> Stored | None:
         return await self._run(lambda: _read(self._root / name))
@@ -88,38 +97,41 @@ class FolderStore:
             raise ArchiveError(f"{self.place} was opened for reading only")
 
         def write() -> None:
-            with self._unless_taken(drafts), _drafted(drafts, data) as draft:
+            with self._unless_taken(drafts), self._drafted(drafts, name, data) as draft:
                 if not may_land():
                     raise Conflict(self.place)
-                _publish(draft, self._root / name)
+                self._publish(draft, self._root / name)
 
         await self._run(write)
 
     def _swap(self, name: str, data: bytes, tag: str | None) -> None:
-        path, drafts = self._root / name, self._root / "swaps" / name
+        path, drafts = self._root / name, self._root / "swaps"
         if not drafts.is_dir():
             if not _has_tag(path, tag):  # so that an empty mount point stays empty
                 raise Conflict(self.place)
-            _make_folder(drafts)
+            self._make_folder(drafts)
         for tried in range(SWAP_TRIES):
-            with _drafted(drafts, data) as draft:
-                for rival in set(os.listdir(drafts)) - {draft.name}:
-                    (drafts / rival).unlink(missing_ok=True)
+            with self._drafted(drafts, name, data) as draft:
+                for rival in os.listdir(drafts):
+                    if rival != draft.name and rival.startswith(_draft_prefix(name)):
+                        (drafts / rival).unlink(missing_ok=True)
                 if not _has_tag(path, tag):
                     raise Conflict(self.place)
                 with contextlib.suppress(FileNotFoundError):
-                    return _publish(draft, path)
+                    return self._publish(draft, path)
             time.sleep(random.uniform(0, PAUSE_S * 2**tried))
         raise ArchiveError(f"too many writers compete for {name} in {self.place}")
 
     def _claim(self, writers: Path) -> Path:
-        _make_folder(writers)
+        self._make_folder(writers)
         turn = 1 + max(_turns(writers), default=0)
         mine = writers / str(turn)
         try:
             mine.mkdir()
         except FileExistsError:
             raise TakenOver(self.place) from None
+        with self._unless_taken(mine):
+            self._hand_to_owner(mine, 0o700)
         others = _turns(writers) - {turn}
         if any(other > turn for other in others):
             raise TakenOver(self.place)
@@ -142,11 +154,51 @@ class FolderStore:
                 raise TakenOver(self.place) from None
             raise
 
+    @contextlib.contextmanager
+    def _drafted(self, drafts: Path, name: str, data: bytes) -> Iterator[Path]:
+        draft = drafts / f"{_draft_prefix(name)}{secrets.token_hex(8)}"
+        try:
+            with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                self._hand_to_owner(file.fileno(), 0o600)
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+            yield draft
+        finally:
+            draft.unlink(missing_ok=True)
+
+    def _publish(self, draft: Path, path: Path) -> None:
+        self._make_folder(path.parent)
+        draft.replace(path)
+        sync_folder(path.parent)
+
+    def _make_folder(self, folder: Path) -> None:
+        if not folder.is_dir():
+            self._make_folder(folder.parent)
+            with contextlib.suppress(FileExistsError):
+                folder.mkdir(0o700 if folder.is_relative_to(self._root) else 0o777)
+                if self._root in folder.parents:
+                    self._hand_to_owner(folder, 0o700)
+            sync_folder(folder.parent)
+
+    def _hand_to_owner(self, made: Path | int, mode: int) -> None:
+        root = self._root.stat()
+        is_shared = root.st_mode & stat.S_IRWXG == stat.S_IRWXG
+        if is_shared:
+            os.chmod(made, mode | mode >> 3)
+        if is_shared or root.st_uid != os.geteuid():
+            with contextlib.suppress(PermissionError):  # only root gives files away, and not on every server
+                os.chown(made, root.st_uid if os.geteuid() == 0 else -1, root.st_gid)
+
     async def _run(self, action: Callable[[], T]) -> T:
         try:
-            return await asyncio.to_thread(action)
+            async with asyncio.timeout(TIMEOUT_S):
+                return await asyncio.get_running_loop().run_in_executor(self._threads, action)
         except OSError as error:
-            raise ArchiveError(f"cannot use {error.filename or self.place}: {error.strerror}") from error
+            cause = error.strerror or "it does not answer"
+            if isinstance(error, PermissionError):
+                cause += f" to user {os.geteuid()}, who must own it or be in a group that may write to it"
+            raise ArchiveError(f"cannot use {error.filename or self.place}: {cause}") from error
 
 
 def _read(path: Path) -> Stored | None:
@@ -168,34 +220,12 @@ def _has_tag(path: Path, tag: str | None) -> bool:
     return (stored and stored.tag) == tag
 
 
-@contextlib.contextmanager
-def _drafted(drafts: Path, data: bytes) -> Iterator[Path]:
-    draft = drafts / secrets.token_hex(8)
-    try:
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
-        yield draft
-    finally:
-        draft.unlink(missing_ok=True)
-
-
-def _publish(draft: Path, path: Path) -> None:
-    _make_folder(path.parent)
-    draft.replace(path)
-    sync_folder(path.parent)
+def _draft_prefix(name: str) -> str:
+    return f"{_tag_of(name.encode())[:16]}-"
 
 
 def _turns(writers: Path) -> set[int]:
     return {int(name) for name in os.listdir(writers) if name.isdecimal()}
-
-
-def _make_folder(folder: Path) -> None:
-    if not folder.is_dir():
-        _make_folder(folder.parent)
-        folder.mkdir(exist_ok=True)
-        sync_folder(folder.parent)
 
 
 def _raise_unless_absent(error: OSError) -> None:

@@ -12,6 +12,7 @@ REBUILDS_KEPT = 100
 MOVES_KEPT = 10
 LOSSES_KEPT = 100  # of each snapshot
 OUTDATED = "head"  # the name of the loss that an old or lost head is
+_OUTDATED_REASON = "the bundle was lost, or went back to an old copy"
 
 
 class Snapshot(Struct):
@@ -122,7 +123,7 @@ class Snapshots(Struct):
                 snapshot = self.by_id[command.id]
                 snapshot.state, snapshot.detail = "failed" if command.failure else "ready", command.failure
                 if snapshot.is_whole:
-                    self._fail_through(self.outdated_through, "the bundle was lost, or went back to an old copy")
+                    self._fail_through(self.outdated_through, _OUTDATED_REASON)
             case c.SnapshotsDamaged():
                 self._mark(command.losses)
             case c.ArchiveOutdated():
@@ -236,3 +237,10 @@ class Snapshots(Struct):
             move.stage, move.failure = "ended", "the cluster was lost"
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
         self.restored_at, self.restoring = position, command.snapshot
+
+
+def describe_loss(loss: c.Loss, tenant: str) -> str:
+    if loss.name == OUTDATED:
+        return _OUTDATED_REASON
+    items = f"{loss.items:,} item{'s' * (loss.items != 1)} of {tenant}" if loss.tenant else "one shard's items"
+    return f"{items}, in {loss.name}"

@@ -2,14 +2,17 @@
 
 Heads and index hold no personal data and share one key. The index is in columns, so that a purge finds its rows
 without decoding any item. With encryption off a frame is the plain body and a checksum, and a purge zeroes it.
+Every row needs the heads and the index, so a spare copy of both ends the file, and damage costs only its own rows.
 
 An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
 erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
 """
 
+import contextlib
 import zlib
 from collections.abc import Iterator, Sequence
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -23,7 +26,10 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Head, Item, Kind, artifact_detail
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.snapshots.format.copies import Damaged
 from efface.snapshots.format.keytree import KeyTree
+
+T = TypeVar("T")
 
 _FORMAT = b"efface-content-1\n"
 _NONCE = bytes(12)  # a row's key seals one frame, once
@@ -42,9 +48,22 @@ class ContentFile(Struct, array_like=True, frozen=True):
     items: int  # that have a body, and still a key
     heads_at: int
     index_at: int
-    size: int
+    size: int  # without the spare
     index_key: bytes
     tree: KeyTree
+    has_spare: bool = False
+
+    @property
+    def copies(self) -> tuple[int, ...]:
+        """How far each copy of the heads and the index lies after the first."""
+        return (0, self.size - self.heads_at) if self.has_spare else (0,)
+
+
+@dataclass(frozen=True)
+class Inspection:
+    index: "Index"
+    damaged: NDArray[np.bool_]  # by row
+    mended: bytes | None  # the file as it should be, if one copy of its heads or index differs from the other
 
 
 class Index(Struct, array_like=True, frozen=True):
@@ -103,39 +122,48 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         outlines=outlines,
     )
     sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
-    data = b"".join([_FORMAT, *frames, sealed_heads, sealed_index])
-    index_at = len(data) - len(sealed_index)
+    data = b"".join([_FORMAT, *frames, *[sealed_heads, sealed_index] * 2])
+    size = len(data) - len(sealed_heads) - len(sealed_index)
+    index_at, bodies = size - len(sealed_index), sum(item.body is not None for item in items)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
-    return ContentFile(
-        name,
-        plain,
-        artifacts,
-        sum(item.body is not None for item in items),
-        heads_at,
-        index_at,
-        len(data),
-        index_key,
-        tree,
-    ), data
+    return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True), data
+
+
+async def read(store: ObjectStore, file: ContentFile) -> bytes:
+    if (stored := await store.get(file.name)) is None:
+        raise Damaged(file.name, "missing")
+    return stored.data
 
 
 async def read_index(store: ObjectStore, file: ContentFile) -> Index:
-    return unseal(file.index_key, file.name, await store.get_range(file.name, file.index_at, file.size), Index)
+    with contextlib.suppress(ArchiveError):
+        return unseal(file.index_key, file.name, await store.get_range(file.name, file.index_at, file.size), Index)
+    return _index(file, await read(store, file))[0]
 
 
-def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item]:
-    """The items of the wanted rows. Of an erased one comes its outline if that is left, or else its purged head."""
-    heads = unseal(file.index_key, f"heads of {file.name}", data[file.heads_at : file.index_at], list[Head])
-    index = unseal(file.index_key, file.name, data[file.index_at :], Index)
+def inspect(file: ContentFile, data: bytes) -> Inspection:
+    """Authenticates every byte that a restore would use, and decodes no item."""
+    (_, sound_heads), (index, sound_index) = _heads(file, data), _index(file, data)
+    starts, ends = (bounds.tolist() for bounds in index.frames())
+    damaged = np.zeros(file.tree.rows, np.bool_)
+    for row, key in enumerate(file.tree.keys()):
+        if key and starts[row] < ends[row]:
+            damaged[row] = _open(data[starts[row] : ends[row]], key, file) is None
+    ending = (sound_heads + sound_index) * len(file.copies)
+    return Inspection(index, damaged, None if data[file.heads_at :] == ending else data[: file.heads_at] + ending)
+
+
+def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item | None]:
+    """The items of the wanted rows, and None for each that is damaged.
+
+    Of an erased one comes its outline if that is left, or else its purged head. A damaged one's outline comes too.
+    """
+    heads, index = _heads(file, data)[0], _index(file, data)[0]
     starts, ends = (bounds.tolist() for bounds in index.frames())
     keys, outlines = file.tree.keys(), set(index.outlines)
 
-    def body(row: int) -> Body | None:
-        frame, key = data[starts[row] : ends[row]], keys[row]
-        # A crash can leave a frame zeroed whose key the purge had not yet taken.
-        if key is None or (file.plain and not frame.strip(b"\0")):
-            return None
-        return _decode_body(_open(frame, key, file))
+    def body(row: int) -> bytes | None:
+        return _open(data[starts[row] : ends[row]], key, file) if (key := keys[row]) else b""
 
     for row in np.flatnonzero(wanted).tolist():
         if row in outlines:
@@ -143,26 +171,52 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
         if starts[row] == ends[row]:
             yield Item(heads[row], None)
         elif whole := body(row):
-            yield Item(heads[row], whole)
-        elif row + 1 in outlines and (outline := body(row + 1)):
-            yield Item(replace(heads[row], purged=True, job=artifact_detail(outline.detail).recipe), outline)
+            yield Item(heads[row], _decode_body(whole))
         else:
-            yield Item(replace(heads[row], subjects=b"", sources=b"", job="", purged=True), None)
+            if whole is None:
+                yield None
+            if row + 1 in outlines and (outline := body(row + 1)):
+                yield to_rebuild(heads[row], _decode_body(outline))
+            elif whole is not None:
+                yield Item(replace(heads[row], subjects=b"", sources=b"", job="", purged=True), None)
+
+
+def to_rebuild(head: Head, body: Body) -> Item:
+    """An artifact with a recipe, as a job that holds no content."""
+    return Item(replace(head, purged=True, job=artifact_detail(body.detail).recipe), replace(body, chunks=[]))
+
+
+def _heads(file: ContentFile, data: bytes) -> tuple[list[Head], bytes]:
+    return _either(file, data, f"heads of {file.name}", file.heads_at, file.index_at, list[Head])
+
+
+def _index(file: ContentFile, data: bytes) -> tuple[Index, bytes]:
+    return _either(file, data, file.name, file.index_at, file.size, Index)
+
+
+def _either(file: ContentFile, data: bytes, name: str, start: int, end: int, kind: type[T]) -> tuple[T, bytes]:
+    """The first sound copy, opened and as it is stored."""
+    for offset in file.copies:
+        with contextlib.suppress(ArchiveError):
+            return unseal(file.index_key, name, sealed := data[start + offset : end + offset], kind), sealed
+    raise Damaged(file.name)
 
 
 def _frame(body: bytes, key: bytes, plain: bool) -> bytes:
     return body + _checksum(body) if plain else AESGCM(key).encrypt(_NONCE, body, None)
 
 
-def _open(frame: bytes, key: bytes, file: ContentFile) -> bytes:
+def _open(frame: bytes, key: bytes, file: ContentFile) -> bytes | None:
+    """None if it is damaged. Empty if it is zeroed, as a crash can leave one whose key the purge had not yet taken."""
+    if file.plain:
+        body = frame[:-_CHECKSUM_BYTES]
+        if frame and not frame.strip(b"\0"):
+            return b""
+        return body if body and frame[-_CHECKSUM_BYTES:] == _checksum(body) else None
     try:
-        if not file.plain:
-            return AESGCM(key).decrypt(_NONCE, frame, None)
-        if frame[-_CHECKSUM_BYTES:] == _checksum(body := frame[:-_CHECKSUM_BYTES]):
-            return body
+        return AESGCM(key).decrypt(_NONCE, frame, None)
     except InvalidTag:
-        pass
-    raise ArchiveError(f"{file.name} is damaged")
+        return None
 
 
 def _checksum(body: bytes) -> bytes:

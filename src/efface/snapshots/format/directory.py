@@ -6,16 +6,17 @@ place of a file in `files`. It may name a file too many and never one too few, a
 
 from collections.abc import Collection, Sequence
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError
-from efface.snapshots.archive import Site, for_each
 from efface.snapshots.bundle import Directory, KeyFile, last_part
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile
+from efface.snapshots.sites import Site, for_each
 
 UNLISTED_FILES_MAX = 3
 ENTRIES_A_PAGE = 2048
@@ -44,6 +45,16 @@ async def write(site: Site, name: str, files: Sequence[ContentFile]) -> Director
     pages = await site.offload(partial(_seal_pages, name, key, entries))
     await site.content.put(name, b"".join(pages))
     return Directory(name, key, listed, np.cumsum([0, *map(len, pages)]).tolist())
+
+
+async def is_sound(site: Site, directory: Directory) -> bool:
+    stored, bounds = await site.content.get(directory.name), directory.page_bounds
+    try:
+        for page, (start, end) in enumerate(pairwise(bounds)):
+            unseal(directory.key, f"page {page} of {directory.name}", stored.data[start:end] if stored else b"", bytes)
+    except ArchiveError:
+        return False
+    return True
 
 
 async def files_to_open(site: Site, keys: KeyFile, digests: Collection[bytes]) -> list[ContentFile]:

@@ -1,0 +1,182 @@
+"""Moves the snapshots, the bundle or both. Each stage is in the log, and any leader can repeat it from its start.
+
+    copying    the new places are tried, and sealed files are copied. They hold no keys, so erasures go on
+    frozen     nothing changes the archive while the rest is copied, the head last
+    switching  the old bundle's tail is marked. From here there is no way back
+    clearing   the new places are in force, and the keys in the old ones are destroyed. After a failure: in the new ones
+
+The archive signs for no erasure from `frozen` to the end, so none completes while two places hold keys.
+"""
+
+import contextlib
+import secrets
+from typing import NoReturn
+
+from efface.base.tasks import attempt
+from efface.bundle import succession
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
+from efface.bundle.tail import PARTS, Bundle
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.snapshots import ArchiveMove
+from efface.snapshots import pulse
+from efface.snapshots.archive import Archive
+from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
+from efface.snapshots.copying import copy
+from efface.snapshots.election import Election
+from efface.snapshots.sites import Site, Sites
+
+
+class ArchiveMover:
+    def __init__(self, mirror: StateFollower, sites: Sites, election: Election) -> None:
+        self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
+        self._sites, self._election = sites, election
+        self._copied: set[str] = set()  # sealed files, which never change
+
+    async def run(self, archive: Archive | None) -> NoReturn:
+        """With no archive there are no snapshots, or they are given up.
+
+        Each further stage needs the archive opened again, so the leader ends this when one is reached.
+        """
+        snapshots, began = self._snapshots, self.situation()
+        while True:
+            await self._mirror.wait_until(lambda: snapshots.moving and self.situation() == began)
+            await self._advance(snapshots.moving or "", archive)
+
+    def situation(self) -> object:
+        """Changes whenever the leader must begin anew. Copying goes on beside its other duties."""
+        snapshots = self._snapshots
+        move = snapshots.moves[snapshots.moving] if snapshots.moving else None
+        stage = move.stage if move and (move.stage != "copying" or move.abandon or not snapshots.marker) else None
+        return stage, snapshots.marker, self._sites.at().stores
+
+    async def _advance(self, name: str, archive: Archive | None) -> None:
+        move = self._snapshots.moves[name]
+        stage, marker, failure = move.stage, f"moves/{name}", ""
+        try:
+            if stage == "copying":
+                await self._prepare(move, marker, archive)
+            elif stage == "frozen" and archive:
+                await self._copy_the_rest(move, marker, archive)
+            elif stage == "switching":
+                await self._move_tail(self._sites.at(move.target))
+            elif stage == "clearing":
+                await self._clear(move, marker, archive)
+        except ArchiveError as error:
+            if isinstance(error, TakenOver) or stage in ("switching", "clearing"):
+                raise
+            failure = str(error)
+        await self._mirror.propose(c.AdvanceArchiveMove(name, stage, failure))
+
+    async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
+        source, target = self._sites.at(), self._sites.at(move.target)
+        self._copied.clear()
+        await target.require_no_history()
+        if target.bundle is not source.bundle:
+            await self._require_vacant(target, archive)
+        if not move.abandon:
+            await self._require_distinct(source, target)
+        await self._election.prove_shared(marker, move.target)
+        if move.abandon:
+            await self._begin_tail(target, move)
+        elif archive:
+            await archive.beat(self._snapshots.marker)
+            await source.leave_marker(marker)
+            if target.content is not source.content and not source.plain:
+                await target.content.claim()
+                names = await source.content.names(archive.catalog.archive)
+                self._copied.update(await copy(source.content, target.content, names))
+
+    async def _require_vacant(self, target: Site, archive: Archive | None) -> None:
+        """It may hold an old copy of this bundle, or one that has moved away, and nothing else."""
+        (head, _), known = await target.head(), self._state.bundle
+        tail = await Bundle.of(self._env.config, target.bundle).read()
+        in_use = tail and not tail.moved_to and (tail.origin != known.origin or tail.generation > known.generation)
+        if archive and head and not head.moved_to:
+            in_use = in_use or not archive.opens(head)
+        if in_use:
+            raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
+
+    async def _require_distinct(self, source: Site, target: Site) -> None:
+        """Two names for one storage would have the move clear what it has just filled."""
+        for new, old in zip(target.stores, source.stores, strict=True):
+            if new is not old:
+                await new.swap(probe := f"moves/{secrets.token_hex(8)}", b"", None)
+                others = [*source.stores, target.content if new is target.bundle else target.bundle]
+                same = [other.place for other in others if await attempt(other.get(probe))]
+                await new.delete([probe])
+                if same:
+                    raise ArchiveError(f"{new.place} is the same storage as {same[0]}")
+
+    async def _copy_the_rest(self, move: ArchiveMove, marker: str, archive: Archive) -> None:
+        source, target = archive.site, self._sites.at(move.target)
+        stored = await target.bundle.get(HEAD)
+        await self._mirror.propose()  # once the move has gone on, that head is not this leader's to replace
+        if move.stage != "frozen" or not await target.has_marker(marker):
+            raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
+        if target.content is not source.content:
+            await self._mirror_folder(source.content, target.content, archive.catalog.archive)
+        for folder in KEY_FOLDERS if target.bundle is not source.bundle else ():
+            await self._mirror_folder(source.bundle, target.bundle, folder)
+        await archive.beat(self._snapshots.marker)  # what was not found was not missed on an empty mount point
+        if not await target.has_marker(marker):
+            raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
+        await target.leave_marker(self._snapshots.marker)
+        if target.bundle is not source.bundle:
+            await target.bundle.swap(HEAD, archive.head, stored.tag if stored else None)
+
+    async def _mirror_folder(self, source: ObjectStore, target: ObjectStore, folder: str) -> None:
+        await target.claim()
+        names, present = set(await source.names(folder)), set(await target.names(folder))
+        await copy(source, target, sorted(names - (self._copied & present)))
+        await target.delete(sorted(present - names))
+
+    async def _move_tail(self, target: Site) -> None:
+        if self._state.bundle.shared and target.bundle is not (source := self._sites.at().bundle):
+            await succession.move(Bundle.of(self._env.config, source), target.bundle)
+
+    async def _begin_tail(self, target: Site, move: ArchiveMove) -> None:
+        """The nodes fill it from their own copies of the log."""
+        known, bundle = self._state.bundle, Bundle.of(self._env.config, target.bundle)
+        if "bundle_path" in move.target and known.shared:
+            with contextlib.suppress(ArchiveError):  # if the old one can be marked after all, no restore takes it
+                await self._move_tail(target)
+            tail = await bundle.read()
+            if tail is None or tail.moved_to:
+                await succession.begin(bundle, None, known.origin, known.generation)
+
+    async def _clear(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
+        here, left = self._sites.at(), self._sites.at(move.left)
+        await self._mirror.bundled(self._state.position)
+        if archive and left.bundle is not here.bundle:
+            await self._clear_bundle(left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
+        if archive and left.content is not here.content:
+            clearing = self._clear_content(left.content, marker, archive)
+            await (clearing if here.plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
+
+    async def _clear_bundle(self, store: ObjectStore, marker: str, signpost: Head) -> None:
+        await _require_marker(store, marker)
+        old = await store.get(HEAD)
+        await store.swap(HEAD, signpost.encode(), old.tag if old else None)
+        await store.require_no_history(HEAD)
+        for folder in (*KEY_FOLDERS, PARTS):
+            await store.delete(await store.names(folder))
+        await store.delete([self._snapshots.marker, pulse.name_of(signpost.cluster)])
+
+    async def _clear_content(self, store: ObjectStore, marker: str, archive: Archive) -> None:
+        await _require_marker(store, marker)
+        await store.claim()
+        for shard in range(len(self._state.shards)):  # which removes the drafts of writers that crashed
+            await store.claim_part(f"shard-{shard}")
+        await store.delete(await store.names(archive.catalog.archive))
+        await store.require_no_history(archive.catalog.archive)
+        await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
+        await _require_marker(store, marker)
+
+
+async def _require_marker(store: ObjectStore, marker: str) -> None:
+    if await store.get(marker) is None:
+        raise ArchiveError(
+            f"{store.place} is yet to be cleared, and is empty or not the same storage; bring it back, or if it is"
+            " destroyed, repeat `efface snapshot move` with --abandon"
+        )

@@ -1,0 +1,60 @@
+"""What `efface status` and the metrics say about the backups. It needs no leader, so no fault of one can silence it."""
+
+from efface.base.ages import Age
+from efface.base.config.places import unshared_places
+from efface.cluster.control.follower import StateFollower
+from efface.snapshots import schedule
+from efface.snapshots.election import Election
+
+
+class Outlook:
+    def __init__(self, mirror: StateFollower, election: Election) -> None:
+        self._env, self._state, self._snapshots = mirror.env, mirror.state, mirror.state.snapshots
+        self._election, self._age = election, Age()
+
+    def update(self, founded_ms: int) -> None:
+        env, snapshots, notices = self._env, self._snapshots, self._env.notices
+        whole_ms = [snapshot.at_ms for snapshot in snapshots.by_id.values() if snapshot.is_whole]
+        age_s = self._age.seconds(whole_ms[-1] if whole_ms else founded_ms, env.wall_ms())
+        env.metrics["efface_snapshot_age_seconds"] = age_s if whole_ms or env.settings.snapshot_interval_s else 0
+        env.metrics["efface_snapshots_damaged"] = len(self._damaged())
+        is_control = env.node in self._state.keepers
+        for post, found in ((notices.problem, self._problems()), (notices.warning, self._warnings())):
+            for name, text in found.items():
+                if text and is_control:
+                    post(name, text)
+                else:
+                    notices.clear(name)
+
+    def _damaged(self) -> list[str]:
+        return [name for name, snapshot in self._snapshots.by_id.items() if snapshot.damage]
+
+    def _problems(self) -> dict[str, str]:
+        election, has_archive = self._election, self._snapshots.marker
+        return {
+            "snapshots_unwritable": election.unwritable and f"cannot lead the snapshots: {election.unwritable}",
+            "snapshots_unseen": election.blindness if has_archive and election.unseen else "",
+            "snapshot_repair": (
+                "the newest snapshot is damaged, and has yet to be replaced"
+                if schedule.needs_repair(self._snapshots)
+                else ""
+            ),
+        }
+
+    def _warnings(self) -> dict[str, str]:
+        snapshots, election, damaged = self._snapshots, self._election, ", ".join(self._damaged())
+        ended = [snapshot for snapshot in snapshots.by_id.values() if snapshot.state != "running"]
+        failure = ended[-1].detail if ended else ""
+        members = [node.member for node in self._state.nodes.values() if not node.leaving]
+        return {
+            "snapshots_unshared": "" if snapshots.marker else unshared_places(members, self._state.settings.values),
+            "snapshots_out_of_sight": election.blindness if snapshots.marker and not election.unseen else "",
+            "snapshot_failed": failure and f"the last snapshot failed: {failure}",
+            "snapshots_damaged": damaged and f"damaged snapshots: {damaged}; see `efface snapshot list`",
+            "drill": (
+                "this cluster is a drill: an export of another's data, which no erasure there reaches and no"
+                " certificate covers. Destroy it afterwards"
+                if snapshots.is_drill
+                else ""
+            ),
+        }

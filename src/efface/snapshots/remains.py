@@ -1,0 +1,129 @@
+"""What a cluster has left in its two places, opened with the operator's key. It only reads, so it may still live."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from itertools import chain
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from efface.base.config.settings import ConfigError
+from efface.bundle import succession
+from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.tail import Bundle, Tail
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
+from efface.snapshots import pulse
+from efface.snapshots.bundle import HEAD, Head, Turn, read_log_part
+from efface.snapshots.inventory import Inventory
+from efface.snapshots.section import Section, Ticket
+from efface.snapshots.sites import MARKERS, Site, for_each
+
+Pages = AsyncIterator[list[bytes]]
+Work = Callable[[Section, bytes], Awaitable[object]]
+
+
+class Remains:
+    def __init__(self, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey, head: Head) -> None:
+        self.secret = head.secret(operator_key)
+        self.catalog, self._head = head.catalog(self.secret), head
+        public_key, credentials = operator_key.public_key().public_bytes_raw(), self.catalog.credentials
+        self.site = Site(content, bundle, head.cluster, credentials, public_key, False, asyncio.to_thread)
+        self.log = Bundle(bundle, head.cluster, credentials, public_key)
+        self.tail: Tail | None = None  # formats 1 and 2 have none
+        self.pulse: pulse.Pulse | None = None  # in the snapshots' place, as of before the bundle was read
+        self.noted: Tail | None = None  # the same of how far the log had come
+        self.state, self.last_entry = ClusterState(), b""
+
+    @classmethod
+    async def open(cls, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey) -> "Remains":
+        if (stored := await bundle.get(HEAD)) is None:
+            if log := await Bundle.unlock(bundle, operator_key):
+                succession.require_unmoved(log, await log.require())
+                raise ConfigError(f"{bundle.place} holds the keys of no snapshot")
+            raise ConfigError(f"{bundle.place} holds no recovery bundle")
+        if (head := Head.decode(stored.data, bundle.place)).moved_to:
+            raise ConfigError(f"the recovery bundle has moved from {bundle.place} to {head.moved_to}")
+        remains = cls(content, bundle, operator_key, head)
+        remains.pulse = await pulse.read(content, head.cluster)
+        remains.noted = await remains.log.at(content).read(succession.POSITION)
+        await remains.refresh()
+        if tail := await remains.log.read():
+            succession.require_unmoved(remains.log, tail)
+        remains.tail = tail
+        return remains
+
+    async def refresh(self) -> None:
+        head, _ = await self.site.head()
+        if head and head != self._head:
+            self.catalog, self._head = head.catalog(self.secret), head
+
+    async def pages(self) -> Pages:
+        if self.tail:
+            async for page in self.log.pages(self.tail):
+                yield page
+        for part in () if self.tail else self.catalog.log:
+            yield await read_log_part(self.site.bundle, part)
+
+    async def replay(self, pages: Pages, keep: Callable[[list[bytes]], object] | None = None) -> None:
+        state, last = ClusterState(), b""
+        async for page in pages:
+            if keep:
+                keep(page)
+            for last in page:
+                entry = c.decode(last)
+                state.position = entry.position
+                for command in entry.commands:
+                    state.apply(command)
+        self.state, self.last_entry = state, last
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the snapshots' place has seen more of the log than was replayed, as beside an old bundle."""
+        generation = self.tail.generation if self.tail else 0
+        return bool(self.noted and (self.noted.generation, self.noted.position) > (generation, self.state.position))
+
+    async def restorable(self) -> dict[str, bool]:
+        """The snapshots that this copy of the folder has seen finished, oldest first, and if all files are there."""
+        inventory = await Inventory.take(self.site, self.catalog.archive)
+        missing = await self.each_slice(lambda section, _: inventory.missing(section))
+        newest, found = self.pulse.newest if self.pulse else 0, {}
+        for name, snapshot in self.state.snapshots.by_id.items() if await self.site.content.names(MARKERS) else ():
+            is_all_there = not any(loss.first <= snapshot.number <= loss.last for loss in missing)
+            is_ready = snapshot.number in self.catalog.ready and snapshot.state != "failed"
+            if is_ready and (is_all_there or snapshot.number <= newest):
+                found[name] = is_all_there
+        return found
+
+    async def each_slice(self, work: Work) -> list[c.Loss]:
+        """Returns what the work found damaged. It is repeated if a purge has replaced the keys meanwhile."""
+        losses, known = list[c.Loss](), self.state.tenants
+        for shard in range(len(self.state.shards)):
+            section, head = await self._section(shard), self._head
+            while section.losses and await self._has_changed(head):
+                section, head = await self._section(shard), self._head
+            tenants = [tenant for tenant in section.slices if tenant in known and not known[tenant].gone]
+            losses += chain(section.losses, *await for_each(tenants, partial(self._in_slice, work, section, head)))
+        return losses
+
+    async def _in_slice(self, work: Work, section: Section, head: Head, tenant: bytes) -> list[c.Loss]:
+        while ref := section.slices.get(tenant):
+            alone = Section(self.site, self._ticket(section.shard), {tenant: ref})
+            await work(alone, tenant)
+            if alone.losses and await self._has_changed(head):
+                section, head = await self._section(section.shard), self._head
+            if not alone.losses or section.slices.get(tenant) == ref:
+                return alone.losses
+        return []
+
+    async def _has_changed(self, head: Head) -> bool:
+        await self.refresh()
+        return head is not self._head
+
+    def _ticket(self, shard: int) -> Ticket:
+        return Ticket(self.catalog.archive, shard, self.catalog.manifests.get(shard), Turn(0, 0))
+
+    async def _section(self, shard: int) -> Section:
+        if earlier := {name.tenant: ref for name, ref in self.catalog.slices.items() if name.shard == shard}:
+            return Section(self.site, self._ticket(shard), earlier)
+        return await Section.read(self.site, self._ticket(shard))

@@ -1,0 +1,116 @@
+"""The two places of a cluster's archive, as this node reaches them."""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from dataclasses import dataclass
+from functools import cache
+from typing import Protocol, TypeVar
+
+from efface.base.config import shared
+from efface.base.config.layout import Credentials
+from efface.base.config.settings import PLACE_KEYS
+from efface.base.environment import Environment
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.snapshots.bundle import HEAD, Head
+
+PARALLEL_SLICES = 8
+MARKERS = "markers"
+CONTENT = "content-"  # starts the name of the folder that holds an archive's content
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+
+class Offload(Protocol):
+    """Runs work that would hold up the event loop."""
+
+    def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+@dataclass(frozen=True)
+class Site:
+    """Where a cluster's archive is, and what does not change about it."""
+
+    content: ObjectStore
+    bundle: ObjectStore
+    cluster: str
+    credentials: Credentials
+    operator_key: bytes  # public
+    plain: bool
+    offload: Offload
+
+    @property
+    def stores(self) -> tuple[ObjectStore, ObjectStore]:
+        return self.bundle, self.content
+
+    async def head(self) -> tuple[Head | None, str | None]:
+        """The bundle's head and its tag, if there is one."""
+        if (stored := await self.bundle.get(HEAD)) is None:
+            return None, None
+        return self.own_head(stored.data), stored.tag
+
+    def own_head(self, data: bytes) -> Head:
+        head = Head.decode(data, self.bundle.place)
+        if head.cluster != self.cluster:
+            raise ArchiveError(f"{self.bundle.place} is the recovery bundle of another cluster")
+        return head
+
+    async def require_no_history(self, folder: str = CONTENT) -> None:
+        """An old head holds erased keys, and an old plain file erased text. Old sealed files open with neither."""
+        await self.bundle.require_no_history(HEAD)
+        if self.plain:
+            await self.content.require_no_history(folder)
+
+    def new_marker(self) -> str:
+        return f"{MARKERS}/{self.cluster}-{secrets.token_hex(8)}"
+
+    async def leave_marker(self, marker: str) -> None:
+        """Whoever finds it in both places has the archive's own storage before it, and no empty mount point."""
+        for store in self.stores:
+            if await store.get(marker) is None:
+                await store.swap(marker, b"efface-marker-1\n", None)
+
+    async def has_marker(self, marker: str) -> bool:
+        return bool(await self.content.get(marker) and await self.bundle.get(marker))
+
+
+class Sites:
+    """Follows the cluster's settings."""
+
+    def __init__(self, env: Environment, open_store: Callable[[str], ObjectStore]) -> None:
+        self._env, self._open_store = env, cache(open_store)
+
+    def at(self, others: Mapping[str, str] | None = None) -> Site:
+        """The places that are in force, or with `others` in the stead of some, by the setting's name."""
+        config, settings = self._env.config, self._env.settings
+        if others:
+            settings = shared.in_force(config, {name: getattr(settings, name) for name in PLACE_KEYS} | dict(others))
+        return Site(
+            self._open_store(settings.snapshot_dir),
+            self._open_store(settings.bundle_path),
+            config.cluster_id,
+            Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key),
+            config.recovery_public_key,
+            not settings.encrypt,
+            self._env.disk.run,
+        )
+
+
+async def for_each(things: Iterable[T], work: Callable[[T], Awaitable[R]]) -> list[R]:
+    """Works on a few at a time. After a failure it lets those finish, so that no write is left in flight."""
+    waiting, failures, results = iter(things), list[Exception](), list[R]()
+
+    async def lane() -> None:
+        try:
+            for thing in waiting:
+                results.append(await work(thing))
+                if failures:
+                    break
+        except Exception as error:
+            failures.append(error)
+
+    await asyncio.gather(*(lane() for _ in range(PARALLEL_SLICES)))
+    if failures:
+        raise failures[0]
+    return results
