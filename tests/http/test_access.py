@@ -13,7 +13,16 @@ from tests.http.wire import request
 # Written out again on purpose: a slip in the route table must not change what is expected of it.
 OPEN = {"healthz", "readyz"}
 ANYONE = OPEN | {"whoami", "cluster", "metrics"}
-FOLLOWING = {"lineage", "look_up_lineage", "preview", "list_erasures", "get_erasure", "certificate", "report"}
+FOLLOWING = {
+    "lineage",
+    "look_up_lineage",
+    "preview",
+    "list_erasures",
+    "get_erasure",
+    "certificate",
+    "report",
+    "remains",
+}
 LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 ALLOWED = {
     "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest"} | LOOKUPS,

@@ -188,6 +188,8 @@ SECTIONS: dict[str, list[Route]] = {
               _OFFICERS, lambda v, c: v.certificate(c.grant, c.id), dict[str, Any]),
         Route("report", "GET /v1/erasures/{id}/report", "The certificate as a page for people",
               _OFFICERS, lambda v, c: v.report(c.grant, c.id), str, media=HTML),
+        Route("remains", "GET /v1/erasures/{id}/remains", "Other records and artifacts that hold the person's address",
+              _OFFICERS, lambda v, c: v.remains(c.grant, c.id), s.Remains),
     ],
     "Audit": [
         Route("events", "GET /v1/events", "A resumable feed of erasure state changes",

@@ -647,6 +647,15 @@ class Erasure(Reply):
     records: int | None = None
 
 
+class Remains(Reply, omit_defaults=True):
+    """What holds an erased person's e-mail address now, as in a preview."""
+
+    mentions_count: int
+    named_artifacts_count: int
+    mentions: list[str] | None = None
+    named_artifacts: list[str] | None = None
+
+
 class Page(Request):
     cursor: Cursor | None = None
     limit: PageSize = 100

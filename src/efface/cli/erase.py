@@ -1,35 +1,19 @@
 """`efface erase`: preview, confirm, block and, if asked, wait. Nothing is erased until the whole request is sound."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
 import click
 import msgspec
 
-from efface.api.schemas import Reach, Target
+from efface.api.schemas import Target
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import ID, confirm, encoding_option, json_option, tenant_argument, with_client, yes_option
-from efface.cli.output import counted, print_json, printable, progress_bar, remark, say, table
+from efface.cli.output import counted, print_json, printable, progress_bar, remark, table
+from efface.cli.preview import Item, Preview, is_known
 from efface.client import Client, Erasing
 from efface.importing.erasure_list import Entry, read_list
-
-ROWS_SHOWN = 20
-
-
-@dataclass
-class Item:
-    target: Target
-    line: int | None
-    reach: Reach
-    erasure: str | None = None
-    state: str | None = None
-
-    @property
-    def label(self) -> str:
-        named = f"{self.target.kind} {self.target.name}" if self.target.name else "the whole tenant"
-        return named if self.line is None else f"line {self.line}: {named}"
 
 
 @click.command()
@@ -45,6 +29,13 @@ class Item:
 @click.option("--dry-run", is_flag=True, help="Show the preview and stop.")
 @yes_option
 @click.option("--allow-unmatched", is_flag=True, help="With --yes: also block ids that match nothing yet.")
+@click.option("--allow-unknown-tenant", is_flag=True, help="With --yes: also in a tenant that has never held data.")
+@click.option(
+    "--include-near/--ignore-near",
+    "near",
+    default=None,
+    help="Whether to also erase stored ids that are spelled almost like a target. With --yes, any such id needs one.",
+)
 @click.option("--confirm", "typed_name", metavar="TENANT", help="Confirms --everything in a script.")
 @click.option("--wait", is_flag=True, help="Wait until every copy is verified gone.")
 @click.option(
@@ -66,6 +57,8 @@ def erase(
     dry_run: bool,
     yes: bool,
     allow_unmatched: bool,
+    allow_unknown_tenant: bool,
+    near: bool | None,
     typed_name: str | None,
     wait: bool,
     timeout_s: float | None,
@@ -89,26 +82,35 @@ def erase(
         entries = _read(client, tenant, list_path, encoding, None if no_header else column or kind, target)
     targets = [Target(everything=True)] if everything else [target(entry.id) for entry in entries]
     lines = [entry.line for entry in entries] or [None]
-    items = list(map(Item, targets, lines, client.preview(tenant, *targets)))
-    _show_preview(tenant, items, err=as_json or not dry_run)
+    preview = Preview(client, tenant, list(zip(targets, lines, strict=True)))
+    if near:
+        preview.include_near()
+    preview.show(err=as_json or not dry_run)
     if dry_run:
         if as_json:
-            _show_result(tenant, items, as_json)
+            _show_result(preview, as_json)
         return
-    _get_consent(tenant, items, yes, allow_unmatched, typed_name)
-    erasing = client.erase(tenant, *targets, reference=reference)
-    for item, erasure_id in zip(items, erasing.ids, strict=True):
-        item.erasure, item.state = erasure_id, "blocked"
-    remark(f"Blocked: no search returns {'it' if len(items) == 1 else 'them'} from now on.")
+    unasked = yes or typed_name is not None
+    if near is None and preview.near:
+        _settle_near(preview, unasked)
+    if unasked:
+        _check_matches(preview, allow_unmatched, allow_unknown_tenant)
+    _get_consent(preview, yes, typed_name)
+    items = preview.items
+    erasing = client.erase(
+        tenant, *(item.target for item in items), reference=reference, allow_unknown_tenant=preview.unknown_tenant
+    )
+    for item, accepted in zip(items, erasing.accepted, strict=True):
+        item.erasure, item.state = accepted.id, accepted.state
+        item.found = is_known(item.reach) if accepted.found is None else accepted.found
+    if any(item.found for item in items):
+        remark(f"Blocked: no search returns {'it' if len(items) == 1 else 'them'} from now on.")
     try:
         if wait or timeout_s is not None:
             _wait(erasing, items, timeout_s)
     finally:  # the ids are printed even if the wait is cut short
-        _show_result(tenant, items, as_json)
-
-
-def _is_known(reach: Reach) -> bool:
-    return bool(reach.erased or reach.records or reach.artifacts)
+        _show_result(preview, as_json)
+        _show_caveats(preview)
 
 
 def _read(
@@ -116,50 +118,49 @@ def _read(
 ) -> list[Entry]:
     with open_text(path, encoding) as file:
         listed = read_list(file, column, tenant)
-        listed.settle(lambda names: [_is_known(reach) for reach in client.preview(tenant, *map(target, names))])
+        listed.settle(lambda names: [is_known(reach) for reach in client.preview(tenant, *map(target, names))])
     if listed.title_lines:
         remark(f"Read as a title, not as ids: line {', '.join(map(str, listed.title_lines))}.")
     return listed.entries
 
 
-def _show_preview(tenant: str, items: Sequence[Item], err: bool) -> None:
-    tell = remark if err else say
-    rows = [
-        (item.label, reach.records, reach.chunks, reach.artifacts, reach.other_subjects, _note(reach))
-        for item in items[:ROWS_SHOWN]
-        for reach in [item.reach]
-    ]
-    tell(f"In the tenant {tenant}, this erases:")
-    click.echo(table(["TARGET", "RECORDS", "CHUNKS", "ARTIFACTS", "OTHER PEOPLE", ""], rows), err=err)
-    if len(items) > ROWS_SHOWN:
-        tell(f"and {len(items) - ROWS_SHOWN:,} more (--dry-run --json lists them all)")
-    if len(items) > 1:
-        most = counted(sum(item.reach.records for item in items), "record")
-        tell(f"In all: {len(items):,} targets and at most {most}.")
-    if others := sum(item.reach.other_subjects for item in items):
-        most = ("" if len(items) == 1 else "at most ") + counted(others, "other person", "other people")
-        tell(f"The records are shared with {most}, who will lose them too.")
-    if unmatched := [item for item in items if not _is_known(item.reach)]:
-        tell(f"Nothing matches {counted(len(unmatched), 'target')}. The id or the tenant may be mistyped:")
-        for item in unmatched:
-            tell(f"  {item.label}")
+def _settle_near(preview: Preview, unasked: bool) -> None:
+    if unasked:
+        raise Stop(
+            Exit.NOT_CONFIRMED,
+            "nothing was erased, because some stored ids are spelled almost like a target.",
+            "Pass --include-near to erase them too, or --ignore-near if they are other people.",
+        )
+    try:
+        included = click.confirm("Are those the same people, to be erased too?", default=None, err=True)
+    except click.Abort:
+        raise Stop(Exit.NOT_CONFIRMED, "not confirmed, so nothing was changed") from None
+    if included:
+        preview.include_near()
+        preview.show(err=True)
 
 
-def _note(reach: Reach) -> str:
-    return "erased already" if reach.erased else "" if _is_known(reach) else "matches nothing"
-
-
-def _get_consent(tenant: str, items: Sequence[Item], yes: bool, allow_unmatched: bool, typed_name: str | None) -> None:
-    unmatched = not all(_is_known(item.reach) for item in items)
-    if unmatched and (yes or typed_name) and not allow_unmatched:
+def _check_matches(preview: Preview, allow_unmatched: bool, allow_unknown_tenant: bool) -> None:
+    if preview.unknown_tenant and not allow_unknown_tenant:
+        raise Stop(
+            Exit.NOT_CONFIRMED,
+            f"nothing was erased, because the tenant {preview.tenant} has never held data.",
+            "Correct its name, or pass --allow-unknown-tenant to block the targets in it all the same.",
+        )
+    if preview.unmatched and not (allow_unmatched or preview.unknown_tenant):
         raise Stop(
             Exit.NOT_CONFIRMED,
             "nothing was erased, because some targets match nothing.",
             "Correct them, or pass --allow-unmatched to block them for ever all the same.",
         )
-    if not items[0].target.everything:
+
+
+def _get_consent(preview: Preview, yes: bool, typed_name: str | None) -> None:
+    tenant = preview.tenant
+    if not preview.items[0].target.everything:
         if not yes:
-            confirm("This cannot be undone. Erase" + (", and block the unmatched ids too?" if unmatched else "?"))
+            also = ", and block the unmatched ids too" if preview.unmatched else ""
+            confirm(f"This cannot be undone. Erase{also}?")
     elif typed_name is None and not yes:
         confirm(f"This cannot be undone. Type the tenant's name ({printable(tenant)}) to erase all of it", tenant)
     elif typed_name != tenant:
@@ -168,23 +169,33 @@ def _get_consent(tenant: str, items: Sequence[Item], yes: bool, allow_unmatched:
 
 def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> None:
     try:
-        with progress_bar("Purging and verifying", len(items)) as advance:
-            erasing.wait(timeout_s, lambda complete, _: advance(complete))
+        with progress_bar("Purging and verifying", len(set(erasing.ids))) as advance:
+            erasures = erasing.wait(timeout_s, lambda complete, _: advance(complete))
     except TimeoutError as error:
         raise Stop(Exit.NOT_YET, str(error), "`efface erasure show ID` says what one waits for.") from error
-    for item in items:
-        item.state = "complete"
-    remark("Complete: every copy is gone. `efface erasure certificate ID` gives the proof.")
+    for item, erasure in zip(items, erasures, strict=True):
+        item.state, item.found = erasure.state, erasure.found
+    if any(item.found for item in items):
+        remark("Complete: every copy of those records is gone. `efface erasure certificate ID` gives the proof.")
 
 
-def _show_result(tenant: str, items: Sequence[Item], as_json: bool) -> None:
+def _show_result(preview: Preview, as_json: bool) -> None:
     if as_json:
         targets = [
             {"kind": item.target.kind, "id": item.target.name or None, "line": item.line}
             | msgspec.structs.asdict(item.reach)
-            | {"erasure": item.erasure, "state": item.state}
-            for item in items
+            | {"erasure": item.erasure, "state": item.state, "found": item.found}
+            for item in preview.items
         ]
-        print_json({"tenant": tenant, "targets": targets})
+        about = {"tenant": preview.tenant, "unknown_tenant": preview.unknown_tenant, "total": preview.total}
+        print_json(about | {"targets": targets})
     else:
-        click.echo(table(["ERASURE", "STATE", "TARGET"], [(item.erasure, item.state, item.label) for item in items]))
+        rows = [(item.erasure, item.state, item.label, "" if item.found else "nothing found") for item in preview.items]
+        click.echo(table(["ERASURE", "STATE", "TARGET", ""], rows))
+
+
+def _show_caveats(preview: Preview) -> None:
+    if missed := {item.erasure for item in preview.items if not item.found}:
+        remark(f"Nothing was found for {counted(len(missed), 'target')}. What arrives later is refused.")
+    if mentions := preview.remains.mentions_count:
+        remark(f"Still to deal with: {counted(mentions, 'other record')} with an erased address, listed above.")

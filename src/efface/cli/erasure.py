@@ -9,11 +9,12 @@ from typing import Any, get_args
 import click
 
 from efface.api import limits
-from efface.api.schemas import Erasure, State
-from efface.base.errors import Refused
+from efface.api.schemas import Erasure, Remains, State
+from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, json_option, with_client
-from efface.cli.output import print_json, remark, say, table
+from efface.cli.output import counted, print_json, remark, say, table
+from efface.cli.preview import describe_remains
 from efface.client import Client
 
 erasure_argument = click.argument("erasure_id", type=ID, metavar="ID")
@@ -43,8 +44,10 @@ def list_erasures(
     if as_json:
         print_json(found)
         return
-    rows = [(e.id, e.tenant, e.target, e.state, e.blocked_at, _time_left(e), e.reference) for e in found]
-    click.echo(table(["ERASURE", "TENANT", "TARGET", "STATE", "BLOCKED AT", "TIME LEFT", "REFERENCE"], rows))
+    rows = [
+        (e.id, e.tenant, e.target, e.state, _removed(e), e.blocked_at, _time_left(e), _references(e)) for e in found
+    ]
+    click.echo(table(["ERASURE", "TENANT", "TARGET", "STATE", "REMOVED", "BLOCKED AT", "TIME LEFT", "REFERENCE"], rows))
     if len(found) == limit:
         total = client.count_erasures(tenant=tenant, state=state, reference=reference)
         remark(f"{len(found):,} of {total:,}. --limit 0 lists all.")
@@ -64,7 +67,8 @@ def show(client: Client, erasure_id: str, as_json: bool) -> None:
         ("State", found.state),
         ("Tenant", found.tenant),
         ("Target", found.target),
-        ("Reference", found.reference),
+        ("Removed", _removed(found)),
+        ("Reference", _references(found)),
         ("Requested by", f"token {found.requested_by}"),
         ("Due at", found.due_at),
         ("Time left", _time_left(found)),
@@ -75,6 +79,9 @@ def show(client: Client, erasure_id: str, as_json: bool) -> None:
     if found.waiting_on:
         say()
         click.echo(table(["WAITS FOR", "KIND", "WHY"], [(w.name, w.kind, w.reason) for w in found.waiting_on]))
+    if found.state == "complete" and (remains := _fetch_remains(client, erasure_id)):
+        for line in describe_remains(remains):
+            say(line)
 
 
 @erasure.command()
@@ -98,7 +105,16 @@ def report(client: Client, erasure_id: str, output: Path | None) -> None:
     """Save a printable page that says in plain words what the certificate proves."""
     from efface.proof.report import render  # loads the cryptography library, which no other command here needs
 
-    _write(render(_fetch_certificate(client, erasure_id)), output or Path(f"erasure-{erasure_id}.html"))
+    page = render(_fetch_certificate(client, erasure_id), _fetch_remains(client, erasure_id))
+    _write(page, output or Path(f"erasure-{erasure_id}.html"))
+
+
+def _fetch_remains(client: Client, erasure_id: str) -> Remains | None:
+    try:
+        return client.remains(erasure_id)
+    except Unavailable as error:
+        remark(f"Other records could not be searched for the person's address: {error}")
+        return None
 
 
 def _fetch_certificate(client: Client, erasure_id: str) -> dict[str, Any]:
@@ -116,6 +132,16 @@ def _write(text: str, output: Path) -> None:
     except OSError as error:
         raise Stop(Exit.BAD_INPUT, f"cannot write {output}: {error.strerror}") from error
     remark(f"Wrote {output}.")
+
+
+def _removed(found: Erasure) -> str | None:
+    if found.found:
+        return counted(found.records, "record") if found.records else "data"
+    return None if found.found is None else "nothing found"
+
+
+def _references(found: Erasure) -> str | None:
+    return ", ".join(found.references) or None
 
 
 def _time_left(found: Erasure) -> str | None:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 
+from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import json_option, with_client
 from efface.cli.output import print_json, remark, say, table
@@ -45,7 +46,20 @@ def events(client: Client, follow: bool, cursor_file: Path | None, as_json: bool
         cursor = cursor_file.read_text("utf-8").strip() if cursor_file and cursor_file.exists() else None
     except (OSError, UnicodeError) as error:
         raise Stop(Exit.BAD_INPUT, f"cannot read a cursor from {cursor_file}: {error}") from error
-    for page in client.events(cursor or None, follow=follow):
+    try:
+        _print_events(client, cursor or None, follow, cursor_file, as_json)
+    except Refused as refusal:
+        if refusal.code != "foreign_cursor":
+            raise
+        raise Stop(
+            Exit.FAILED,
+            "the cursor is from another cluster, or from a history that a restore has replaced.",
+            f"To read every event from the first, {f'delete {cursor_file} and ' if cursor_file else ''}run this again.",
+        ) from refusal
+
+
+def _print_events(client: Client, cursor: str | None, follow: bool, cursor_file: Path | None, as_json: bool) -> None:
+    for page in client.events(cursor, follow=follow):
         for event in page.events:
             if as_json:
                 print_json(event)

@@ -43,7 +43,14 @@ def _parse_meta(_ctx: click.Context, _param: click.Parameter, pairs: tuple[str, 
 @click.option("-k", "k", type=click.IntRange(1, limits.HITS), default=10, show_default=True, help="How many hits.")
 @click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
 @click.option("--subject", type=ID, help="Only this person's records.")
-@click.option("--meta", multiple=True, callback=_parse_meta, metavar="KEY=TEXT", help="Or KEY:=JSON. Repeatable.")
+@click.option(
+    "--meta",
+    multiple=True,
+    callback=_parse_meta,
+    metavar="KEY=TEXT",
+    help="""Or KEY:=JSON, as in n:='{"$gte":3}'. Repeatable.""",
+)
+@click.option("--with-meta", is_flag=True, help="Show each record's meta.")
 @json_option
 @with_client
 def search(
@@ -55,24 +62,32 @@ def search(
     kinds: tuple[str, ...],
     subject: str | None,
     meta: dict[str, Any],
+    with_meta: bool,
     as_json: bool,
 ) -> None:
     """Search a tenant by words, by a vector or by both."""
     if not words and vector is None:
         raise click.UsageError("give words to search for, a --vector or both")
     text = " ".join(words) if words else None
-    found = client.search(tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta)
+    found = client.search(
+        tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta, with_meta=with_meta
+    )
+    if not found.hits and client.get_tenant(tenant) is None:
+        raise Stop(Exit.FAILED, f"the tenant {tenant} is unknown or erased")
     if as_json:
         print_json(found)
     elif found.hits:
-        click.echo(table(["SCORE", "KIND", "ID", "TEXT"], map(_row, found.hits)))
+        click.echo(
+            table(["SCORE", "KIND", "ID", "TEXT"] + ["META"] * with_meta, [_row(hit, with_meta) for hit in found.hits])
+        )
     else:
         remark("No hits.")
     if found.partial:
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing, because part of the cluster could not answer")
 
 
-def _row(hit: Hit) -> tuple[str, str, str | None, str]:
+def _row(hit: Hit, with_meta: bool) -> list[str | None]:
     text = " ".join(hit.text.split())
     shown = text if len(text) <= TEXT_SHOWN else text[: TEXT_SHOWN - 3] + "..."
-    return f"{hit.score:.3f}", hit.kind, hit.record or hit.artifact, shown
+    meta = None if hit.meta is None else msgspec.json.encode(hit.meta).decode()
+    return [f"{hit.score:.3f}", hit.kind, hit.record or hit.artifact, shown] + [meta] * with_meta

@@ -7,6 +7,7 @@ import click
 
 from efface.base.config import trust
 from efface.base.digests import Digests, Named
+from efface.cli.output import counted
 from efface.proof import check
 from efface.proof.documents import Certificate, Consistency, SignedHead
 
@@ -67,6 +68,10 @@ def _summary(certificate: Certificate) -> list[str]:
         f"custodians: {custodians or 'none, as the tenant never had data'}",
         f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
     ]
+    if not certificate.found:
+        lines.append("it found nothing to remove")
+    elif certificate.records:
+        lines.append(f"it removed {counted(certificate.records, 'record')}")
     if signers := [head.node for head in (certificate.log.head, *(certificate.log.cosigned or ())) if head.node]:
         lines.append(f"signed by {' and '.join(signers)}")
     if abandoned := [custodian.name for custodian in certificate.custodians if custodian.outcome == "abandoned"]:

@@ -51,10 +51,10 @@ def _iterate(
 
 
 class Erasing:
-    """Erasures that are blocked already. `ids` has one id for each target, in order."""
+    """Erasures that are blocked already. `ids` and `accepted` have an entry for each target, in order."""
 
     def __init__(self, erasing: AsyncErasing) -> None:
-        self.ids = erasing.ids
+        self.ids, self.accepted = erasing.ids, erasing.accepted
         self._erasing = erasing
 
     def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:
@@ -86,9 +86,13 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def erase(self, tenant: str, *targets: str | Target, reference: str | None = None) -> Erasing:
+    def erase(
+        self, tenant: str, *targets: str | Target, reference: str | None = None, allow_unknown_tenant: bool = False
+    ) -> Erasing:
         """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge."""
-        return Erasing(_finish(self._calls.erase(tenant, *targets, reference=reference)))
+        return Erasing(
+            _finish(self._calls.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant))
+        )
 
     close = _call(AsyncClient.close)
     put_tenant = _call(AsyncClient.put_tenant)
@@ -102,10 +106,12 @@ class Client:
     suggest = _call(AsyncClient.suggest)
     lineage = _call(AsyncClient.lineage)
     preview = _call(AsyncClient.preview)
+    survey = _call(AsyncClient.survey)
     erasure = _call(AsyncClient.erasure)
     erasures = _iterate(AsyncClient.erasures)
     count_erasures = _call(AsyncClient.count_erasures)
     certificate = _call(AsyncClient.certificate)
+    remains = _call(AsyncClient.remains)
     events = _iterate(AsyncClient.events)
     audit = _iterate(AsyncClient.audit)
     lease_jobs = _call(AsyncClient.lease_jobs)

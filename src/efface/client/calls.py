@@ -7,9 +7,11 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from efface.api import limits, schemas
 from efface.api.schemas import Artifact, Record, Role, State, Target
 from efface.base.errors import Refused
+from efface.base.spellings import SubjectMatch
 from efface.client.access import StrPath, find_nodes
 from efface.client.encoding import batches, encode, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing
+from efface.client.halving import send_in_parts
 from efface.client.merging import HasErasedSubject
 from efface.client.session import READ_PATIENCE_S, Session
 from efface.client.transport import AsyncioTransport, Transport
@@ -56,13 +58,22 @@ class AsyncClient:
 
     # Tenants, records and artifacts
 
-    async def put_tenant(self, tenant: str, *, shards: int | None = None, dim: int | None = None) -> None:
-        """Optional: sets a tenant's shards and vector size before its first write does. Later, it can add shards."""
-        await self._session.call(b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim)))
+    async def put_tenant(
+        self,
+        tenant: str,
+        *,
+        shards: int | None = None,
+        dim: int | None = None,
+        subject_match: SubjectMatch | None = None,
+    ) -> None:
+        """Optional: sets what a tenant's first write or erasure would otherwise choose. Later, it can add shards."""
+        await self._session.call(
+            b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim, subject_match))
+        )
 
     async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
         """None if the tenant is unknown or erased."""
-        return await self._find(tenant, "", schemas.TenantInfo)
+        return await self._find(tenant, "tenant", schemas.TenantInfo)
 
     async def put_records(
         self, tenant: str, records: Iterable[Record | Mapping[str, Any]]
@@ -79,7 +90,7 @@ class AsyncClient:
 
     async def get_record(self, tenant: str, record: str) -> schemas.StoredRecord | None:
         """None if the record is unknown or erased."""
-        return await self._find(tenant, f"/records/{segment(record)}", schemas.StoredRecord)
+        return await self._find(tenant, "record", schemas.StoredRecord, record)
 
     async def put_artifacts(
         self, tenant: str, artifacts: Iterable[Artifact | Mapping[str, Any]]
@@ -90,7 +101,7 @@ class AsyncClient:
 
     async def get_artifact(self, tenant: str, artifact: str) -> schemas.StoredArtifact | None:
         """None while the artifact is unknown, erased or waiting to be built."""
-        return await self._find(tenant, f"/artifacts/{segment(artifact)}", schemas.StoredArtifact)
+        return await self._find(tenant, "artifact", schemas.StoredArtifact, artifact)
 
     async def condense(self, tenant: str) -> int:
         """Queues summaries of the tenant's new records and rebuilds for its edited ones now. Returns how many."""
@@ -109,6 +120,7 @@ class AsyncClient:
         kinds: Sequence[str] | None = None,
         subject: str | None = None,
         meta: Mapping[str, Any] | None = None,
+        with_meta: bool = False,
     ) -> schemas.Hits:
         """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records."""
         query: Json = {"k": k, "candidates": candidates}
@@ -118,6 +130,8 @@ class AsyncClient:
             query["vector"] = vector
         if kinds is not None:
             query["kinds"] = kinds
+        if with_meta:
+            query["with_meta"] = True
         if subject is not None or meta:
             query["filter"] = ({} if subject is None else {"subject": subject}) | ({"meta": meta} if meta else {})
         return await self._session.call(
@@ -133,9 +147,15 @@ class AsyncClient:
 
     async def suggest(self, tenant: str, prefix: str, *, k: int = 10) -> schemas.Suggestions:
         """Completes a phrase."""
-        path = with_query(tenant_path(tenant, "/suggest"), prefix=prefix, k=k)
         return await self._session.call(
-            b"GET", path, schemas.Suggestions, tenant=tenant, patience_s=READ_PATIENCE_S, is_partial=_is_partial
+            b"POST",
+            tenant_path(tenant, "/suggest"),
+            schemas.Suggestions,
+            encode({"prefix": prefix, "k": k}),
+            tenant=tenant,
+            patience_s=READ_PATIENCE_S,
+            is_partial=_is_partial,
+            may_overlap=True,
         )
 
     async def lineage(
@@ -144,9 +164,11 @@ class AsyncClient:
         """The ids of all that an erasure would reach now, from every page."""
 
         async def page(cursor: str | None) -> schemas.Lineage:
-            target = {"subject": subject, "record": record, "artifact": artifact}
-            path = with_query(tenant_path(tenant, "/lineage"), **target, cursor=cursor, limit=limits.PAGE)
-            return await self._session.call(b"GET", path, schemas.Lineage, tenant=tenant)
+            query = {"subject": subject, "record": record, "artifact": artifact, "cursor": cursor, "limit": limits.PAGE}
+            path = tenant_path(tenant, "/lookup/lineage")
+            return await self._session.call(
+                b"POST", path, schemas.Lineage, encode(query), tenant=tenant, may_overlap=True
+            )
 
         lineage = await page(None)
         while lineage.next is not None:
@@ -159,25 +181,41 @@ class AsyncClient:
     # Erasures
 
     async def preview(self, tenant: str, *targets: str | Target) -> list[schemas.Reach]:
-        """Counts what `erase` would remove for each target. Changes nothing."""
-        reaches: list[schemas.Reach] = []
-        for batch in batches(_as_targets(targets), limits.BATCH):
-            body = b'{"targets":[%b]}' % b",".join(batch)
-            path = tenant_path(tenant, "/lineage")
-            reply = await self._session.call(b"POST", path, schemas.Reaches, body, tenant=tenant, may_overlap=True)
-            reaches += reply.results
-        return reaches
+        """What `erase` would remove for each target, and what it would leave. Changes nothing."""
+        return (await self.survey(tenant, *targets)).results
 
-    async def erase(self, tenant: str, *targets: str | Target, reference: str | None = None) -> AsyncErasing:
-        """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge."""
-        ids: list[str] = []
+    async def survey(self, tenant: str, *targets: str | Target) -> schemas.Reaches:
+        """`preview`, with `unknown_tenant`, and with the `total` if the targets fit in one call."""
+        path = tenant_path(tenant, "/lineage")
+
+        async def ask(batch: list[bytes]) -> schemas.Reaches:
+            body = b'{"targets":[%b]}' % b",".join(batch)
+            return await self._session.call(b"POST", path, schemas.Reaches, body, tenant=tenant, may_overlap=True)
+
+        replies = await send_in_parts(batches(_as_targets(targets), limits.TARGETS), ask)
+        if len(replies) == 1:
+            return replies[0]
+        results = [reach for reply in replies for reach in reply.results]
+        return schemas.Reaches(results, None, any(reply.unknown_tenant for reply in replies))
+
+    async def erase(
+        self, tenant: str, *targets: str | Target, reference: str | None = None, allow_unknown_tenant: bool = False
+    ) -> AsyncErasing:
+        """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge.
+
+        A tenant that has never held data is taken for a typo: Refused is raised, and nothing is blocked.
+        """
+        path = tenant_path(tenant, "/erasures")
+        options = encode({"reference": reference, "require_tenant": not allow_unknown_tenant})
+
+        async def ask(batch: list[bytes]) -> schemas.Blocked:
+            body = b'{"targets":[%b],%b' % (b",".join(batch), options[1:])
+            return await self._session.call(b"POST", path, schemas.Blocked, body, may_overlap=True)
+
         # Every target is encoded before the first is sent, so that a bad one stops the call with nothing erased.
-        for batch in list(batches(_as_targets(targets), limits.TARGETS)):
-            body = b'{"targets":[%b],"reference":%b}' % (b",".join(batch), encode(reference))
-            path = tenant_path(tenant, "/erasures")
-            blocked = await self._session.call(b"POST", path, schemas.Blocked, body, may_overlap=True)
-            ids += [erasure.id for erasure in blocked.erasures]
-        return AsyncErasing(self, tenant, ids, self._session.transport.sleep)
+        replies = await send_in_parts(list(batches(_as_targets(targets), limits.TARGETS)), ask)
+        accepted = [erasure for reply in replies for erasure in reply.erasures]
+        return AsyncErasing(self, tenant, accepted, self._session.transport.sleep)
 
     async def erasure(self, erasure_id: str) -> schemas.Erasure:
         """One erasure's state, timeline and what it waits for."""
@@ -211,6 +249,10 @@ class AsyncClient:
     async def certificate(self, erasure_id: str) -> Json:
         """The signed proof. Refused, with status 409, until the erasure is complete."""
         return await self._get(f"/v1/erasures/{segment(erasure_id)}/certificate", dict)
+
+    async def remains(self, erasure_id: str) -> schemas.Remains:
+        """The other records, and the artifacts' ids, that hold the erased person's e-mail address now."""
+        return await self._get(f"/v1/erasures/{segment(erasure_id)}/remains", schemas.Remains)
 
     async def events(self, cursor: str | None = None, *, follow: bool = False) -> AsyncGenerator[schemas.Events, None]:
         """Pages of state changes, oldest first. Save a page's `next` once it is handled, and resume from it.
@@ -376,12 +418,18 @@ class AsyncClient:
     async def _get(self, path: str, reply: type[T]) -> T:
         return await self._session.call(b"GET", path, reply)
 
-    async def _find(self, tenant: str, rest: str, reply: type[T]) -> T | None:
+    async def _find(self, tenant: str, what: str, reply: type[T], name: str | None = None) -> T | None:
+        """Only a node's own word that it has no such thing is None. Any other 404 may be a proxy's doing."""
+        if name is None:
+            method, path, body = b"GET", tenant_path(tenant), b""
+        else:
+            method, path, body = b"POST", tenant_path(tenant, f"/lookup/{what}"), encode({"id": name})
         try:
-            path = tenant_path(tenant) + rest
-            return await self._session.call(b"GET", path, reply, tenant=tenant, patience_s=READ_PATIENCE_S)
+            return await self._session.call(
+                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, may_overlap=True
+            )
         except Refused as refusal:
-            if refusal.status == 404 and refusal.code != "not_efface":
+            if refusal.code == f"unknown_{what}":
                 return None
             raise
 

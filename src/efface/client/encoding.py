@@ -1,6 +1,7 @@
 """Turns arguments into the bytes of a request: paths, vectors and batches."""
 
 import functools
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -12,6 +13,7 @@ from efface.base.errors import Refused
 
 # Far below the server's limit, so that one batch never holds up a node's other calls for long.
 BATCH_BYTES = 2 * limits.MIB
+_PLAIN_NAME = re.compile(r"[A-Za-z0-9_-][A-Za-z0-9_.-]*")
 
 
 def pack_vector(array: Any) -> bytes:
@@ -43,12 +45,17 @@ def segment(name: str) -> str:
 
 @functools.lru_cache(maxsize=4096)
 def tenant_path(tenant: str, rest: str = "") -> str:
-    return f"/v1/tenants/{segment(tenant)}{rest}"
+    """An unusual name goes in the query. A proxy may unescape a path, and then take `a/../b` for the tenant `b`."""
+    if not tenant:
+        raise ValueError("a tenant's name cannot be empty")
+    if _PLAIN_NAME.fullmatch(tenant):
+        return f"/v1/tenants/{tenant}{rest}"
+    return with_query(f"/v1/tenants/-{rest}", tenant=tenant)
 
 
 def with_query(path: str, **parameters: str | int | None) -> str:
     given = {name: value for name, value in parameters.items() if value is not None}
-    return f"{path}?{urlencode(given, quote_via=quote)}" if given else path
+    return f"{path}{'&' if '?' in path else '?'}{urlencode(given, quote_via=quote)}" if given else path
 
 
 def batches(items: Iterable[Any], count: int) -> Iterator[list[bytes]]:

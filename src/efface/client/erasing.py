@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
 from typing import TYPE_CHECKING
 
-from efface.api.schemas import Erasure
+from efface.api.schemas import Accepted, Erasure
 
 if TYPE_CHECKING:
     from efface.client.calls import AsyncClient
@@ -19,14 +19,21 @@ LIST_FROM = 20
 
 
 class AsyncErasing:
-    """Erasures that are blocked already. `ids` has one id for each target, in order."""
+    """Erasures that are blocked already. `ids` has one id for each target, in order.
+
+    `accepted` has each one's state at the time, and whether its target was `found`.
+    """
 
     def __init__(
-        self, client: "AsyncClient", tenant: str, ids: Sequence[str], sleep: Callable[[float], Awaitable[None]]
+        self,
+        client: "AsyncClient",
+        tenant: str,
+        accepted: Sequence[Accepted],
+        sleep: Callable[[float], Awaitable[None]],
     ) -> None:
-        self.ids = list(ids)
+        self.accepted, self.ids = list(accepted), [erasure.id for erasure in accepted]
         self._client, self._tenant, self._sleep = client, tenant, sleep
-        self._open = dict.fromkeys(ids)
+        self._open = dict.fromkeys(self.ids)
         self._complete: dict[str, Erasure] = {}
 
     async def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:

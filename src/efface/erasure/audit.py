@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.sealing import Sealer
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
+from efface.erasure.cursors import Cursors
 from efface.proof.documents import rfc3339
 
 BY_RECOVERY_KEY = "recovery.key"  # in place of a token
@@ -37,6 +38,7 @@ class AuditTrail:
 
     def __init__(self, db: apsw.Connection) -> None:
         self._db = db
+        self._cursors = Cursors("audit", lambda number: db.execute("SELECT * FROM audit WHERE id = ?", (number,)).get)
         db.execute(_SCHEMA)
 
     def record(self, entry: c.Entry, command: c.Command, state: ClusterState) -> None:
@@ -54,18 +56,18 @@ class AuditTrail:
                 [(entry.at_ms, *line) for line in lines],
             )
 
-    def page(self, sealer: Sealer, sealed_tenant: bytes | None, cursor: int, limit: int) -> s.AuditTrail:
+    def page(self, sealer: Sealer, sealed_tenant: bytes | None, cursor: str | None, limit: int) -> s.AuditTrail:
         """Newest first."""
         rows: list[Any] = self._db.execute(
             f"SELECT * FROM audit WHERE id < ?1 AND {'sealed_tenant = ?2' if sealed_tenant else '?2 IS NULL'}"
             " ORDER BY id DESC LIMIT ?3",
-            (cursor or _LAST, sealed_tenant, limit + 1),
+            (self._cursors.number_in(cursor) or _LAST, sealed_tenant, limit + 1),
         ).fetchall()
         entries = [
             s.AuditEntry(rfc3339(at_ms), token, action, sealed and sealer.open_name(sealed), detail)
             for _, at_ms, token, action, sealed, detail in rows[:limit]
         ]
-        return s.AuditTrail(entries, str(rows[limit - 1][0]) if len(rows) > limit else None)
+        return s.AuditTrail(entries, self._cursors.after(rows[limit - 1][0]) if len(rows) > limit else None)
 
 
 def _tallied(tally: c.Tally) -> Line:

@@ -49,18 +49,18 @@ class GetCertificate(ToLedger[dict[str, Any]]):
 class ListErasures(ToLedger[s.Erasures]):
     state: s.State | None
     reference: str | None
-    cursor: int
+    cursor: str | None
     limit: int
 
 
 class GetEvents(ToLedger[s.Events]):
-    cursor: int
+    cursor: str | None
     limit: int
 
 
 class GetAuditTrail(ToLedger[s.AuditTrail]):
     sealed_tenant: bytes | None  # the same, which may have no data yet
-    cursor: int
+    cursor: str | None
     limit: int
 
 

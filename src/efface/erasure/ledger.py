@@ -56,6 +56,7 @@ class Tally(Struct):
 
     open: dict[bytes, list[Batch]] = {}  # by tenant, oldest first
     removed: dict[bytes, list[int]] = {}
+    records: dict[bytes, dict[int, int]] = {}  # by erasure and shard: the most that any one replica has removed
     receipts: dict[str, dict[int, Receipt]] = {}  # the latest, by custodian and shard
     revoking: dict[str, Revoking] = {}
     departures: list[Departure] = []
@@ -175,6 +176,9 @@ class Ledger:
             for erasure, counts in command.removed.items():
                 earlier = self.tally.removed.get(erasure, [0] * len(counts))
                 self.tally.removed[erasure] = [a + b for a, b in zip(earlier, counts, strict=True)]
+            for erasure, by_shard in zip(command.removed, command.records, strict=False):
+                most = self.tally.records.setdefault(erasure, {})
+                most |= {shard: max(count, most.get(shard, 0)) for shard, count in by_shard.items()}
 
     def _revoked(self, entry: c.Entry, name: str) -> None:
         node = self.state.nodes.get(name)
@@ -219,9 +223,18 @@ class Ledger:
             self.book.show(tally.steps.pop(0)[1])
         while tally.proven and tally.proven[0].position <= through:
             proven = tally.proven.pop(0)
-            self.book.complete(proven.batches, proven.at_ms, proven.shards, proven.custodians, tally.removed)
+            self.book.complete(
+                proven.batches,
+                proven.at_ms,
+                proven.shards,
+                proven.custodians,
+                tally.removed,
+                tally.records,
+                self.state.tenants,
+            )
         if not tally.open and not tally.proven:
             tally.removed.clear()
+            tally.records.clear()
 
     def _listed(self, batch: Batch) -> list[Custodian]:
         shards = self.state.tenants[batch.tenant].shards

@@ -4,16 +4,18 @@ The book is written in one long transaction that is committed together with a ch
 both go back to that checkpoint, and the log brings them forward again.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal
 
 import apsw
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from efface.api.schemas import State
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import move_under_checksums
+from efface.cluster.control.model import Tenant
 from efface.erasure.audit import AuditTrail
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
 from efface.proof.merkle import MerkleLog
@@ -23,7 +25,10 @@ DATABASE = "ledger"
 STATES: tuple[State, ...] = ("blocked", "purging", "verifying", "complete")
 COMPLETE = STATES.index("complete")
 
-_SCHEMA = """
+CASE = "trim(reference, char(9, 10, 13, 32, 160))"  # earlier releases kept the spaces, and their leaves hold them
+ITS_BATCH = "batches ON id = (SELECT max(id) FROM batches WHERE id <= number)"
+
+_SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL, tally BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS batches (  -- the new targets of one request; they move together
     id INTEGER PRIMARY KEY,  -- the number of its first erasure
@@ -32,9 +37,14 @@ CREATE TABLE IF NOT EXISTS batches (  -- the new targets of one request; they mo
     proof INTEGER, first_leaf INTEGER
 );
 CREATE INDEX IF NOT EXISTS batches_by_tenant ON batches (tenant, id, state, count);
-CREATE INDEX IF NOT EXISTS batches_by_reference ON batches (reference) WHERE reference IS NOT NULL;
+DROP INDEX IF EXISTS batches_by_reference;
+CREATE INDEX IF NOT EXISTS batches_by_case ON batches ({CASE}) WHERE reference IS NOT NULL;
 CREATE INDEX IF NOT EXISTS open_batches ON batches (state, id, count) WHERE state < 3;
 CREATE TABLE IF NOT EXISTS erasures (number INTEGER PRIMARY KEY, digest BLOB NOT NULL UNIQUE, kind INTEGER NOT NULL, removed BLOB);
+CREATE TABLE IF NOT EXISTS repeats (  -- later requests for an erasure, under other references than its first
+    later_reference TEXT NOT NULL, erasure INTEGER NOT NULL, UNIQUE (later_reference, erasure)
+);
+CREATE INDEX IF NOT EXISTS repeats_by_erasure ON repeats (erasure);
 CREATE TABLE IF NOT EXISTS proofs (id INTEGER PRIMARY KEY, shards_and_custodians BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS events (id INTEGER PRIMARY KEY, batch INTEGER NOT NULL, state INTEGER NOT NULL, at_ms INTEGER NOT NULL);
 """  # noqa: E501
@@ -71,10 +81,17 @@ def counts_by_kind(removed: Sequence[int]) -> dict[str, int]:
     return dict(zip(REMOVED, removed or [0] * len(REMOVED), strict=True))
 
 
+def folding(tenant: Tenant) -> Literal["email"] | UnsetType:
+    """Its `subject_match`, as a certificate has it."""
+    return "email" if tenant.subject_match == "email" else UNSET
+
+
 class LedgerStore:
     def __init__(self, db: apsw.Connection, cluster_id: str) -> None:
         self.db, self.cluster_id = db, cluster_id
         db.execute(_SCHEMA)
+        if not db.execute("SELECT 1 FROM pragma_table_info('erasures') WHERE name = 'records'").get:
+            db.execute("ALTER TABLE erasures ADD COLUMN records INTEGER")  # distinct ones; `removed` counts copies
         self.merkle, self.audit = MerkleLog(db), AuditTrail(db)
         db.execute("BEGIN")
 
@@ -95,16 +112,21 @@ class LedgerStore:
     def add(self, entry: c.Entry, command: c.Erase) -> Batch | None:
         """Opens an erasure for each target that has none."""
         targets = dict(zip(unpack(command.digests), command.kinds, strict=True))
-        known = self.db.execute(
-            "SELECT value FROM carray(?) JOIN erasures ON digest = value", (apsw.carray(tuple(targets)),)
-        )
-        for (digest,) in list(known):
+        known: list[Any] = self.db.execute(
+            f"SELECT digest, number, {CASE} FROM carray(?) CROSS JOIN erasures ON digest = value JOIN {ITS_BATCH}",
+            (apsw.carray(tuple(targets)),),
+        ).fetchall()
+        for digest, _, _ in known:
             del targets[digest]
+        # Nodes that applied an earlier release's entries then have no such rows, and all must list the same.
+        if command.reference and entry.format > 1:
+            repeats = [(command.reference, number) for _, number, first in known if first != command.reference]
+            self.db.executemany("INSERT OR IGNORE INTO repeats VALUES (?, ?)", repeats)
         if not targets:
             return None
         first, at_ms = self.size + 1, entry.at_ms
         self.db.executemany(
-            "INSERT INTO erasures VALUES (?, ?, ?, NULL)",
+            "INSERT INTO erasures (number, digest, kind) VALUES (?, ?, ?)",
             ((number, *target) for number, target in enumerate(targets.items(), first)),
         )
         self.db.execute(
@@ -129,6 +151,8 @@ class LedgerStore:
         shards: list[int],
         custodians: list[Custodian],
         removed: dict[bytes, list[int]],
+        records: dict[bytes, dict[int, int]],
+        tenants: Mapping[bytes, Tenant],
     ) -> None:
         self.show(advance(batches, COMPLETE, at_ms))
         self.db.execute("INSERT INTO proofs VALUES (NULL, ?)", (msgspec.msgpack.encode((shards, custodians)),))
@@ -140,14 +164,15 @@ class LedgerStore:
             placed.append((proof, first_leaf + len(leaves), batch.id))
             for at, kind in enumerate(batch.kinds):
                 digest = batch.digests[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]
-                counts = removed.pop(digest, [])
+                counts, distinct = removed.pop(digest, []), sum(records.pop(digest, {}).values())
                 completion = Completion(
                     self.cluster_id, digest, c.TARGET_KINDS[kind], batch.position, batch.blocked_ms, batch.latest_ms,
                     batch.reference, shards, counts_by_kind(counts), custodians,
+                    distinct or UNSET, folding(tenants[batch.tenant]),
                 )  # fmt: skip
                 leaves.append(leaf(completion, listed))
                 if counts:
-                    counted.append((msgspec.msgpack.encode(counts), batch.id + at))
+                    counted.append((msgspec.msgpack.encode(counts), distinct or None, batch.id + at))
         self.merkle.append(leaves)
         self.db.executemany("UPDATE batches SET proof = ?, first_leaf = ? WHERE id = ?", placed)
-        self.db.executemany("UPDATE erasures SET removed = ? WHERE number = ?", counted)
+        self.db.executemany("UPDATE erasures SET removed = ?, records = ? WHERE number = ?", counted)

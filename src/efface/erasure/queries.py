@@ -5,6 +5,7 @@ from inspect import isawaitable
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
+from msgspec import UNSET
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
@@ -12,13 +13,14 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.erasure import calls
+from efface.erasure.cursors import Cursors
 from efface.erasure.ledger import Ledger
-from efface.erasure.ledger_store import COMPLETE, STATES, counts_by_kind, decode_proof
+from efface.erasure.ledger_store import CASE, COMPLETE, ITS_BATCH, STATES, counts_by_kind, decode_proof, folding
 from efface.erasure.notary import Notary
 from efface.gate.witness import Announcer
 from efface.proof import certificate
 from efface.proof.completion import Completion
-from efface.proof.documents import rfc3339
+from efface.proof.documents import rfc3339, was_found
 from efface.proof.receipt import Signer
 
 Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
@@ -34,6 +36,7 @@ class Row(NamedTuple):
     digest: bytes
     kind: int
     removed: bytes | None
+    records: int | None
     batch: int
     position: int
     tenant: bytes
@@ -47,6 +50,10 @@ class Row(NamedTuple):
     proof: int | None
     first_leaf: int | None
 
+    @property
+    def counts(self) -> dict[str, int]:
+        return counts_by_kind(msgspec.msgpack.decode(self.removed) if self.removed else [])
+
 
 _COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
 
@@ -57,6 +64,8 @@ class StatusQueries:
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._announcer = Announcer(mirror.env, mirror.state)
         self._notary = Notary(mirror, ledger.book.merkle, signer, is_away)
+        self._erasure_cursors = Cursors("erasures", self._erasure_at)
+        self._event_cursors = Cursors("events", self._event_at)
         self._answer(calls.GetStates, lambda call: [STATES[self._find(e, None).state] for e in call.erasures])
         self._answer(calls.GetErasure, lambda call: self._describe(self._find(call.erasure, call.tenant)))
         self._answer(calls.GetCertificate, self._certificate)
@@ -99,8 +108,7 @@ class StatusQueries:
 
     def _find(self, erasure: bytes, tenant: bytes | None) -> Row:
         found = self._db.execute(
-            f"SELECT {_COLUMNS} FROM erasures JOIN batches ON id = (SELECT max(id) FROM batches WHERE id <= number)"
-            " WHERE digest = ?",
+            f"SELECT {_COLUMNS} FROM erasures JOIN {ITS_BATCH} WHERE digest = ?",
             (erasure,),
         ).fetchone()
         if found is None or tenant not in (None, Row(*found).tenant):
@@ -112,18 +120,24 @@ class StatusQueries:
 
     def _describe(self, row: Row) -> s.Erasure:
         times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
+        later = self._db.execute("SELECT later_reference FROM repeats WHERE erasure = ? ORDER BY rowid", (row.number,))
+        first, kind, counts = (row.reference or "").strip(), c.TARGET_KINDS[row.kind], row.counts
+        is_complete, shards = row.state == COMPLETE, self._state.tenants[row.tenant].shards
         return s.Erasure(
             id=row.digest.hex(),
             state=STATES[row.state],
             tenant=self._tenant_name(row.tenant),
-            target=c.TARGET_KINDS[row.kind],
+            target=kind,
             reference=row.reference,
             requested_by=row.token,
             blocked_at=rfc3339(row.blocked_ms),
             due_at=rfc3339(row.blocked_ms + DUE_MS),
             completed_at=None if row.complete_ms is None else rfc3339(row.complete_ms),
             timeline=[s.Step(state, rfc3339(at)) for state, at in zip(STATES, times, strict=True) if at is not None],
-            waiting_on=[] if row.state == COMPLETE else self._waiting_on(row),
+            waiting_on=[] if is_complete else self._waiting_on(row),
+            references=[first] * bool(first) + [str(reference) for (reference,) in later],
+            found=was_found(kind, counts.values(), shards) if is_complete else None,
+            records=(row.records if counts["records"] else 0) if is_complete else None,
         )
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:
@@ -160,39 +174,65 @@ class StatusQueries:
             raise Refused(409, "not_complete", f"the erasure is {STATES[row.state]}; it has no certificate yet")
         proof = self._db.execute("SELECT shards_and_custodians FROM proofs WHERE id = ?", (row.proof,)).get
         shards, custodians = decode_proof(proof)
-        removed = counts_by_kind(msgspec.msgpack.decode(row.removed) if row.removed else [])
         completion = Completion(
             self._env.config.cluster_id, row.digest, c.TARGET_KINDS[row.kind], row.position, row.blocked_ms,
-            row.complete_ms, row.reference, shards, removed, custodians,
+            row.complete_ms, row.reference, shards, row.counts, custodians,
+            row.records or UNSET, folding(self._state.tenants[row.tenant]),
         )  # fmt: skip
         index = row.first_leaf + row.number - row.batch
         cosigned = await self._notary.cosigned()
         return certificate.issue(completion, index, self._ledger.book.merkle, self._signer, cosigned)
 
     def _list(self, call: calls.ListErasures) -> s.Erasures:
-        """Newest first. The cursor is the number of the last erasure shown."""
+        """Newest first. The cursor stands on the last erasure shown."""
         state = None if call.state is None else STATES.index(call.state)
-        given = {"tenant": call.tenant, "reference": call.reference, "state": state}
+        before = self._erasure_cursors.number_in(call.cursor) or _LAST
+        given = {"tenant": call.tenant, "state": state}
         conditions = [f"{column} = :{column}" for column, value in given.items() if value is not None]
         where = " AND ".join(conditions + (["state < 3"] if state is not None and state < COMPLETE else ["true"]))
+        values = given | {"reference": call.reference, "before": before, "limit": call.limit + 1}
+        first = where if call.reference is None else f"{where} AND {CASE} = :reference AND reference IS NOT NULL"
         found = self._db.execute(
             f"SELECT {_COLUMNS} FROM batches CROSS JOIN erasures ON number >= id AND number < min(id + count, :before)"
-            f" WHERE {where} AND id < :before ORDER BY id DESC, number DESC LIMIT :limit",
-            given | {"before": call.cursor or _LAST, "limit": call.limit + 1},
+            f" WHERE {first} AND id < :before ORDER BY id DESC, number DESC LIMIT :limit",
+            values,
         )
         rows = [Row(*row) for row in found]
         if call.tenant is None and call.reference is None and state in (None, COMPLETE):
             still_open = self._db.execute("SELECT total(count) FROM batches WHERE state < 3").get
             total = self._ledger.book.size - (still_open if state else 0)
         else:
-            total = self._db.execute(f"SELECT total(count) FROM batches WHERE {where}", given).get
-        more = len(rows) > call.limit
+            total = self._db.execute(f"SELECT total(count) FROM batches WHERE {first}", values).get
+        if call.reference is not None:
+            later = (
+                f"repeats CROSS JOIN erasures ON number = erasure CROSS JOIN {ITS_BATCH}"
+                f" WHERE later_reference = :reference AND {where}"
+            )
+            found = self._db.execute(
+                f"SELECT {_COLUMNS} FROM {later} AND erasure < :before ORDER BY erasure DESC LIMIT :limit", values
+            )
+            rows = sorted(rows + [Row(*row) for row in found], key=lambda row: -row.number)
+            total += self._db.execute(f"SELECT count(*) FROM {later}", values).get
         page = rows[: call.limit]
-        return s.Erasures([self._describe(row) for row in page], int(total), str(page[-1].number) if more else None)
+        cursor = self._erasure_cursors.after(page[-1].number) if len(rows) > call.limit else None
+        return s.Erasures([self._describe(row) for row in page], int(total), cursor)
+
+    def _erasure_at(self, number: int) -> object:
+        return self._db.execute(
+            f"SELECT digest, blocked_ms FROM erasures JOIN {ITS_BATCH} WHERE number = ?", (number,)
+        ).get
+
+    def _event_at(self, number: int) -> object:
+        return self._db.execute(
+            "SELECT digest, position, events.state, at_ms FROM events JOIN batches ON batches.id = batch"
+            " JOIN erasures ON number = batch + ?2 - 1 WHERE events.id = ?1 AND ?2 BETWEEN 1 AND count",
+            divmod(number, 1 << _EVENT_SHIFT),
+        ).get
 
     def _events(self, call: calls.GetEvents) -> s.Events:
         """The cursor names an event of a batch, and how many of the batch's erasures have been shown."""
-        event, shown = call.cursor >> _EVENT_SHIFT, call.cursor % (1 << _EVENT_SHIFT)
+        last = self._event_cursors.number_in(call.cursor)
+        event, shown = divmod(last, 1 << _EVENT_SHIFT)
         rows: list[Any] = self._db.execute(
             "SELECT events.id, number - batch + 1, digest, tenant, events.state, at_ms FROM events"
             " CROSS JOIN batches ON batches.id = batch"
@@ -205,7 +245,7 @@ class StatusQueries:
             s.Event(digest.hex(), self._tenant_name(tenant), STATES[state], rfc3339(at_ms))
             for _, _, digest, tenant, state, at_ms in rows
         ]
-        return s.Events(events, str(rows[-1][0] << _EVENT_SHIFT | rows[-1][1] if rows else call.cursor))
+        return s.Events(events, self._event_cursors.after(rows[-1][0] << _EVENT_SHIFT | rows[-1][1] if rows else last))
 
     def _audit_trail(self, call: calls.GetAuditTrail) -> s.AuditTrail:
         return self._ledger.book.audit.page(self._env.sealer, call.sealed_tenant, call.cursor, call.limit)

@@ -30,6 +30,8 @@ def issue(
         reference=completion.reference,
         shards=completion.shards,
         removed=completion.removed,
+        records=completion.records,
+        subject_match=completion.subject_match,
         custodians=[custodian.document() for custodian in completion.custodians],
         log=Inclusion(index=index, path=path, head=head, cosigned=list(cosigned)),
     )

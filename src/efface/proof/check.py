@@ -11,6 +11,7 @@ from efface.base.config.authority import is_endorsed, is_signature
 from efface.base.config.settings import Admission
 from efface.base.config.trust import Trust
 from efface.base.digests import Digests, Named
+from efface.base.spellings import fold
 from efface.proof import merkle
 from efface.proof.completion import claimed_leaf
 from efface.proof.documents import (
@@ -63,6 +64,8 @@ def check(certificate: Certificate, trust: Trust | Ed25519PublicKey) -> None:
 
 def check_target(certificate: Certificate, digests: Digests, tenant: str, kind: Named, name: str = "") -> None:
     """Returns only if the certificate is about this subject, record or whole tenant."""
+    if kind == "subject":
+        name = fold(name, certificate.subject_match or "exact")
     if certificate.target != kind or certificate.erasure != digests.of(digests.tenant(tenant), kind, name).hex():
         raise Invalid("it is about another target, or the audit key is another cluster's")
 

@@ -2,9 +2,10 @@
 
 import hashlib
 from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from efface.proof.documents import Certificate, ListedCustodian, Outcome, canonical, rfc3339
 from efface.proof.merkle import leaf_hash
@@ -43,6 +44,9 @@ class Completion(Struct):
     shards: list[int]
     removed: dict[str, int]
     custodians: list[Custodian]
+    # Neither has a value in the log of an earlier release, whose leaves so keep their hashes.
+    records: int | UnsetType = UNSET
+    subject_match: Literal["email"] | UnsetType = UNSET
 
 
 class Entry(Struct, gc=False):
@@ -58,6 +62,8 @@ class Entry(Struct, gc=False):
     shards: list[int]
     removed: dict[str, int]
     custodians: str  # the SHA-256 of their canonical form, which a batch of erasures shares
+    records: int | UnsetType
+    subject_match: str | UnsetType
     format: str = "efface-entry-1"
 
 
@@ -74,7 +80,7 @@ def leaf(completion: Completion, custodians_digest: bytes) -> bytes:
     blocked_at, completed_at = rfc3339(c.blocked_at_ms), rfc3339(c.completed_at_ms)
     entry = Entry(
         c.cluster, c.erasure.hex(), c.target, c.position, blocked_at, completed_at,
-        c.reference, c.shards, c.removed, custodians_digest.hex(),
+        c.reference, c.shards, c.removed, custodians_digest.hex(), c.records, c.subject_match,
     )  # fmt: skip
     return leaf_hash(_canonical_entry(entry))
 
@@ -84,7 +90,7 @@ def claimed_leaf(certificate: Certificate) -> bytes:
     c = certificate
     entry = Entry(
         c.cluster, c.erasure, c.target, c.position, c.blocked_at, c.completed_at,
-        c.reference, c.shards, c.removed, _digest(c.custodians).hex(),
+        c.reference, c.shards, c.removed, _digest(c.custodians).hex(), c.records, c.subject_match,
     )  # fmt: skip
     return leaf_hash(canonical(entry))
 

@@ -5,6 +5,7 @@ again. So a parsed document holds exactly what its text held.
 Each signed document names its format, so a signature on one kind is worthless on another.
 """
 
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from typing import Annotated, Literal
@@ -91,12 +92,23 @@ class Certificate(Signed, frozen=True, kw_only=True):
     removed: dict[str, Count]
     custodians: list[ListedCustodian]
     log: Inclusion
+    records: Count | UnsetType = UNSET  # distinct ones, where `removed` counts copies. Left out if none were counted
+    subject_match: Literal["email"] | UnsetType = UNSET  # left out for a tenant that compares ids exactly
+
+    @property
+    def found(self) -> bool:
+        return was_found(self.target, self.removed.values(), self.shards)
 
 
 class Consistency(Document, frozen=True, kw_only=True):
     first: Count
     second: Count
     path: list[Hex32]
+
+
+def was_found(target: str, removed: Iterable[int], shards: Sequence[int]) -> bool:
+    """Whether an erasure matched anything. A tenant that has shards was there, whatever was left to count of it."""
+    return any(removed) or (target == "everything" and bool(shards))
 
 
 def canonical(document: object) -> bytes:

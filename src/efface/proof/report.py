@@ -1,5 +1,6 @@
 """A certificate as one printable page for a reader who is no engineer. It shows the certificate and proves nothing."""
 
+import re
 from datetime import datetime
 from functools import cache
 from typing import Any
@@ -7,11 +8,13 @@ from typing import Any
 import jinja2
 import msgspec
 
+from efface.api.schemas import Remains
+from efface.base.mentions import plain
 from efface.proof.documents import Certificate
 
 _TARGETS = {"subject": "one person", "record": "one record", "everything": "a whole customer account"}
 _COPIES = {
-    "records": "Records",
+    "records": "Copies of records",
     "chunks": "Passages of text",
     "vectors": "Search vectors",
     "suggest_phrases": "Autocomplete phrases",
@@ -21,10 +24,11 @@ _COPIES = {
     "snapshot_items": "Items in backups",
 }
 _REBUILT = "summaries_rebuilt"
+_ADDRESS = re.compile(r"[^\s/:=<>()]*@[^\s/:<>()]*")
 
 
-def render(certificate: dict[str, Any]) -> str:
-    """A whole HTML document, which loads nothing and runs no script."""
+def render(certificate: dict[str, Any], remains: Remains | None = None) -> str:
+    """A whole HTML document, which loads nothing and runs no script. `remains` is None if it is not known."""
     shown = msgspec.convert(certificate, Certificate)
     counts = dict.fromkeys(_COPIES, 0) | shown.removed
     rebuilt = counts.pop(_REBUILT, 0)
@@ -35,6 +39,8 @@ def render(certificate: dict[str, Any]) -> str:
         took=_duration(took.total_seconds()),
         removed=[(_COPIES.get(kind, kind.replace("_", " ").capitalize()), count) for kind, count in counts.items()],
         rebuilt=rebuilt,
+        found=shown.found,
+        remains=remains,
         servers=[one for one in shown.custodians if one.outcome == "verified" and one.kind == "node"],
         abandoned=[one for one in shown.custodians if one.outcome == "abandoned"],
         others=[one for one in shown.custodians if one.outcome != "verified" or one.kind != "node"],
@@ -47,6 +53,7 @@ def _template() -> jinja2.Template:
         loader=jinja2.PackageLoader("efface.proof", "."), autoescape=True, undefined=jinja2.StrictUndefined
     )
     pages.filters["moment"] = _moment
+    pages.filters["nameless"] = lambda name: _ADDRESS.sub("[address]", plain(name))
     return pages.get_template("report.html")
 
 

@@ -13,10 +13,11 @@ from efface.base.tasks import attempt, paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
 from efface.proof.report import render
-from efface.server.front import not_found, number_in
+from efface.server.front import not_found
 from efface.server.naming import DEFAULT_MATCH, several_people
 from efface.server.noting import Noting
 from efface.server.previewing import TARGETS_A_STEP, Previewing
+from efface.shard.calls import Question
 
 # How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
 MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
@@ -82,7 +83,7 @@ class Erasing(Previewing, Noting):
         return await self.ask_steward(calls.GetErasure(*self._asker(grant), _digest_in(erasure)))
 
     async def list_erasures(self, grant: s.Grant, request: s.ErasureQuery) -> s.Erasures:
-        asker, cursor = self._asker(grant, request.tenant), number_in(request.cursor)
+        asker, cursor = self._asker(grant, request.tenant), request.cursor
         return await self.ask_steward(
             calls.ListErasures(*asker, request.state, request.reference, cursor, request.limit)
         )
@@ -91,17 +92,22 @@ class Erasing(Previewing, Noting):
         return await self.ask_steward(calls.GetCertificate(*self._asker(grant), _digest_in(erasure)))
 
     async def report(self, grant: s.Grant, erasure: str) -> str:
-        return render(await self.certificate(grant, erasure))
+        return render(await self.certificate(grant, erasure), await attempt(self.remains(grant, erasure)))
+
+    async def remains(self, grant: s.Grant, erasure: str) -> s.Remains:
+        """An erasure's id is the digest of its target, which is all that the index needs to find an address."""
+        found, digest = await self.get_erasure(grant, erasure), _digest_in(erasure)
+        question = Question(digest, address=digest)
+        [reach] = (await self.survey(self.tenant_key(found.tenant), [question], lists=grant.role != "audit")).results
+        return s.Remains(reach.mentions_count, reach.named_artifacts_count, reach.mentions, reach.named_artifacts)
 
     async def events(self, grant: s.Grant, request: s.Page) -> s.Events:
-        return await self.ask_steward(calls.GetEvents(*self._asker(grant), number_in(request.cursor), request.limit))
+        return await self.ask_steward(calls.GetEvents(*self._asker(grant), request.cursor, request.limit))
 
     async def audit(self, grant: s.Grant, request: s.Page) -> s.AuditTrail:
         await attempt(self.send_note())
         sealed = self.sealer.seal_name(grant.tenant) if grant.tenant else None
-        return await self.ask_steward(
-            calls.GetAuditTrail(*self._asker(grant), sealed, number_in(request.cursor), request.limit)
-        )
+        return await self.ask_steward(calls.GetAuditTrail(*self._asker(grant), sealed, request.cursor, request.limit))
 
     async def proof_head(self) -> dict[str, Any]:
         return await self.ask_steward(calls.GetProofHead(self.state.position, None))

@@ -18,7 +18,7 @@ from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import STAMP_LOST, Call
 
 Json = dict[str, Any]
-_ENTRY_FIELDS = "cluster erasure target position blocked_at completed_at reference shards removed"
+_ENTRY_FIELDS = "cluster erasure target position blocked_at completed_at reference shards removed records subject_match"
 # A cluster counts a node's absence from its last heartbeat, which is a little before the clients can.
 _AWAY_SHARE = 0.8
 _AWAY_WITH_UNKNOWN_LIMIT_S = 1.0
@@ -54,7 +54,7 @@ def _is_signed(signed: Json, cluster: str, cluster_key: bytes) -> bool:
 
 
 def leaf(certificate: Json) -> bytes:
-    entry = {field: certificate[field] for field in _ENTRY_FIELDS.split()}
+    entry = {field: certificate[field] for field in _ENTRY_FIELDS.split() if field in certificate}
     entry |= {
         "format": "efface-entry-1",
         "custodians": hashlib.sha256(canonical(certificate["custodians"])).hexdigest(),

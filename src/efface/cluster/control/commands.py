@@ -124,7 +124,7 @@ class Receipted(Base):
     removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
 
     # Shards
-    records: dict[bytes, dict[int, int]] = {}  # by erasure and shard, so that replicas are not counted twice
+    records: list[dict[int, int]] = []  # of each erasure in `removed`, by shard, so that replicas count once
 
 
 class Configure(Base):

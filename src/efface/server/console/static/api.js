@@ -3,6 +3,7 @@
 const TOKEN = "efface-token";
 const POLL_MS = 2000;
 const PATIENCE_MS = 60_000;
+const POLL_PATIENCE_MS = 10_000;
 
 export const session = {
   get token() {
@@ -12,28 +13,31 @@ export const session = {
   end: () => sessionStorage.removeItem(TOKEN),
 };
 
-async function send(path, options = {}) {
+async function send(path, patienceMs, options = {}) {
   const headers = { Authorization: `Bearer ${session.token}`, "Content-Type": "application/json" };
-  const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
+  const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(patienceMs) }).catch(() => {
     throw new Error("This node does not answer. Try again, or open the console on another node.");
   });
   if (response.ok) return response;
+  const message = (await response.json().catch(() => null))?.error?.message;
+  if (!message) throw new Error(`A proxy answered in place of the node, with HTTP ${response.status}.`);
   if (response.status === 401) dispatchEvent(new Event("token-refused"));
-  const { message } = (await response.json()).error;
-  throw new Error(message[0].toUpperCase() + message.slice(1));
+  throw Object.assign(new Error(message[0].toUpperCase() + message.slice(1)), { refused: response.status < 500 });
 }
 
 export const query = (values) => new URLSearchParams(Object.entries(values).filter(([, value]) => value));
 
-export const tenantPath = (tenant, rest) => `/v1/tenants/${encodeURIComponent(tenant)}/${rest}`;
+/** The name goes in the query, since a browser or a proxy would resolve `..` and `/` in a path. */
+export const tenantPath = (tenant, rest) => `/v1/tenants/-/${rest}?${new URLSearchParams({ tenant })}`;
 
-export const get = async (path, parameters = {}) => (await send(`${path}?${query(parameters)}`)).json();
+export const get = async (path, parameters = {}) => (await send(`${path}?${query(parameters)}`, POLL_PATIENCE_MS)).json();
 
-export const post = async (path, body) => (await send(path, { method: "POST", body: JSON.stringify(body) })).json();
+export const post = async (path, body) =>
+  (await send(path, PATIENCE_MS, { method: "POST", body: JSON.stringify(body) })).json();
 
 /** Saves the reply's exact bytes. */
 export async function download(path, filename) {
-  const url = URL.createObjectURL(await (await send(path)).blob());
+  const url = URL.createObjectURL(await (await send(path, PATIENCE_MS)).blob());
   Object.assign(document.createElement("a"), { href: url, download: filename }).click();
   setTimeout(() => URL.revokeObjectURL(url), PATIENCE_MS);
 }

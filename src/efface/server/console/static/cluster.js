@@ -7,7 +7,10 @@ import { count } from "./words.js";
 export function clusterPage({ watch }) {
   const region = el("div");
   watch(async () => {
-    const { nodes, shards, healthy, problems } = await get("/v1/cluster");
+    const { nodes, shards, healthy, problems } = await get("/v1/cluster").catch((error) => {
+      refresh(region, notice("warn", "The cluster's health is not known."));
+      throw error;
+    });
     const rows = nodes.map((node) => [
       node.name,
       badge(node.state, node.state === "active" ? "good" : "warn"),

@@ -2,7 +2,8 @@
 
 import { post, query, tenantPath } from "./api.js";
 import { action, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
-import { TARGETS, count, number } from "./words.js";
+import { idList, remains } from "./remains.js";
+import { NO_MATCH, TARGETS, count, number, spelledOut } from "./words.js";
 
 const ROWS_SHOWN = 200;
 
@@ -21,26 +22,32 @@ export function erasePage({ grant }) {
     fill(outcome);
   }
 
-  const onsubmit = action(outcome, async () => {
-    const names = [...new Set(ids.value.split("\n").filter((line) => line.trim()))];
-    const targets = ids.disabled ? [{ everything: true }] : names.map((id) => ({ [kind.value]: id }));
-    const request = { tenant: tenant.value, targets, reference: reference.value || null };
+  async function showPreview(targets) {
+    const request = { tenant: tenant.value, targets, reference: reference.value.trim() || null };
     const edited = edits;
-    const { results } = await post(tenantPath(request.tenant, "lineage"), { targets });
+    const reaches = await post(tenantPath(request.tenant, "lineage"), { targets });
     if (edited !== edits) return;
-    fill(outcome, card("What will be erased", preview(targets, results), confirmation(request, results, outcome)));
+    const near = nearIds(targets, reaches.results);
+    const include = action(outcome, () => showPreview([...targets, ...near.map((subject) => ({ subject }))]));
+    const parts = [preview(targets, reaches), near.length > 0 && nearOffer(near, include), leftovers(reaches)];
+    fill(outcome, card("What will be erased", parts, confirmation(request, reaches, near, controls, outcome)));
     focusHeading(outcome);
+  }
+
+  const onsubmit = action(outcome, () => {
+    const names = [...new Set(ids.value.split("\n").filter((line) => line.trim()))];
+    return showPreview(ids.disabled ? [{ everything: true }] : names.map((id) => ({ [kind.value]: id })));
   });
 
-  const form = el(
-    "form",
-    { onsubmit, oninput },
+  const controls = el(
+    "fieldset",
+    {},
     el("div", { class: "row" }, field("Tenant", tenant), field("Target", kind)),
-    field("Ids", ids, "One on each line, exactly as stored. A person may have several."),
+    field("Ids", ids, "One on each line. A person may have several."),
     field("Reference", reference, "Optional: your case number. It is kept for good, so no personal data."),
     el("button", { class: "primary" }, "Preview"),
   );
-  return [card(null, form), outcome];
+  return [card(null, el("form", { onsubmit, oninput }, controls)), outcome];
 }
 
 function focusHeading(region) {
@@ -49,16 +56,18 @@ function focusHeading(region) {
 
 const isMiss = (reach) => !reach.erased && !reach.records && !reach.artifacts;
 
+const label = (target) => target.subject ?? target.record ?? TARGETS.everything;
+
 function remark(id, reach) {
   if (reach.erased) return badge("already erased", "plain");
   return isMiss(reach) && badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
 }
 
-function preview(targets, results) {
-  const sum = (key) => results.reduce((total, reach) => total + reach[key], 0);
+function preview(targets, { results, total, unknown_tenant }) {
   const misses = results.filter(isMiss).length;
+  const people = count(total.other_subjects, "person", "people");
   const rows = results
-    .map((reach, index) => [targets[index].subject ?? targets[index].record ?? TARGETS.everything, reach])
+    .map((reach, index) => [label(targets[index]), reach])
     .sort(([, a], [, b]) => isMiss(b) - isMiss(a))
     .slice(0, ROWS_SHOWN)
     .map(([id, reach]) => [
@@ -66,34 +75,87 @@ function preview(targets, results) {
       ...[reach.records, reach.chunks, reach.artifacts, reach.other_subjects].map(number),
       remark(id, reach),
     ]);
+  const whose = targets[0].record ? `What is erased belongs to ${people}.` : `Other people share these records: ${people}.`;
   return [
-    misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. Check the ids and the tenant for typos.`),
-    sum("other_subjects") > 0 && notice("warn", "Other people share some of these records. Each record goes whole."),
-    table(["Target", "Records", "Chunks", "Summaries", "Other people", "Note"], rows),
+    unknown_tenant && notice("bad", "This tenant has never held data. Check its name."),
+    !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
+    total.other_subjects > 0 && notice("warn", `${whose} Each record goes whole.`),
+    table(["Target", "Records", "Chunks", "Summaries", targets[0].record ? "People" : "Other people", "Note"], rows),
     results.length > ROWS_SHOWN && el("p", {}, `And ${count(results.length - ROWS_SHOWN, "more target")}.`),
+    results.length > 1 &&
+      el("p", {}, `In all: ${count(total.records, "record")} and ${count(total.artifacts, "summary", "summaries")}.`),
   ];
 }
 
-function confirmation({ tenant, targets, reference }, results, outcome) {
+function nearIds(targets, results) {
+  const asked = new Set(targets.map(label));
+  return [...new Set(results.flatMap((reach) => reach.near))].filter((id) => !asked.has(id));
+}
+
+const nearOffer = (near, onclick) => [
+  notice("warn", `${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`),
+  idList(near.map(spelledOut)),
+  el("p", {}, el("button", { onclick }, "Include them")),
+];
+
+function leftovers({ results, total }) {
+  const all = (key) => [...new Set(results.flatMap((reach) => reach[key]))];
+  const named_artifacts = all("named_artifacts");
+  const named_artifacts_count = Math.max(named_artifacts.length, ...results.map((reach) => reach.named_artifacts_count));
+  return remains({ mentions: all("mentions"), mentions_count: total.mentions, named_artifacts, named_artifacts_count });
+}
+
+function confirmation({ tenant, targets, reference }, { results, unknown_tenant }, near, controls, outcome) {
+  const matches = targets.filter((_, index) => !isMiss(results[index]));
   const typed = targets[0].everything && input("typed", { required: true });
-  const anyway = results.some(isMiss) && el("input", { type: "checkbox", required: true });
+  const anyway = matches.length < targets.length && el("input", { type: "checkbox", required: !matches.length });
+  const declined = near.length > 0 && el("input", { type: "checkbox", required: true });
+  const chosen = () => (anyway.checked || !matches.length ? targets : matches);
+  const caption = () => (typed ? "Erase the whole tenant" : `Erase ${count(chosen().length, "target")}`);
+  const button = el("button", { class: "danger" }, caption());
   const trouble = el("div");
+
   const onsubmit = action(trouble, async () => {
     if (typed && typed.value !== tenant) throw new Error("That is not the tenant's name. Nothing was erased.");
-    const { erasures } = await post(tenantPath(tenant, "erasures"), { targets, reference });
-    const address = erasures.length > 1 ? `erasures?${query({ tenant, reference })}` : `erasure?id=${erasures[0].id}`;
-    const follow = el("a", { href: `#${address}` }, "Follow the purge");
-    const text = `Blocked ${count(erasures.length, "target")}: no search or read returns the data any more. `;
-    fill(outcome, card("Blocked", notice("good", text, follow)));
-    focusHeading(outcome);
+    const sent = chosen();
+    // An edit would take this form away, and the answer would then stand under ids that were never sent.
+    controls.disabled = own.disabled = true;
+    fill(trouble, notice("plain", "Sending the erasure…"));
+    try {
+      const reply = await post(tenantPath(tenant, "erasures"), { targets: sent, reference, require_tenant: !unknown_tenant });
+      const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
+      fill(outcome, blocked(tenant, reference, reply.erasures, missed, targets.length - sent.length));
+      focusHeading(outcome);
+    } catch (error) {
+      throw error.refused ? error : new Error(`The erasure may not have arrived, and is safe to send again. ${error.message}`);
+    } finally {
+      controls.disabled = own.disabled = false;
+    }
   });
-  return el(
-    "form",
-    { onsubmit, class: "confirm" },
+
+  const own = el(
+    "fieldset",
+    {},
     el("p", {}, "An erasure cannot be undone, and its id can never be used again in this tenant."),
+    declined && el("label", { class: "check" }, declined, "The ids spelled almost the same are other people: leave them"),
     anyway && el("label", { class: "check" }, anyway, "Also block what matches nothing now"),
     typed && field(["To erase everything of ", name(tenant), ", type its name"], typed),
     trouble,
-    el("button", { class: "danger" }, typed ? "Erase the whole tenant" : `Erase ${count(targets.length, "target")}`),
+    button,
+  );
+  return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
+}
+
+function blocked(tenant, reference, erasures, missed, unsent) {
+  const ids = [...new Set(erasures.map((erasure) => erasure.id))];
+  const address = ids.length > 1 ? `erasures?${query({ tenant, reference })}` : `erasure?id=${ids[0]}`;
+  const follow = el("a", { href: `#${address}` }, "Follow the purge");
+  const found = missed.length < erasures.length;
+  const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";
+  return card(
+    "Blocked",
+    notice(found ? "good" : "plain", `Blocked ${count(ids.length, "target")}: ${effect}. `, follow),
+    missed.length > 0 && [notice("warn", `Nothing was found for ${count(missed.length, "target")}:`), idList(missed.map(label))],
+    unsent > 0 && notice("warn", `Left out ${count(unsent, "target")} that matched nothing.`),
   );
 }

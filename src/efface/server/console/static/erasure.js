@@ -1,8 +1,9 @@
 // One erasure: its facts, its timeline, and what it waits for or else its proof.
 
 import { download, get } from "./api.js";
-import { action, badge, card, el, name, refresh, table } from "./dom.js";
-import { STATES, TARGETS, time, timeLeft } from "./words.js";
+import { action, badge, card, el, name, notice, refresh, table } from "./dom.js";
+import { remains } from "./remains.js";
+import { NO_MATCH, STATES, TARGETS, outcome, time, timeLeft } from "./words.js";
 
 export function erasurePage({ parameters: { id = "" }, watch }) {
   const path = `/v1/erasures/${encodeURIComponent(id)}`;
@@ -10,12 +11,16 @@ export function erasurePage({ parameters: { id = "" }, watch }) {
   watch(async () => {
     const erasure = await get(path);
     const complete = erasure.state === "complete";
+    const left = complete && erasure.target === "subject" && (await get(`${path}/remains`).catch((error) => error));
     refresh(
       region,
+      erasure.found === false && notice("warn", `Nothing was found, so nothing was erased. ${NO_MATCH}`),
       el("div", { class: "columns" }, card("Request", facts(erasure)), card("Timeline", timeline(erasure))),
       complete ? card("Proof", proof(path, erasure)) : card("Waiting for", waiting(erasure)),
+      left instanceof Error && notice("warn", `Other records could not be searched for the address. ${left.message}`),
+      left.mentions_count + left.named_artifacts_count > 0 && card("What is left", remains(left)),
     );
-    return complete;
+    return complete && !(left instanceof Error);
   });
   return [region];
 }
@@ -26,7 +31,8 @@ function facts(erasure) {
     State: badge(erasure.state),
     Tenant: name(erasure.tenant),
     Target: TARGETS[erasure.target],
-    Reference: name(erasure.reference ?? "–"),
+    Removed: outcome(erasure),
+    Reference: name(erasure.references.join(", ") || "–"),
     "Asked by token": el("span", { class: "code" }, erasure.requested_by),
     Due: `${time(erasure.due_at)} (${timeLeft(erasure)})`,
   };

@@ -2,7 +2,7 @@
 
 import { get, query } from "./api.js";
 import { badge, card, el, field, input, name, refresh, select, table, tenantInput } from "./dom.js";
-import { STATES, TARGETS, count, number, time, timeLeft } from "./words.js";
+import { STATES, TARGETS, count, number, outcome, time, timeLeft } from "./words.js";
 
 const PAGE_SIZE = 25;
 
@@ -53,7 +53,7 @@ function filters(grant, tenant, reference, state) {
   ];
   function onsubmit(event) {
     event.preventDefault();
-    location.hash = `erasures?${query(Object.fromEntries(controls.map(([, { id, value }]) => [id, value])))}`;
+    location.hash = `erasures?${query(Object.fromEntries(controls.map(([, { id, value }]) => [id, id === "reference" ? value.trim() : value])))}`;
   }
   const fields = controls.map(([label, control]) => field(label, control));
   return el("form", { class: "row", onsubmit }, fields, el("button", {}, "Filter"));
@@ -77,13 +77,14 @@ function progressBar(totals) {
 function rows(erasures) {
   const link = ({ id }) => el("a", { id: `row-${id}`, class: "code", href: `#erasure?id=${id}` }, id.slice(0, 12));
   return table(
-    ["Erasure", "State", "Tenant", "Target", "Reference", "Blocked", "Time"],
+    ["Erasure", "State", "Tenant", "Target", "Removed", "Reference", "Blocked", "Time"],
     erasures.map((erasure) => [
       link(erasure),
       badge(erasure.state),
       name(erasure.tenant),
       TARGETS[erasure.target],
-      name(erasure.reference ?? "–"),
+      erasure.found === false ? badge(outcome(erasure), "warn") : outcome(erasure),
+      name(erasure.references.join(", ") || "–"),
       time(erasure.blocked_at),
       timeLeft(erasure),
     ]),

@@ -1,6 +1,6 @@
 // Looks up what erasing a person or a record would reach.
 
-import { get, tenantPath } from "./api.js";
+import { post, tenantPath } from "./api.js";
 import { action, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
 import { picture } from "./picture.js";
 import { TARGETS, count } from "./words.js";
@@ -13,13 +13,17 @@ export function lineagePage({ grant }) {
 
   const onsubmit = action(outcome, async () => {
     const target = { kind: kind.value, id: id.value };
-    const lineage = await get(tenantPath(tenant.value, "lineage"), { [target.kind]: target.id });
+    const lineage = await post(tenantPath(tenant.value, "lookup/lineage"), { [target.kind]: target.id });
     if (!lineage.totals.records && !lineage.totals.artifacts) {
-      fill(outcome, notice("warn", "Nothing matches. The id or the tenant is mistyped, or the data has been erased."));
+      fill(outcome, notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have been erased, perhaps with someone else's."));
       return;
     }
     const others = lineage.other_subjects;
-    const shared = others > 0 && el("p", {}, `Shared with ${count(others, "other person", "other people")}.`);
+    const whose =
+      target.kind === "record"
+        ? `It belongs to ${count(others, "person", "people")}.`
+        : `Shared with ${count(others, "other person", "other people")}.`;
+    const shared = others > 0 && el("p", {}, whose);
     fill(outcome, card("What an erasure would reach", el("div", { class: "scroll" }, picture(target, lineage)), shared));
   });
 

@@ -6,6 +6,7 @@ import { action, badge, card, el, field, fill, input, name, notice, refresh } fr
 import { erasePage } from "./erase.js";
 import { erasurePage } from "./erasure.js";
 import { erasuresPage } from "./erasures.js";
+import { watchHealth } from "./health.js";
 import { lineagePage } from "./lineage.js";
 
 const isOneOf = (...roles) => (grant) => roles.includes(grant.role);
@@ -48,6 +49,9 @@ function showPage() {
   }
   const trouble = open(page.title);
   const watch = (step) => poll(shown.signal, step, (error) => refresh(trouble, error && notice("bad", error.message)));
+  const banner = el("div");
+  trouble.before(banner);
+  watchHealth(shown.signal, banner, grant.tenant === null && key !== "cluster");
   main.append(...page.show({ grant, parameters: Object.fromEntries(new URLSearchParams(search)), watch }));
 }
 

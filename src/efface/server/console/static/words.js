@@ -9,6 +9,20 @@ export const STATES = {
 
 export const TARGETS = { subject: "Person", record: "Record", everything: "Whole tenant" };
 
+export const NO_MATCH = "The id may be mistyped, or its records may have gone with someone else's erasure.";
+
+/** Shows what tells two ids apart that look the same: spaces at the ends, invisible characters and loose accents. */
+export const spelledOut = (id) =>
+  id.replace(/^\s|\s$|[^\S ]|[\p{C}\p{Default_Ignorable_Code_Point}\u0300-\u036f]/gu, (character) =>
+    character === " " ? "␣" : `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}]`,
+  );
+
+export const outcome = ({ found, records }) => {
+  if (found === null) return "–";
+  if (!found) return "nothing found";
+  return records ? count(records, "record") : "data removed";
+};
+
 export const number = (value) => value.toLocaleString("en");
 
 export const count = (value, one, many = `${one}s`) => `${number(value)} ${value === 1 ? one : many}`;

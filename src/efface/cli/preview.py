@@ -1,0 +1,146 @@
+"""What `efface erase` shows before it erases: what goes, what matches nothing, and what would stay."""
+
+import re
+import unicodedata
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import click
+
+from efface.api.schemas import Reach, Remains, Target
+from efface.cli.output import counted, remark, say, table
+from efface.client import Client
+
+ROWS_SHOWN = 20
+_HASH = re.compile(r"[0-9a-fA-F]{32}|[0-9a-fA-F]{40}|[0-9a-fA-F]{64}")
+
+
+@dataclass
+class Item:
+    target: Target
+    line: int | None
+    reach: Reach
+    erasure: str | None = None
+    state: str | None = None
+    found: bool | None = None
+
+    @property
+    def label(self) -> str:
+        named = f"{self.target.kind} {self.target.name}" if self.target.name else "the whole tenant"
+        return named if self.line is None else f"line {self.line}: {named}"
+
+
+def is_known(reach: Reach) -> bool:
+    return bool(reach.erased or reach.records or reach.artifacts)
+
+
+class Preview:
+    def __init__(self, client: Client, tenant: str, targets: list[tuple[Target, int | None]]) -> None:
+        """Each target comes with its line in the list, if there is one."""
+        self._client, self.tenant = client, tenant
+        self._ask(targets)
+
+    def _ask(self, targets: list[tuple[Target, int | None]]) -> None:
+        reaches = self._client.survey(self.tenant, *(target for target, _ in targets))
+        self.items = [Item(*asked, reach) for asked, reach in zip(targets, reaches.results, strict=True)]
+        self.total, self.unknown_tenant = reaches.total, reaches.unknown_tenant
+        self._names = {target.name for target, _ in targets}
+
+    @property
+    def near(self) -> list[str]:
+        """Stored ids that look like a target, and are none."""
+        return list({name: None for item in self.items for name in item.reach.near or () if name not in self._names})
+
+    def include_near(self) -> None:
+        while near := self.near:  # a list of them may have been cut short
+            self._ask([(item.target, item.line) for item in self.items] + [(Target(name), None) for name in near])
+
+    @property
+    def unmatched(self) -> list[Item]:
+        """A target that is stored under another spelling, which is a target too, has found its person."""
+        return [
+            item for item in self.items if not is_known(item.reach) and self._names.isdisjoint(item.reach.near or ())
+        ]
+
+    @property
+    def remains(self) -> Remains:
+        reaches = [item.reach for item in self.items]
+        mentions = list({name: None for reach in reaches for name in reach.mentions or ()})
+        named = list({name: None for reach in reaches for name in reach.named_artifacts or ()})
+        return Remains(
+            mentions=mentions,
+            mentions_count=self.total.mentions
+            if self.total
+            else max(len(mentions), *(r.mentions_count for r in reaches)),
+            named_artifacts=named,
+            named_artifacts_count=max(len(named), *(reach.named_artifacts_count for reach in reaches)),
+        )
+
+    def show(self, err: bool) -> None:
+        tell, of_records = remark if err else say, self.items[0].target.record is not None
+        rows = [
+            (item.label, reach.records, reach.chunks, reach.artifacts, reach.other_subjects, _note(reach))
+            for item in self.items[:ROWS_SHOWN]
+            for reach in [item.reach]
+        ]
+        tell(f"In the tenant {self.tenant}, this erases:")
+        people = "PEOPLE" if of_records else "OTHER PEOPLE"
+        click.echo(table(["TARGET", "RECORDS", "CHUNKS", "ARTIFACTS", people, ""], rows), err=err)
+        if len(self.items) > ROWS_SHOWN:
+            tell(f"and {len(self.items) - ROWS_SHOWN:,} more (--dry-run --json lists them all)")
+        for line in (*self._totals(of_records), *self._doubts(), *describe_remains(self.remains)):
+            tell(line)
+
+    def _totals(self, of_records: bool) -> Iterator[str]:
+        """A list that takes several calls has only sums, in which what two targets share counts twice."""
+        total, items, bound = self.total, self.items, "" if self.total else "at most "
+        records = total.records if total else sum(item.reach.records for item in items)
+        others = total.other_subjects if total else sum(item.reach.other_subjects for item in items)
+        if len(items) > 1:
+            targets = counted(total.targets if total else len(items), "target")
+            yield f"In all: {targets} and {bound}{counted(records, 'record')}."
+        if others and of_records:
+            yield f"What is erased belongs to {bound}{counted(others, 'person', 'people')}."
+        elif others:
+            people = counted(others, "other person", "other people")
+            yield f"The records are shared with {bound}{people}, who will lose them too."
+
+    def _doubts(self) -> Iterator[str]:
+        if self.unknown_tenant:
+            yield f"The tenant {self.tenant} has never held data. Its name may be mistyped, and is never a pattern."
+        elif unmatched := self.unmatched:
+            yield (
+                f"Nothing matches {counted(len(unmatched), 'target')}."
+                " The id may be mistyped, or its records may have gone with someone else's erasure:"
+            )
+            for item in unmatched:
+                hint = "  (if this is a hash, give the id itself)" if _HASH.fullmatch(item.target.name) else ""
+                yield f"  {item.label}{hint}"
+        if near := self.near:
+            yield f"Spelled almost like a target, and not erased with it, {counted(len(near), 'stored id')}:"
+            yield from _listed(list(map(_spelled_out, near)), len(near))
+
+
+def describe_remains(remains: Remains) -> Iterator[str]:
+    if count := remains.mentions_count:
+        yield f"The address is also in {counted(count, 'other record')}, which this does not erase:"
+        yield from _listed(remains.mentions, count)
+    if count := remains.named_artifacts_count:
+        yield f"The address is in the id of {counted(count, 'artifact')}, and a rebuilt one keeps its id:"
+        yield from _listed(remains.named_artifacts, count)
+
+
+def _listed(ids: Sequence[str] | None, count: int) -> Iterator[str]:
+    shown = (ids or [])[:ROWS_SHOWN]
+    yield from (f"  {name}" for name in shown)
+    if count > len(shown):
+        yield f"  and {count - len(shown):,} more" if shown else "  (this token may see only the count)"
+
+
+def _spelled_out(name: str) -> str:
+    """In quotes, and with loose accents escaped, since the ids look alike."""
+    return "".join(ascii(char)[1:-1] if unicodedata.combining(char) else char for char in repr(name))
+
+
+def _note(reach: Reach) -> str:
+    return "erased already" if reach.erased else "" if is_known(reach) else "matches nothing"
