@@ -76,7 +76,9 @@ class Rig:
         env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board)
         door = Door(state, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests)))
         heap = IndexHeap(create_arena(1, 1, 0), 0, asyncio.to_thread)
-        self.context = EngineContext(env, state, door, Cipher(bytes(32)), heap, "shards", lambda _: None)
+        self.context = EngineContext(
+            env, state, door, Cipher(bytes(32)), heap, "shards", lambda _: None, lambda *_: None
+        )
         self.cpu_s: dict[str, float] = defaultdict(float)
 
     @contextmanager

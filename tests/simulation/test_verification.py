@@ -1,4 +1,4 @@
-"""Verification can fail: what a purge leaves behind holds up completion, is counted, and is repaired."""
+"""Verification beside other work, the audit, and the probe. test_custodians.py skips each step of the purge."""
 
 import asyncio
 
@@ -7,88 +7,13 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.engine import verify
-from efface.engine.index.writer import SliceIndex
-from efface.engine.phrases import Phrases
 from efface.engine.slice import Slice
-from efface.engine.storage.segment_store import SegmentStore
 from efface.erasure.custody import ReplicaCustodian
-from efface.server.cache import ResultCache
 from efface.server.probe import Probe
 from tests.simulation import inspection
-from tests.simulation.clients import Clients, vector_of
-from tests.simulation.loop import current
-from tests.simulation.schedule import simulate
-from tests.simulation.world import Shape, World
-
-SHAPE = Shape(shards=1, encrypt=False, audit_pause_s=3600)
-SECRET, KEPT = "c1x", "c2x"
-
-
-def run(script, shape=SHAPE):
-    assert simulate(1, script, shape).failure is None
-
-
-def record(name, text):
-    return s.Record(name, [f"person-{name}"], [s.Chunk(text, vector_of(text))], [text])
-
-
-async def counted(world: World, node: str, series: str) -> float:
-    _, service = world.machines[node].services[0]
-    text = await world.loop.start(world.machines[node].services[0][0], service.metrics())
-    return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith(series))
-
-
-def sabotage(owner, method, broken):
-    """On n2 alone, and only until the returned function is called."""
-    sound = getattr(owner, method)
-    setattr(owner, method, lambda *given: (broken if current().name.startswith("n2/") else sound)(*given))
-    return lambda: setattr(owner, method, sound)
-
-
-async def shred_nothing(segment_store):
-    await segment_store.sync()
-    segment_store.shredded = segment_store._extent()
-    return 0
-
-
-PLANTED = {
-    "row": (SegmentStore, "shred", shred_nothing),
-    "vector": (SliceIndex, "hide", lambda index, keys: None),
-    "suggest": (Phrases, "remove", lambda phrases, key: None),
-    "cache": (ResultCache, "drop", lambda cache, key: None),
-}
-
-
-@pytest.mark.parametrize("kind", PLANTED)
-def test_a_leftover_holds_up_completion_until_it_is_repaired(kind):
-    async def script(clients: Clients) -> None:
-        world, series = clients.world, f'efface_leftovers_found_total{{kind="{kind}"}}'
-        await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET), record("kept", KEPT)]))
-        assert (await world.ask("search", "t", s.Search(text=SECRET), node="n2")).hits
-        mend = sabotage(*PLANTED[kind])
-        [erasure] = (await world.ask("erase", "t", s.Erase([s.Target(subject="person-gone")]))).erasures
-        while not await counted(world, "n2", series):
-            assert world.loop.now_s < 60
-            await asyncio.sleep(0.02)
-        status = await world.ask("get_erasure", id=erasure.id)
-        assert status.state != "complete"
-        assert "n2" in [waiting.name for waiting in status.waiting_on]
-
-        mend()
-        while (await world.ask("get_erasure", id=erasure.id)).state != "complete":
-            assert world.loop.now_s < 120
-            await asyncio.sleep(0.2)
-        assert not await counted(world, "n1", series)
-        assert not any(
-            SECRET.encode() in machine.disk.read_file(p)
-            for machine in world.machines.values()
-            for p in machine.disk.paths()
-        )
-        for text, hits in (SECRET, 0), (KEPT, 1):
-            assert len((await world.ask("search", "t", s.Search(text=text), node="n2")).hits) == hits
-            assert len((await world.ask("suggest", "t", s.Suggest(text), node="n2")).suggestions) == hits
-
-    run(script)
+from tests.simulation.clients import Clients
+from tests.simulation.sabotage import KEPT, SECRET, counted, record, run, sabotage
+from tests.simulation.world import Shape
 
 
 def test_a_verification_that_breaks_off_before_the_index_keeps_no_notes():

@@ -135,7 +135,9 @@ async def test_planted_bytes(disk: Disk, plant: Callable[[Disk, str, int], None]
 async def test_an_unshredded_version_counts_only_if_it_was_replaced_before_the_last_shred(disk: Disk) -> None:
     segment_store, _ = await stocked(disk)
     segment_store.put([record(1, seqno=2), *(record(number) for number in range(10, 300))])
-    assert (await inspect(disk, FOLDER, PLAIN, digest(10), deep=True, upto=segment_store.shredded)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
+    for later in digest(10), digest(299):  # in the file that the extent ends in, and in a later one
+        assert (await inspect(disk, FOLDER, PLAIN, later, deep=True, upto=segment_store.shredded)).erased == [later]
     assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False)).leftovers == 1
 
 

@@ -109,7 +109,7 @@ async def test_a_summary_that_the_segment_store_said_it_would_shred_and_did_not(
 async def test_an_old_version_in_a_file_that_nothing_has_touched(monkeypatch) -> None:
     tenant = await seen(MemoryDisk())
     tenant.segment_store.put([record(9, seqno=2)])
-    extent = tenant.segment_store._extent()
+    extent = tenant.segment_store.extent()
     tenant.segment_store.shredded = extent._replace(items=extent.items + 1)  # the segment store has lost track of it
     assert (await tenant.inspect(b"", tenant.segment_store)).leftovers == 1
 

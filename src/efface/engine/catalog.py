@@ -16,6 +16,7 @@ from efface.cluster.control.model import Move
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.native.columns.table import Table
+from efface.engine.withheld import Withheld
 
 BUCKETS = 256
 TERM_SHIFT = 32
@@ -59,6 +60,7 @@ class Catalog:
     def __init__(self) -> None:
         self.heads = Table()  # without `sources`, which `ancestry` holds more compactly
         self.hidden: dict[bytes, None] = {}
+        self.withheld = Withheld()
         self.dead_numbers = DeadNumbers(self.heads)
         self.ancestry = Ancestry()
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
@@ -95,8 +97,8 @@ class Catalog:
     def readable(self, key: bytes) -> Head | None:
         """The head, if the item has content that may be shown."""
         head = self.heads.get(key)
-        is_unbuilt = head and head.kind is Kind.ARTIFACT and not head.chunks
-        return None if head is None or self.is_dead(head) or is_unbuilt else head
+        is_unready = head and head.kind is Kind.ARTIFACT and (not head.chunks or key in self.withheld)
+        return None if head is None or self.is_dead(head) or is_unready else head
 
     def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
         """Their versions, and the numbers of records and sources. Zeros for a key that is unknown or dead."""
@@ -123,6 +125,15 @@ class Catalog:
 
     def knows_all(self, numbers: Numbers) -> bool:
         return sum(self.heads.tally(numbers.tobytes())) == len(numbers)
+
+    def an_unknown(self, numbers: Numbers) -> int | None:
+        """The highest of the numbers that no record or source here has, since that one tends to come last."""
+        if self.knows_all(numbers):
+            return None
+        while len(numbers) > 1:
+            low, high = np.array_split(numbers, 2)
+            numbers = low if self.knows_all(high) else high
+        return int(numbers[0])
 
     def keys_of(self, numbers: Numbers | Sequence[int]) -> list[bytes]:
         """The keys of those numbers that are alive."""
@@ -221,6 +232,7 @@ class Catalog:
             self.ancestry.remove(key)
         self.encoded_sources_bytes -= self.heads[key].number
         del self.artifact_keys[key]
+        self.withheld.discard(key)
         self.recipes.pop(key, None)
         for parent in self.parents.pop(key, ()):
             self.parent_links -= 1

@@ -10,11 +10,12 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from efface.base.digests import DIGEST_BYTES, united, unpack
+from efface.base.digests import united, unpack
 from efface.base.items import Body, Head, Item, Kind, artifact_detail
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import DeadNumbers
+from efface.engine.coverage import causes, covers, digests_of
 from efface.engine.lineage.encoding import decode
 
 
@@ -30,6 +31,15 @@ class Surroundings(Protocol):
 
 
 class Door:
+    """Nothing that a tombstone covers gets past it with content.
+
+    - It knows every tombstone that its process has applied, however old, and the records that they struck.
+    - A covered record comes out as a stub with the same seqno, so replicas agree wherever the tombstone met them.
+    - An artifact with a dead source comes out with no content. So a slice enters a batch's records before it shows the
+      door that batch's artifacts.
+    - It refuses nothing and changes nothing itself: what is not covered comes out as the same object.
+    """
+
     def __init__(self, state: ClusterState, tombstones: Tombstones) -> None:
         self._state, self.logged = state, tombstones
 
@@ -38,9 +48,7 @@ class Door:
         known = self._state.tenants[tenant]
         if not known.erased_at:
             return set()
-        digests = {head.key for head in heads}
-        for head in heads:
-            digests.update((head.subjects,) if len(head.subjects) == DIGEST_BYTES else unpack(head.subjects))
+        digests = {digest for head in heads for digest in digests_of(head)}
         if known.gone:
             return digests
         erased, links = self.logged.among(list(digests), self._state.position), self._state.links.get(tenant)
@@ -96,14 +104,10 @@ def _with_subjects(item: Item, more: bytes) -> Item:
     return Item(replace(item.head, subjects=subjects), item.body)
 
 
-def covers(erased: set[bytes], head: Head) -> bool:
-    return head.key in erased or head.subjects in erased or not erased.isdisjoint(unpack(head.subjects))
-
-
 def record_stub(head: Head, erased: set[bytes]) -> Item:
     """A head with no body. It keeps its seqno, so replicas that purge at different times still agree."""
-    causes = b"".join(subject for subject in unpack(head.subjects) if subject in erased)
-    return Item(replace(head, subjects=causes, job="", purged=True), None)
+    subjects = b"".join(cause for cause in causes(erased, head) if cause != head.key)
+    return Item(replace(head, subjects=subjects, job="", purged=True), None)
 
 
 def artifact_stub(inside: Surroundings, item: Item) -> Item:

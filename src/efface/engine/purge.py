@@ -12,6 +12,19 @@ async def purge(slice_: Slice) -> None:
 
 
 async def purge_locked(slice_: Slice) -> None:
+    with slice_.closing_on_failure():
+        await _write_stubs(slice_)
+        if slice_.closed:
+            return
+        # No turn of the event loop comes between the last stub and this, so the files are cut at a whole lineage.
+        shredded_bytes = await slice_.segment_store.shred()
+        slice_.context.env.metrics["efface_purge_bytes_written_total"] += shredded_bytes
+        if not slice_.closed:
+            await slice_.index.purge()
+        await slice_.context.heap.wipe_closed(slice_.shard, slice_.tenant)
+
+
+async def _write_stubs(slice_: Slice) -> None:
     hidden, metrics = slice_.catalog.hidden, slice_.context.env.metrics
     while hidden and not slice_.closed:
         # From a copy: each look at the front of a dict walks past all that has been deleted there.
@@ -23,10 +36,3 @@ async def purge_locked(slice_: Slice) -> None:
             metrics["efface_purge_bytes_erased_total"] += before
             metrics["efface_purge_bytes_written_total"] += stubs
             await asyncio.sleep(0)
-    if slice_.closed:
-        return
-    # No turn of the event loop comes between the last burial and this, so the files are cut at a whole lineage.
-    shredded_bytes = await slice_.segment_store.shred()
-    metrics["efface_purge_bytes_written_total"] += shredded_bytes
-    if not slice_.closed:
-        await slice_.index.purge()

@@ -1,17 +1,16 @@
-"""One tenant's items on one replica: on its segment store, in its catalog, in its search index and in its suggest list.
-
-`admit` is the only way in and `erase` the only way to hide, and each updates all four before it returns.
-"""
+"""One tenant's items on one replica: in its segment store, its catalog, its search index and its suggest list."""
 
 import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import chain
 
 import numpy as np
 
 from efface.base.environment import Environment
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
+from efface.base.failures import failure_of
 from efface.base.items import Item, Kind, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.state import ClusterState
@@ -21,6 +20,7 @@ from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
 from efface.engine.phrases import Phrases
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.traces import Traces
 
@@ -28,6 +28,8 @@ from efface.engine.traces import Traces
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
+
+Stored = tuple[Item, Sequence[int]]  # with the locators of its chunks
 
 
 def size_of(item: Item) -> int:
@@ -62,9 +64,19 @@ class EngineContext:
     heap: IndexHeap
     folder: str
     on_change: Callable[["Slice"], None]
+    on_failure: Callable[["Slice", bool], None]  # with whether something that was synced may be lost
 
 
 class Slice:
+    """The four agree between any two turns of the event loop, or else the replica is closed.
+
+    - `admit` is the only way in, and passes everything through the door. `erase` is the only way to hide, and `drop`
+      the only way to forget. Each updates all four before it returns, and any exception in one closes the replica.
+    - What is dead is in neither the index nor the suggest list. It is hidden before anything of its batch is shown.
+    - An artifact is shown only while every one of its sources is here and alive.
+    - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
+    """
+
     def __init__(self, context: EngineContext, shard: int, tenant: bytes) -> None:
         self.context, self.shard, self.tenant = context, shard, tenant
         self.folder = f"{context.folder}/{shard}/{tenant.hex()}"
@@ -80,7 +92,7 @@ class Slice:
         self.writing = asyncio.Lock()
         self.publishing = asyncio.Semaphore(PUBLISHERS)
         self.condensing = asyncio.Lock()
-        self.closed = False
+        self.closed = self._failed = False
 
     async def load(self) -> None:
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
@@ -90,7 +102,7 @@ class Slice:
             items = [item for item, _ in stored]
             screened = self.context.door.screen(self, items)
             refused = {item.head.key: None for item, kept in zip(items, screened, strict=True) if kept is not item}
-            self._enter(stored, refused)
+            self._enter(stored, refused, loading=True)
             if (building is None or building.done()) and self.index.due:
                 if building:
                     building.result()
@@ -102,15 +114,43 @@ class Slice:
 
     def admit(self, items: Sequence[Item]) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
-        if self.closed:
+        if self.closed or self._failed:
             raise Unavailable("the tenant has just been erased, or its replica is reloading")
+        artifacts = [item for item in items if item.head.kind is Kind.ARTIFACT]
+        if 0 < len(artifacts) < len(items):  # the door judges an artifact by the records that are inside already
+            records = iter(self.admit([item for item in items if item.head.kind is not Kind.ARTIFACT]))
+            derived = iter(self.admit(artifacts))
+            return [next(derived if item.head.kind is Kind.ARTIFACT else records) for item in items]
         screened = self.context.door.screen(self, items)
-        self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {})
+        try:
+            self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {})
+        except Exception as error:
+            raise self._fail(error) from error
         return screened
 
-    def _enter(self, stored: Sequence[tuple[Item, Sequence[int]]], refused: dict[bytes, None]) -> None:
+    def _fail(self, error: Exception) -> Refused | Unavailable:
+        """Closes the replica until this slice has been loaded afresh from its files. Its peers take over meanwhile."""
+        env, self._failed = self.context.env, True
+        if not self.closed:
+            self.context.on_failure(self, isinstance(error, Corrupt))
+        if not isinstance(error, OSError | Corrupt):
+            return failure_of(error, f"a change of shard {self.shard} on {env.node}")
+        env.metrics["efface_disk_errors_total" if isinstance(error, OSError) else "efface_corruption_total"] += 1
+        return Unavailable(f"the disk of {env.node} failed for shard {self.shard}")
+
+    @contextmanager
+    def closing_on_failure(self) -> Iterator[None]:
+        """Around the engine's longer work on the slice, which may find that it has been closed meanwhile."""
+        try:
+            yield
+        except Unavailable:
+            raise
+        except Exception as error:
+            raise self._fail(error) from error
+
+    def _enter(self, stored: Sequence[Stored], refused: dict[bytes, None], loading: bool = False) -> None:
         catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
-        searchable: dict[bytes, tuple[Item, Sequence[int]]] = {}
+        searchable: dict[bytes, Stored] = {}
         for entry in stored:
             head, body = entry[0].head, entry[0].body
             key = head.key
@@ -140,25 +180,54 @@ class Slice:
         refused |= {
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
         }
-        self.index.hide([key for key in hidden if key not in searchable])
-        self.index.add(list(searchable.values()))
+        if killed:
+            self.index.note_erasure()
         self._hide(list(refused), died)
+        if not loading:  # files are read newest first, and `hide_orphans` follows
+            self._withhold_orphans(stored, searchable)
+        shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
+        self.index.hide([key for key in hidden if key not in shown])
+        self.index.add(list(shown.values()))
+        self.context.on_change(self)
         if killed:  # by a write that came after its tombstone, so results cached since the tombstone may hold it
             self.context.env.board.unsettle(self.shard)
 
+    def _withhold_orphans(self, stored: Sequence[Stored], searchable: dict[bytes, Stored]) -> None:
+        """Takes the artifacts that lack a source out of `searchable`, and adds those whose last one has just come."""
+        catalog = self.catalog
+        if catalog.withheld:
+            numbers = (item.head.number for item, _ in stored if item.head.kind is not Kind.ARTIFACT)
+            searchable |= {key: (self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)}
+        for key in list(filter(catalog.artifact_keys.__contains__, searchable)):
+            item, locators = searchable[key]
+            if (
+                item.body
+                and item.body.chunks
+                and (missing := catalog.an_unknown(decode(item.head.sources))) is not None
+            ):
+                catalog.withheld.add(key, missing, locators)
+                del searchable[key]
+
     def drop(self, keys: Iterable[bytes]) -> None:
         """Forgets items that the shard as a whole does not have. Durable after the next purge."""
-        held = [key for key in keys if key in self.catalog.heads]
-        self.index.hide(held)
-        for key in held:
-            self.catalog.remove(key)
-            self.phrases.remove(key)
-        self.segment_store.drop(held)
-        self.context.on_change(self)
+        known = [key for key in keys if key in self.catalog.heads]
+        try:
+            self.index.hide(known)
+            for key in known:
+                self.catalog.remove(key)
+                self.phrases.remove(key)
+            self.segment_store.drop(known)
+            self.context.on_change(self)
+        except Exception as error:
+            raise self._fail(error) from error
 
     def erase(self, targets: Iterable[bytes]) -> None:
         """Applies tombstones: what they cover, and all that descends from it, is dead on return."""
-        self._hide(list(dict.fromkeys(self.catalog.heads.covered(b"".join(targets), False))), [])
+        try:
+            self._hide(list(dict.fromkeys(self.catalog.heads.covered(b"".join(targets), False))), [])
+            self.context.on_change(self)
+        except Exception as error:
+            raise self._fail(error) from error
 
     def _hide(self, keys: list[bytes], died: list[int]) -> None:
         """Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand."""
@@ -171,11 +240,12 @@ class Slice:
                 self.phrases.remove(key)
             reached = sorted(catalog.ancestry.reached(np.append(catalog.hide(keys), np.array(died, np.uint64))))
             catalog.hide(reached)
+            if keys or reached:
+                self.index.note_erasure()
             self.index.hide(keys + reached)
             if self.on_job:
                 for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
                     self.on_job(self, key)
-        self.context.on_change(self)
 
     def export(self, keys: Sequence[bytes]) -> list[Item]:
         """The items as they may leave this replica: the dead in their purged form."""
@@ -202,9 +272,10 @@ class Slice:
     async def hide_orphans(self) -> None:
         """Kills artifacts whose lineage names a source that is lost, so that no erasure could reach them."""
         async for keys in paced(list(self.catalog.artifact_keys), STEP_ITEMS):
-            for item in self.segment_store.get_many([key for key in keys if key in self.catalog.heads]):
-                if not self.catalog.knows_all(decode(item.head.sources)):
-                    self._hide([item.head.key], [])
+            with self.closing_on_failure():
+                for item in self.segment_store.get_many([key for key in keys if key in self.catalog.heads]):
+                    if not self.catalog.knows_all(decode(item.head.sources)):
+                        self._hide([item.head.key], [])
 
     def close(self) -> None:
         if not self.closed:

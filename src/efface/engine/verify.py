@@ -1,59 +1,125 @@
 """Verification of one slice. It takes nothing from the purge: it reads the files, the index and the suggest list.
 
-The files are judged first, and tell which keys of the index and the suggest list need a second look: after a whole look
-all that they do not show alive, and after a near one those that have died. The audit skips nothing.
+The files are judged first, and tell which keys of the index and the suggest list need a second look: after a full scan
+all that they do not show alive, and after an incremental one those that have died. The audit skips nothing.
 """
 
 from collections import Counter
 from collections.abc import Callable
 from itertools import chain
+from typing import NamedTuple
 
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.errors import Unavailable
 from efface.base.tasks import paced
 from efface.engine.keyset import KeySet
-from efface.engine.slice import Slice
+from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.inspect import inspect
+from efface.engine.storage.layout import Extent
 
 Doubtful = Callable[[bytes], list[bytes]]  # picks from concatenated keys
 
+_DIGESTS_A_STEP = 1024
 
-async def find_leftovers(slice_: Slice, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
-    """Counts by kind what should not be there. With a pace, every stored byte is read.
 
-    The caller holds the slice's upkeep lock, and has purged it under that lock.
+class Mark(NamedTuple):
+    """What a slice held before the purge. All of that must be clean, whatever the purge has or has not done."""
+
+    slice: Slice
+    position: int
+    files: Extent
+    hides: list[int]
+
+
+def mark(slice_: Slice) -> Mark:
+    return Mark(slice_, slice_.context.state.position, slice_.segment_store.extent(), slice_.index.mark())
+
+
+async def find_leftovers(before: Mark, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
+    """Counts by kind what should not be there, and what is missing. The caller holds the slice's upkeep lock.
+
+    With a pace it is the audit: every stored byte is read, and every key and subject is looked up in all tombstones.
     """
+    slice_ = before.slice
+    with slice_.closing_on_failure():
+        found = {} if slice_.closed else await _scan(before, tombstones, bytes_per_s)
+    if slice_.closed or slice_.segment_store.failed:  # a failed sync leaves holes among writes that nobody was promised
+        raise Unavailable("the slice was closed while it was verified")
+    return {kind: count for kind, count in found.items() if count}
+
+
+def find_remains(context: EngineContext, shard: int, tenant: bytes | None = None) -> dict[str, int]:
+    """For a tenant, or a whole shard, of which nothing may be left here."""
+    folder, heap = f"{context.folder}/{shard}" + (f"/{tenant.hex()}" if tenant else ""), context.heap
+    blocks = heap.open_slices(shard, tenant) + heap.closed_blocks(shard, tenant)
+    return {"row": len(context.env.disk.listdir(folder)), "vector": blocks}
+
+
+async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> dict[str, int]:
+    slice_ = before.slice
     context, deep = slice_.context, bytes_per_s is not None
+    # A shred's claim to have come further than the mark only adds to what must be clean.
+    claimed = slice_.segment_store.shredded
+    upto = claimed if claimed and claimed[:2] >= before.files[:2] else before.files
     files = await inspect(
         context.env.disk,
         slice_.folder,
         context.cipher,
         tombstones,
         deep=deep,
-        upto=slice_.segment_store.shredded,
+        upto=upto,
         bytes_per_s=bytes_per_s,
         notes=slice_.segment_store.notes,
     )
-    known = (
-        slice_.segment_store.notes.take()
-    )  # a later look would not name these dead again, so they count only at the end
+    # A later scan would not name these dead again, so the notes count only at the end.
+    known = slice_.segment_store.notes.take()
     context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
     doubtful = await context.env.disk.run(
         lambda: KeySet([] if deep else files.living).others if files.whole else KeySet(files.dead).members
     )
     found = {
-        "row": len(files.erased) + files.leftovers,
+        "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
-        "vector": await _index_orphans(slice_, doubtful, deep),
+        "vector": await _index_orphans(slice_, doubtful, deep, before.hides),
+        "missing": await _unindexed(slice_, files.living),
         "suggest": await _stale_phrases(slice_, doubtful),
     }
-    slice_.segment_store.notes.known = known
-    return {} if slice_.closed else {kind: count for kind, count in found.items() if count}
+    slice_.segment_store.notes.known = None if any(found.values()) else known
+    return found
 
 
-async def _index_orphans(slice_: Slice, doubtful: Doubtful, deep: bool) -> int:
+def _in_steps(parts: list[bytes]) -> list[bytes]:
+    size = _DIGESTS_A_STEP * DIGEST_BYTES
+    return [part[at : at + size] for part in parts for at in range(0, len(part), size)]
+
+
+async def _ever_erased(before: Mark, named: list[bytes]) -> int:
+    """How many of the digests were erased before the mark. It asks the log, not the door."""
+    context, tenant, count = before.slice.context, before.slice.tenant, 0
+    if not context.state.tenants[tenant].erased_at:
+        return 0
+    links = context.state.links.get(tenant)
+    by = context.door.logged.among(list(links.struck_by), before.position) if links and named else ()
+    struck = {record for subject in by for record in unpack(links.struck_by[subject])} if links else set()
+    async for [some] in paced(_in_steps(named), 1):
+        digests = list(unpack(some))
+        count += len(context.door.logged.among(digests, before.position) | struck.intersection(digests))
+    return count
+
+
+async def _index_orphans(slice_: Slice, doubtful: Doubtful, deep: bool, mark: list[int]) -> int:
     if slice_.closed:
         return 0
-    found = await slice_.index.inspect(lambda key: slice_.catalog.readable(key) is not None, doubtful, deep=deep)
-    return len(found.keys) + found.orphans
+    readable = slice_.catalog.readable
+    found = await slice_.index.inspect(lambda key: readable(key) is not None, doubtful, deep=deep, mark=mark)
+    return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
+
+
+async def _unindexed(slice_: Slice, living: list[bytes]) -> int:
+    count = 0
+    async for [some] in paced(_in_steps(living), 1):
+        count += sum(bool(head and head.chunks) for head in map(slice_.catalog.readable, slice_.index.lacking(some)))
+    return count
 
 
 async def _stale_phrases(slice_: Slice, doubtful: Doubtful) -> int:

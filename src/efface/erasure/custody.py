@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from typing import Literal, NoReturn
+from typing import Literal, NamedTuple, NoReturn
 
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
@@ -12,7 +12,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.debts import debt_of
 from efface.engine.purge import purge, purge_locked
 from efface.engine.slice import Slice
-from efface.engine.verify import find_leftovers
+from efface.engine.verify import Mark, find_leftovers, find_remains, mark
 from efface.erasure import calls
 from efface.erasure.driver import Discharged, Removed, discharge, report
 from efface.erasure.preparation import Preparation
@@ -23,6 +23,12 @@ from efface.shard.store import Store
 
 AUDIT_BYTES_PER_S = 4 << 20
 AUDIT_SLICE_S = 60.0
+
+
+class _Mark(NamedTuple):
+    term: int
+    slices: dict[bytes, Mark]
+    gone: set[bytes]  # the tenants that had been erased whole
 
 
 class ReplicaCustodian:
@@ -85,10 +91,12 @@ class ReplicaCustodian:
             raise Unavailable(f"shard {debt.shard} is catching up")
         return replica
 
-    async def mark(self, debt: Debt) -> int:
+    async def mark(self, debt: Debt) -> _Mark:
         self._replica(debt)
         await self._preparation.prepare(debt)
-        return self._replica(debt).shard.term
+        replica, tenants = self._replica(debt), self._state.tenants
+        slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.slices.get(tenant))}
+        return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
 
     async def purge(self, debt: Debt) -> Removed:
         replica = self._replica(debt)
@@ -100,6 +108,7 @@ class ReplicaCustodian:
             with replica.guard(tenant):
                 if slice_ := replica.slices.get(tenant) or replica.departed.get(tenant):
                     await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
+            await self._store.context.heap.wipe_closed(debt.shard, tenant)
         return removed
 
     async def _reached(self, replica: Replica, debt: Debt) -> Removed:
@@ -118,38 +127,33 @@ class ReplicaCustodian:
             del counted[target]
         return removed
 
-    async def verify(self, debt: Debt, mark: int) -> Clean | Leftovers:
-        replica = self._replica(debt)
+    async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
         for tenant in debt.erasures:
-            with replica.guard(tenant):
-                await replica.destroy_departed(tenant)  # it may have been erased whole since the purge
-            if slice_ := replica.slices.get(tenant):
-                found = await self._examine(replica, slice_, debt.tombstones(tenant))
+            replica, before = self._replica(debt), mark.slices.get(tenant)
+            if tenant in mark.gone:
+                found = find_remains(self._store.context, debt.shard, tenant)
+            elif self._state.tenants[tenant].gone or replica.slices.get(tenant) is not (before and before.slice):
+                raise Unavailable(f"a slice of shard {debt.shard} has come or gone since its purge began")
+            elif before:
+                async with before.slice.upkeep:
+                    found = await find_leftovers(before, debt.tombstones(tenant))
             else:
-                found = {"row": len(self._env.disk.listdir(f"{replica.folder}/{tenant.hex()}"))}
+                found = find_remains(self._store.context, debt.shard, tenant)
             if any(found.values()):
-                replica.condemn(tenant)
+                await self._repair(replica, tenant, found)
                 return verdict(debt, found)
-        if self._replica(debt).shard.term != mark:
+        if self._replica(debt).shard.term != mark.term:
             raise Unavailable(f"shard {debt.shard} changed while it was verified")
         return verdict(debt, {})
 
-    async def _examine(
-        self, replica: Replica, slice_: Slice, targets: bytes, bytes_per_s: float | None = None
-    ) -> dict[str, int]:
-        with replica.guard(slice_.tenant):
-            async with slice_.upkeep:
-                if slice_.segment_store.shredded is None or bytes_per_s:
-                    await purge_locked(slice_)
-                found = await find_leftovers(slice_, targets, bytes_per_s)
-            if (
-                slice_.closed or slice_.segment_store.failed
-            ):  # a failed sync leaves holes among writes that nobody was promised
-                raise Unavailable("the slice was closed while it was verified")
-            if "row" in found:
-                await slice_.hide_orphans()
-                await purge(slice_)
-        return found
+    async def _repair(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> None:
+        """The slice is loaded afresh: all that it holds passes the door again, and its peers fill any gap."""
+        try:
+            if found.get("row") and (slice_ := replica.slices.get(tenant)):
+                await attempt(slice_.hide_orphans())
+                await attempt(purge(slice_))
+        finally:
+            replica.condemn(tenant)
 
     # The audit
 
@@ -164,12 +168,19 @@ class ReplicaCustodian:
                     and not slice_.catalog.hidden
                     and self._env.node in replica.shard.trusted
                 ):
-                    pace = max(AUDIT_BYTES_PER_S, slice_.segment_store.nbytes / AUDIT_SLICE_S)
-                    if found := await attempt(self._env.pace.run(self._examine(replica, slice_, b"", pace))):
-                        report(self._env, replica.number, Leftovers(found))
-                        replica.condemn(slice_.tenant)
+                    await attempt(self._env.pace.run(self._audit(replica, slice_)))
                     self._env.metrics["efface_audited_slices_total"] += 1
             self._env.metrics["efface_audit_passes_total"] += 1
+
+    async def _audit(self, replica: Replica, slice_: Slice) -> None:
+        async with slice_.upkeep:
+            before = mark(slice_)
+            await purge_locked(slice_)
+            pace = max(AUDIT_BYTES_PER_S, slice_.segment_store.nbytes / AUDIT_SLICE_S)
+            found = await find_leftovers(before, b"", pace)
+        if found:
+            report(self._env, replica.number, Leftovers(found))
+            await self._repair(replica, slice_.tenant, found)
 
 
 class FormerReplicaCustodian:
@@ -195,7 +206,7 @@ class FormerReplicaCustodian:
         return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
-        return verdict(debt, {"row": len(self._env.disk.listdir(self._replica(debt).folder))})
+        return verdict(debt, find_remains(self._store.context, self._replica(debt).number))
 
 
 def _census(slice_: Slice, target: bytes, debt: Debt) -> list[int]:

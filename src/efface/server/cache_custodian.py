@@ -4,6 +4,7 @@ No step waits, so no search runs between the purge and the verification, and the
 """
 
 from efface.cluster.control.follower import StateFollower
+from efface.engine.index.reader import IndexReader
 from efface.erasure.calls import DischargeCache
 from efface.erasure.driver import Discharged, Removed, discharge
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -11,8 +12,8 @@ from efface.server.cache import ResultCache
 
 
 class CacheCustodian:
-    def __init__(self, mirror: StateFollower, cache: ResultCache) -> None:
-        self._mirror, self._cache = mirror, cache
+    def __init__(self, mirror: StateFollower, cache: ResultCache, index: IndexReader) -> None:
+        self._mirror, self._cache, self._index = mirror, cache, index
         mirror.env.net.handle(DischargeCache, self._discharge)
 
     async def _discharge(self, call: DischargeCache) -> Discharged:
@@ -30,7 +31,9 @@ class CacheCustodian:
         for tenant in self._cache.tenants():
             if self._owes(debt, tenant):
                 self._cache.drop(tenant)
+        self._index.wipe()
         return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
-        return verdict(debt, {"cache": sum(self._owes(debt, tenant) for tenant in self._cache.tenants())})
+        entries = sum(self._owes(debt, tenant) for tenant in self._cache.tenants())
+        return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers()})

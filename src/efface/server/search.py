@@ -69,7 +69,7 @@ class Searcher:
         front.mirror.on_command.append(self._on_command)
         self._env.net.handle(Gather, self._gather)
         self._env.net.handle(CountSearches, self._count_searches)
-        CacheCustodian(front.mirror, self.cache)
+        CacheCustodian(front.mirror, self.cache, index)
 
     def search(self, tenant: str, request: s.Search) -> bytes | asyncio.Future[bytes] | Coroutine[Any, Any, bytes]:
         front = self._front

@@ -122,7 +122,8 @@ class Replica:
                     old.close()
                     await old.index.wait_closed()
             if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-                await SegmentStore(self.env.disk, f"{self.folder}/{tenant.hex()}", self.context.cipher).destroy()
+                if self.env.disk.is_folder(f"{self.folder}/{tenant.hex()}"):
+                    await self._destroy_files(tenant.hex())
                 continue
             self.slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
             async with slice_.upkeep:
@@ -171,11 +172,21 @@ class Replica:
                 self.depart(tenant)
             for tenant in list(self.departed):
                 await self.destroy_departed(tenant)
+            for name in self.env.disk.listdir(self.folder):  # no slice has these
+                await self._destroy_files(name)
+            await self.context.heap.wipe_closed(self.number)
         finally:
             # What is left must go before the shard comes back, or its deletion would take the new files with it.
             self._broken = dict.fromkeys(self.departed, False) | self._broken
             self.open = not self._broken
             self.publish()
+
+    async def _destroy_files(self, name: str) -> None:
+        disk, path = self.env.disk, f"{self.folder}/{name}"
+        if disk.is_folder(path):
+            await SegmentStore(disk, path, self.context.cipher).destroy()
+        else:
+            await disk.run(lambda: disk.shred_file(path))
 
     async def destroy_departed(self, tenant: bytes) -> None:
         if slice_ := self.departed.get(tenant):

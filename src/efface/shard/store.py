@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
 from efface.base.digests import unpack
@@ -12,6 +13,7 @@ from efface.base.room import Room, room_on
 from efface.base.tasks import Signal, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
+from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
 from efface.engine.door import Door
@@ -38,7 +40,9 @@ class Store:
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
         door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
-        self.context = EngineContext(env, self.state, door, cipher, heap, folder, self._slice_changed)
+        self.context = EngineContext(
+            env, self.state, door, cipher, heap, folder, self._slice_changed, self._slice_failed
+        )
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
         self.replicas = {number: Replica(mirror, self.context, number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
@@ -100,7 +104,9 @@ class Store:
                 if tenant.gone:
                     replica.depart(command.tenant)
                 elif slice_ := replica.slices.get(command.tenant):
-                    slice_.erase(unpack(self.state.with_struck(command.tenant, command.digests)))
+                    debt = debt_of(self.state, replica.number, self.state.position, {command.tenant: command.digests})
+                    with suppress(Unavailable):  # the replica has closed, and its reload passes the door
+                        slice_.erase(unpack(debt.tombstones(command.tenant)))
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
             self.env.board.set_flipped(command.move.source, self.state.position)
 
@@ -116,6 +122,9 @@ class Store:
         if slice_ not in self.index_due and slice_.index.due:
             self.index_due[slice_] = None
             self.index_stirred.notify()
+
+    def _slice_failed(self, slice_: Slice, lost: bool) -> None:
+        self.replicas[slice_.shard].condemn(slice_.tenant, lost)
 
     # Roles
 

@@ -10,7 +10,6 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges, revocation
 from efface.cluster.control.admissions import CHANGES, Admissions
@@ -56,11 +55,6 @@ class ClusterState(Keyring, Struct):
     def needs_bundle(self) -> bool:
         """Whether replies wait for the recovery bundle: unless the nodes have found that they share none."""
         return self.bundle.shared or not self.bundle.decided_at or bool(self.snapshots.marker)
-
-    def with_struck(self, tenant: bytes, tombstones: bytes) -> bytes:
-        """The tombstones, and the records that they struck: all that their erasures take."""
-        struck_by = self.links[tenant].struck_by if tenant in self.links else None
-        return tombstones + b"".join(struck_by.get(t, b"") for t in unpack(tombstones)) if struck_by else tombstones
 
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
         return revocation.can_revoke(self, name, absent)

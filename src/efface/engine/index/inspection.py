@@ -31,15 +31,17 @@ def inspect_part(
     writer: Pointer,
     part: Pointer,
     hidden: list[int],
+    overdue: int,
     proven: Proven,
     not_live: Callable[[bytes], Iterable[bytes]],
     findings: Findings,
 ) -> Iterator[None]:
-    """Yields between steps. `hidden`, which may grow meanwhile, names the items that are rightly waiting for a purge.
+    """Yields between steps. `hidden`, which may grow meanwhile, names the items that wait for a purge: rightly,
+    but for the first `overdue` of them.
 
     `not_live` picks from concatenated keys. Retired blocks must not be reclaimed until it has finished.
     """
-    excused, excused_items = bytearray(), 0
+    excused, excused_items = bytearray(), overdue
     in_lists, in_runs = bytearray(), bytearray()
 
     def marks(seen: bytearray) -> tuple[Pointer, Pointer]:

@@ -47,6 +47,7 @@ class Part:
         self._writer = writer
         self.shared = lib.ix_add_part(writer)
         self.hidden: list[int] = []  # first rows of the items that the next purge removes
+        self.hides = 0  # how many items have ever been hidden
         self.proven = Proven()  # only for `inspect_part`
         self._runs: dict[int, int] = {}  # offset -> size
         self._tiers: dict[int, list[int]] = {}  # the runs that wait for others of their size
@@ -86,7 +87,9 @@ class Part:
 
     def hide(self, keys: bytes) -> None:
         firsts = ffi.new("uint32_t[]", len(keys) // DIGEST_BYTES)
-        self.hidden += ffi.unpack(firsts, lib.ix_hide(self._writer, self.shared, keys, len(firsts), firsts))
+        count = lib.ix_hide(self._writer, self.shared, keys, len(firsts), firsts)
+        self.hidden += ffi.unpack(firsts, count)
+        self.hides += count
 
     def release(self, firsts: list[int]) -> Iterator[None]:
         for start in range(0, len(firsts), STEP_ITEMS):

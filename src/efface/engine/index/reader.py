@@ -126,6 +126,13 @@ class IndexReader:
         """Changes with every add or hide, and never comes back to a value. 0 for a slice that is not open."""
         return int(lib.ix_generation(self._reader, shard, tenant))
 
+    def wipe(self) -> None:
+        """Zeroes what past searches have left in this reader's own memory."""
+        lib.ix_wipe_reader(self._reader)
+
+    def unwiped_buffers(self) -> int:
+        return int(lib.ix_unwiped_buffers(self._reader))
+
     @property
     def work(self) -> Work:
         """What this reader has done since it was opened."""

@@ -7,8 +7,10 @@ from a row that was hidden before it is left in the arena. No reader can hold th
 import asyncio
 from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import filterfalse
+from itertools import chain, filterfalse, repeat
 from typing import Any, TypeVar
+
+import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
@@ -37,6 +39,7 @@ class IndexHeap:
             raise last_error(f"cannot write to part {slot} of the index")
         self._run = run
         self._open: dict[tuple[int, bytes], SliceIndex] = {}
+        self._closed: dict[int, dict[SliceIndex, bytes]] = {}  # by shard, with their tenants, until they hold nothing
 
     @property
     def used_bytes(self) -> int:
@@ -48,9 +51,30 @@ class IndexHeap:
         if len(tenant) != DIGEST_BYTES or name in self._open:
             raise ValueError("a slice is named by a tenant's digest, and can be open only once")
         self._open[name] = SliceIndex(
-            self._arena, shard, tenant, folder, self._run, lambda: self._open.pop(name), more_tags
+            self._arena, shard, tenant, folder, self._run, partial(self._retire, shard, tenant), more_tags
         )
         return self._open[name]
+
+    def _retire(self, shard: int, tenant: bytes) -> None:
+        self._closed.setdefault(shard, {})[self._open.pop((shard, tenant))] = tenant
+
+    def _unwiped(self, shard: int, tenant: bytes | None) -> list["SliceIndex"]:
+        closed = self._closed[shard] = {i: t for i, t in self._closed.get(shard, {}).items() if i.held_blocks}
+        return [index for index, its_tenant in closed.items() if tenant in (None, its_tenant)]
+
+    async def wipe_closed(self, shard: int, tenant: bytes | None = None) -> None:
+        """Returns once the closed slices of the tenant, or of all tenants, have been wiped."""
+        for index in self._unwiped(shard, tenant):
+            await index.wipe()
+
+    def closed_blocks(self, shard: int, tenant: bytes | None = None) -> int:
+        """For verification: how many blocks the allocator has not had back from closed slices."""
+        return sum(index.held_blocks for index in self._unwiped(shard, tenant))
+
+    def open_slices(self, shard: int, tenant: bytes | None = None) -> int:
+        return (
+            sum(its_shard == shard for its_shard, _ in self._open) if tenant is None else (shard, tenant) in self._open
+        )
 
     def close(self) -> None:
         """Unpublishes every slice. Their memory goes with the arena."""
@@ -95,7 +119,8 @@ class SliceIndex:
         self._more_tags, self._rowless = more_tags, _Rowless()
         self._dim = 0
         self._published = True
-        self._closed = False
+        self._closed = self._destroyed = False
+        self._erasures = 0
         self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
 
@@ -140,6 +165,12 @@ class SliceIndex:
             for part in self._parts if packed else ():
                 part.hide(packed)
 
+    def note_erasure(self) -> None:
+        """From now until the end of a later purge, no hidden row counts for a score: an old version may be hers too."""
+        self._erasures += 1
+        for part in self._parts:
+            part.shared.has_erased = True
+
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the items that carry the tag and are not hidden."""
         if not self._published:
@@ -157,14 +188,31 @@ class SliceIndex:
         """Does one step of upkeep, if any is due. A slice known to grow `growth` times is trained less often."""
         return self.due and await self._in_turn(partial(self._maintain, growth))
 
+    def mark(self) -> list[int]:
+        """For a verifier, before the purge."""
+        return [part.hides for part in self._parts]
+
+    def lacking(self, keys: bytes) -> list[bytes]:
+        """Those of the concatenated keys of which no search can find a row."""
+        live = bytearray(len(keys) // DIGEST_BYTES)
+        for part in self._parts if self._published and live else ():
+            lib.ix_mark_live(self._writer, part.shared, keys, len(live), ffi.from_buffer(live))
+        places = np.flatnonzero(np.frombuffer(live, np.uint8) == 0) * DIGEST_BYTES
+        return [keys[at : at + DIGEST_BYTES] for at in places.tolist()]
+
+    @property
+    def held_blocks(self) -> int:
+        return int(lib.ix_held_blocks(self._writer))
+
     async def inspect(
         self,
         is_live: Callable[[bytes], bool] | Container[bytes],
         doubtful: Callable[[bytes], Iterable[bytes]] = unpack,
         *,
         deep: bool = True,
+        mark: Sequence[int] = (),
     ) -> Findings:
-        """Rows hidden since the last purge began are not findings. To repair, close the slice and load it again.
+        """Rows hidden since the `mark` are not findings. To repair, close the slice and load it again.
 
         Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only a deep look checks again
         a centroid or a run's postings that an earlier look found right, and whose rows are the same as then.
@@ -175,12 +223,22 @@ class SliceIndex:
             return filterfalse(test, doubtful(keys))
 
         async def walk() -> None:
+            if not self._published:
+                return
+            # Any add retires blocks, which a search may hold up. Those have their chance, and then none may be left.
+            began = lib.ix_mark(self._writer)
+            await self._reclaim_all()
+            findings.orphans += lib.ix_retired_before(self._writer, began)
             self._inspecting = True
             try:
-                for part in list(self._parts) if self._published else []:
+                for part, marked in zip(list(self._parts), chain(mark, repeat(0)), strict=False):
+                    overdue = max(0, len(part.hidden) - (part.hides - marked))
                     if deep:
                         part.proven = Proven()
-                    for _ in inspect_part(self._writer, part.shared, part.hidden, part.proven, not_live, findings):
+                    steps = inspect_part(
+                        self._writer, part.shared, part.hidden, overdue, part.proven, not_live, findings
+                    )
+                    for _ in steps:
                         await asyncio.sleep(0)
             finally:
                 self._inspecting = False
@@ -213,6 +271,10 @@ class SliceIndex:
         """After `close`: returns once the slice's memory has been wiped."""
         if self._latest:
             await asyncio.wait([self._latest])
+
+    async def wipe(self) -> None:
+        """After `close`: finishes a wipe that is under way or was broken off."""
+        await self._in_turn(self._wipe_in_steps)
 
     # Long operations run one at a time, as tasks that outlive a cancelled caller: a thread cannot be stopped, and
     # what it reads must stay in place until it is done.
@@ -278,13 +340,15 @@ class SliceIndex:
     async def _purge(self) -> None:
         if not self._published:
             return
-        swept = []
+        swept, erasures = [], self._erasures
         for part in list(self._parts):
             if hidden := len(part.hidden):
                 for _ in part.sweep_lists():
                     await self._pause()
                 await part.sweep_runs(self._run_holding_blocks, self._pause)
                 swept.append((part, hidden))
+        for part in self._parts if erasures == self._erasures else ():
+            part.shared.has_erased = False
         await self._reclaim_all()
         for part, hidden in swept:
             firsts = part.hidden[:hidden]
@@ -323,9 +387,10 @@ class SliceIndex:
                     yield
                 yield
         lib.ix_destroy(self._writer)
+        self._destroyed = True
 
     async def _wipe_in_steps(self) -> None:
-        if not self._has_thread:
+        if not self._has_thread and not self._destroyed:
             for _ in self._wipe():
                 await asyncio.sleep(0)
 

@@ -30,6 +30,8 @@ typedef struct {
     uint32_t list_count;
     uint32_t capacity, high_water, first_free;
     uint32_t items, key_slots; /* of the table of keys */
+    uint32_t has_erased;       /* hidden rows may be those of an erasure, and then count for no score */
+    uint64_t live_words;
 } Part;
 
 typedef struct {
@@ -86,6 +88,7 @@ void ix_close_writer(Writer *writer);
 void ix_set_thread(Writer *writer, int has_thread);
 int ix_reclaim(Writer *writer, uint64_t limit_bytes);
 uint64_t ix_retired_bytes(const Writer *writer);
+uint64_t ix_held_blocks(const Writer *writer);
 uint64_t ix_mark(Writer *writer);
 int ix_readers_before(Writer *writer, uint64_t mark);
 void ix_revoke(Writer *writer, uint64_t mark);
@@ -105,6 +108,7 @@ void ix_retire_rows(Writer *writer, Part *part);
 
 /* keys.c */
 int ix_holds_any(Writer *writer, Part *part, const char *keys, uint32_t count);
+void ix_mark_live(Writer *writer, Part *part, const char *keys, uint32_t count, char *live);
 
 /* filters.c */
 uint32_t ix_tagged(Writer *writer, Part *part, const char *tag, char *keys);
@@ -137,11 +141,14 @@ uint32_t ix_inspect_rows(Writer *writer, Part *part, uint32_t from, uint32_t cou
 uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen,
                           uint64_t *proven);
 uint32_t ix_inspect_run(Writer *writer, Part *part, Offset run, const char *excused, char *seen, uint64_t *proven);
+int ix_retired_before(const Writer *writer, uint64_t mark);
 const Runs *ix_runs(Writer *writer, Part *part);
 
 /* search.c */
 Reader *ix_reader(Arena *arena, uint32_t slot);
 void ix_close_reader(Reader *reader);
+void ix_wipe_reader(Reader *reader);
+uint32_t ix_unwiped_buffers(const Reader *reader);
 Results *ix_results(Reader *reader);
 uint64_t ix_generation(Reader *reader, uint32_t shard, const char *tenant);
 int64_t ix_search(Reader *reader, uint32_t shard, const char *tenant, const char *vector, uint32_t vector_bytes,

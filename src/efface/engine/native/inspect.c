@@ -1,6 +1,6 @@
 /* Verification. It shares no logic with the purge: it reads what is published and counts what no live row explains.
 
-   `excused` has a byte for each row, set for items hidden since the last purge began. */
+   `excused` has a byte for each row, set for items hidden since the verifier's mark. */
 #include "layout.h"
 
 static const Rows *rows_in(const Writer *writer, const Part *part) { return at(writer->arena, part->rows); }
@@ -131,6 +131,12 @@ uint32_t ix_inspect_run(Writer *writer, Part *part, Offset offset, const char *e
     if (hash != *proven) orphans += inspect_postings(run);
     *proven = orphans ? 0 : hash;
     return orphans;
+}
+
+/* Whether a block that was retired before this mark has yet to be wiped. */
+int ix_retired_before(const Writer *writer, uint64_t mark) {
+    const Queue *queue = &writer->retired;
+    return queue->from < queue->to && queue->blocks[queue->from].epoch - 1 < mark; /* 0: retired since the last mark */
 }
 
 const Runs *ix_runs(Writer *writer, Part *part) { return at(writer->arena, part->runs); }

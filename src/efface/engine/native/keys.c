@@ -28,10 +28,10 @@ static void make_room(Writer *writer, Part *part, uint32_t items) {
     Offset old = part->keys;
     uint32_t old_count = part->key_slots;
     part->key_slots = 2 * items + 1;
-    part->keys = heap_alloc(writer->heap, part->key_slots * sizeof(Slot));
+    part->keys = take_block(writer, part->key_slots * sizeof(Slot));
     for (const Slot *slot = at(writer->arena, old), *end = slot + old_count; slot < end; slot++)
         if (*slot) insert(part, at(writer->arena, part->keys), *slot);
-    if (old) heap_free(writer->heap, old);
+    if (old) free_block(writer, old);
 }
 
 /* None of them may be there yet. */
@@ -60,6 +60,14 @@ int ix_holds_any(Writer *writer, Part *part, const char *keys, uint32_t count) {
     for (size_t i = 0; i < count && part->items; i++)
         if (find(writer, part, keys, i, count)) return true;
     return false;
+}
+
+/* Sets the byte of each key that a search can find here. */
+void ix_mark_live(Writer *writer, Part *part, const char *keys, uint32_t count, char *live) {
+    for (size_t i = 0; i < count && part->items; i++) {
+        const Slot *slot = find(writer, part, keys, i, count);
+        if (slot) live[i] |= bit(((const Rows *)at(writer->arena, part->rows))->live, *slot);
+    }
 }
 
 static void close_gap(const Part *part, Slot *slots, uint32_t gap) {

@@ -97,8 +97,8 @@ enum { ROW_BITS = 25, PAGE_ROWS = 16384, NO_ROW = (1 << ROW_BITS) - 1 };
 typedef struct {
     /* Of the payload: the fine vector, if the row has one, then the hit, then the locator. Or ON_DISK | the locator. */
     uint64_t place;
-    uint32_t hit_bytes;
-    uint32_t next : 31, has_vector : 1; /* the item's next row, or the next free one */
+    uint64_t hit_bytes : 21, words : 17;      /* ample for the longest text that a chunk may have */
+    uint64_t next : ROW_BITS, has_vector : 1; /* the item's next row, or the next free one */
     char key[DIGEST_BYTES];
 } Row;
 
@@ -132,9 +132,22 @@ struct Writer {
     uint32_t bucket;
     Queue retired, held; /* `held` waits for the writer's threads, and is then retired */
     uint64_t retired_bytes;
+    uint64_t held_blocks; /* taken from the heaps and not yet wiped, so verification can tell that a slice is gone */
     bool has_thread;
     uint64_t unseen_until; /* no reader can see a block retired up to this epoch, whatever the pins say */
 };
+
+static inline Offset charge(Writer *writer, Offset block) {
+    __atomic_add_fetch(&writer->held_blocks, 1, __ATOMIC_RELAXED);
+    return block;
+}
+static inline Offset take_block(Writer *writer, uint64_t bytes) {
+    return charge(writer, heap_alloc(writer->heap, bytes));
+}
+static inline void free_block(Writer *writer, Offset block) {
+    heap_free(heap_holding(writer->arena, block), block);
+    __atomic_sub_fetch(&writer->held_blocks, 1, __ATOMIC_RELAXED);
+}
 
 /* Items to add. Each array runs over the items, or over all their chunks. */
 typedef struct {

@@ -11,8 +11,8 @@ static uint64_t list_bytes(uint32_t count, uint32_t width) {
 
 static Offset new_list(Writer *writer, const Table *table, bool published, uint32_t room) {
     uint64_t bytes = list_bytes(room, width_of(writer));
-    if (!groups_of(table->count)) return heap_alloc(writer->heap, bytes);
-    return (published ? heap_alloc : heap_alloc_apart)(writer->arena->large_lists, bytes);
+    if (!groups_of(table->count)) return take_block(writer, bytes);
+    return charge(writer, (published ? heap_alloc : heap_alloc_apart)(writer->arena->large_lists, bytes));
 }
 
 static void average(Writer *writer, Table *table, uint32_t index) {
@@ -28,7 +28,7 @@ static void average(Writer *writer, Table *table, uint32_t index) {
 
 Offset new_table(Writer *writer, uint32_t count) {
     uint64_t centroid_bytes = (uint64_t)(count + groups_of(count)) / LANES * centroid_lines(width_of(writer)) * LINE;
-    Offset table = heap_alloc(writer->heap, table_head_bytes(count) + centroid_bytes);
+    Offset table = take_block(writer, table_head_bytes(count) + centroid_bytes);
     ((Table *)at(writer->arena, table))->count = count;
     return table;
 }
@@ -58,7 +58,7 @@ static uint32_t distribute(Writer *writer, Table *table, bool published, const S
             uint32_t room = list_length(table->lists[*home]) + arriving[*home];
             Offset old = make_room(writer, table, published, *home, room);
             if (published) retire_after_thread(writer, old);
-            else if (old) heap_free(heap_holding(writer->arena, old), old);
+            else if (old) free_block(writer, old);
             List list = table->lists[*home];
             copy_row(span->blocks, index, at(writer->arena, list_blocks(list)), list_length(list), width);
             STORE(table->lists[*home], ++list);

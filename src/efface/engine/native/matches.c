@@ -52,20 +52,35 @@ void read_terms(Reader *reader, const char *words) {
         memset(reserve(reader, ROWS_BY_TERM, distinct * sizeof(uint64_t)), 0, distinct * sizeof(uint64_t));
 }
 
+static uint32_t count_live(const View *view, const OpenRun *run, Postings postings) {
+    uint32_t count = 0;
+    for (const uint32_t *posting = postings.from; posting < postings.to; posting++) {
+        uint32_t document = LOAD(*posting) >> POSTING_SHIFT;
+        uint32_t row = document < run->head.documents ? LOAD(run->documents[document].row) : NO_ROW;
+        count += row < view->capacity && bit(view->live, row);
+    }
+    return count;
+}
+
+/* Leaving hidden rows out costs a look at every posting, so it is done only while an erasure awaits its purge. */
 void count_terms(Reader *reader, const View *view) {
     Results *results = &reader->results;
+    bool only_live = view->part.has_erased;
+    if (only_live) results->rows += view->part.live, results->words += view->part.live_words;
     for (uint32_t index = 0; index < view->run_count; index++) __builtin_prefetch(at(reader->arena, view->runs[index]));
     for (uint32_t index = 0; index < view->run_count; index++) {
         OpenRun run = open_run(reader, LOAD(view->runs[index]));
-        results->rows += run.head.documents, results->words += run.head.words;
+        if (!only_live) results->rows += run.head.documents, results->words += run.head.words;
         for (uint32_t i = 0; i < results->terms; i++)
             __builtin_prefetch(run.terms + ((reader->terms[i].hash >> 32) * run.head.terms >> 32));
         for (uint32_t i = 0; i < results->terms; i++) {
             Postings postings = find_postings(&run, reader->terms[i].hash);
             __builtin_prefetch(postings.from);
-            results->rows_by_term[i] += postings.to - postings.from;
+            results->rows_by_term[i] += only_live ? count_live(view, &run, postings) : postings.to - postings.from;
         }
     }
+    /* Rows may have been added since the part's counts were copied. */
+    for (uint32_t i = 0; i < results->terms; i++) results->rows = MAX(results->rows, results->rows_by_term[i]);
 }
 
 static int rarest_first(const void *a, const void *b) {

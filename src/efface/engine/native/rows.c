@@ -11,7 +11,7 @@ static void grow(Writer *writer, Part *part, uint32_t count) {
     count += part->capacity / (count < PAGE_ROWS ? 4 : 32);
     uint32_t capacity = MIN(PART_ROWS, ROUND_UP(count, count < PAGE_ROWS ? 64 : PAGE_ROWS));
     Offset old = part->rows, short_page = 0;
-    Offset offset = heap_alloc(writer->heap, sizeof(Rows) + capacity / 8 + pages_for(capacity) * sizeof(Offset));
+    Offset offset = take_block(writer, sizeof(Rows) + capacity / 8 + pages_for(capacity) * sizeof(Offset));
     Rows *rows = at(writer->arena, offset), *old_rows = at(writer->arena, old);
     Offset *pages = pages_of(rows, rows->capacity = capacity);
     if (old) {
@@ -20,7 +20,7 @@ static void grow(Writer *writer, Part *part, uint32_t count) {
         if (part->capacity < PAGE_ROWS) short_page = pages[0];
     }
     for (uint32_t page = part->capacity / PAGE_ROWS; page < pages_for(capacity); page++)
-        pages[page] = heap_alloc(writer->heap, MIN(capacity, PAGE_ROWS) * sizeof(Row));
+        pages[page] = take_block(writer, MIN(capacity, PAGE_ROWS) * sizeof(Row));
     if (short_page) memcpy(at(writer->arena, pages[0]), at(writer->arena, short_page), part->high_water * sizeof(Row));
     part->capacity = capacity;
     STORE(part->rows, offset);
@@ -50,7 +50,7 @@ static uint32_t vector_bytes(const Writer *writer, const Row *row) {
 
 static Offset make_payload(Writer *writer, const Row *row, const float *turned, const char *hit, uint64_t locator) {
     uint32_t hit_at = vector_bytes(writer, row);
-    Offset payload = heap_alloc(writer->heap, hit_at + row->hit_bytes + sizeof locator);
+    Offset payload = take_block(writer, hit_at + row->hit_bytes + sizeof locator);
     if (hit_at) encode_fine(turned, padded(writer->slice->dim), at(writer->arena, payload));
     memcpy(at(writer->arena, payload + hit_at), hit, row->hit_bytes);
     memcpy(at(writer->arena, payload + hit_at + row->hit_bytes), &locator, sizeof locator);
@@ -88,6 +88,8 @@ static Offset add(Writer *writer, Part *part, const Batch *batch, uint32_t *firs
     if (!batch->hits_bytes) part->on_disk += batch->rows;
     if (vectors) add_vectors(writer, part, codes, vectors);
     Offset run = index_words(writer, batch, numbers);
+    const Document *documents = run_documents(at(writer->arena, run));
+    for (uint32_t i = 0; i < batch->rows; i++) row_at(writer, part, documents[i].row)->words = documents[i].words;
     scratch_free(codes, codes_bytes);
     free(numbers);
     return run;
@@ -110,6 +112,7 @@ static void switch_items(Writer *writer, Part *part, const uint32_t *firsts, uin
             uint64_t mask = 1ull << row % 64;
             STORE(bits[row / 64], live ? bits[row / 64] | mask : bits[row / 64] & ~mask);
             part->live += live ? 1 : -1;
+            part->live_words += (live ? 1 : -1) * (int64_t)row_at(writer, part, row)->words;
         }
     /* After the bits: whoever reads the new generation and then searches must find the change. */
     __atomic_store_n(&writer->slice->generation, next_epoch(writer->arena), __ATOMIC_SEQ_CST);
@@ -138,7 +141,7 @@ void ix_release(Writer *writer, Part *part, const uint32_t *firsts, uint32_t cou
         if (coming) __builtin_prefetch(at(writer->arena, coming - 1));
         for (uint32_t number = firsts[item], next; number != NO_ROW; number = next) {
             Row *row = row_at(writer, part, number);
-            if (payload_at(row->place)) heap_free(writer->heap, row->place);
+            if (payload_at(row->place)) free_block(writer, row->place);
             else part->on_disk--;
             next = row->next;
             *row = (Row){.next = part->first_free};

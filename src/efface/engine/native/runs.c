@@ -6,7 +6,7 @@
 Run *new_run(Writer *writer, uint32_t documents, uint32_t postings, uint32_t terms) {
     uint32_t postings_at = sizeof(Run) + documents * sizeof(Document);
     uint32_t terms_at = postings_at + (postings + 1) * sizeof(uint32_t); /* one spare, for writing without a branch */
-    Run *run = at(writer->arena, heap_alloc(writer->heap, terms_at + (uint64_t)terms * sizeof(Term)));
+    Run *run = at(writer->arena, take_block(writer, terms_at + (uint64_t)terms * sizeof(Term)));
     *run = (Run){documents, postings, terms, postings_at, terms_at, .words = 0};
     return run;
 }
@@ -87,13 +87,13 @@ Offset ix_merge_runs(Writer *writer, Part *part, const Offset *offsets, uint32_t
     merge_terms(run, sources, source_count);
     free(sources);
     Offset offset = offset_of(writer->arena, run);
-    if (!run->documents) return heap_free(writer->heap, offset), 0;
+    if (!run->documents) return free_block(writer, offset), 0;
     heap_shrink(writer->heap, offset, run->terms_at + (uint64_t)run->terms * sizeof(Term));
     return offset;
 }
 
 void ix_publish_runs(Writer *writer, Part *part, const Offset *offsets, uint32_t count) {
-    Runs *runs = at(writer->arena, heap_alloc(writer->heap, sizeof *runs + count * sizeof *offsets));
+    Runs *runs = at(writer->arena, take_block(writer, sizeof *runs + count * sizeof *offsets));
     runs->count = count;
     memcpy(runs->runs, offsets, count * sizeof *offsets);
     Offset old = part->runs;

@@ -24,6 +24,20 @@ void ix_close_reader(Reader *reader) {
     scratch_free(reader, sizeof *reader);
 }
 
+/* The buffers keep the hits, and the probe the query, of searches that are long over. */
+void ix_wipe_reader(Reader *reader) {
+    for (Buffer *buffer = reader->buffers; buffer < reader->buffers + BUFFERS; buffer++)
+        if (buffer->room) memset(buffer->bytes, 0, buffer->room);
+    memset(&reader->probe, 0, sizeof reader->probe), memset(reader->turned, 0, sizeof reader->turned);
+}
+
+uint32_t ix_unwiped_buffers(const Reader *reader) {
+    uint32_t count = 0;
+    for (const Buffer *buffer = reader->buffers; buffer < reader->buffers + BUFFERS; buffer++)
+        count += buffer->room && (buffer->bytes[0] || memcmp(buffer->bytes, buffer->bytes + 1, buffer->room - 1));
+    return count;
+}
+
 Results *ix_results(Reader *reader) { return &reader->results; }
 
 static const Slice *pin_slice(Reader *reader, uint32_t shard, const char *tenant) {
@@ -62,6 +76,7 @@ static bool next_view(Reader *reader, View *view) {
     if (!view->part.next) return false;
     const Part *part = at(reader->arena, view->part.next);
     *view = (View){.part = *part};
+    view->part.has_erased = LOAD(part->has_erased); /* before the runs: it is cleared only once they are swept */
     view->part.next = LOAD(part->next), view->part.lists = LOAD(part->lists);
     Offset rows_at = LOAD(part->rows), runs_at = LOAD(part->runs);
     check_pin(reader);

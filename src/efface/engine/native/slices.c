@@ -11,6 +11,7 @@ Writer *ix_open(Arena *arena, uint32_t shard, const char *tenant, const char *fo
     Slice *slice = at(arena, heap_alloc(arena->heap, sizeof *slice + folder_bytes));
     Writer *writer = scratch_alloc(sizeof *writer);
     *writer = (Writer){arena, arena->heap, slice, .bucket = bucket_of(arena->header, shard, tenant)};
+    charge(writer, offset_of(arena, slice));
     *slice =
         (Slice){*bucket_head(writer), .shard = shard, .generation = next_epoch(arena), .folder_bytes = folder_bytes};
     memcpy(slice->tenant, tenant, DIGEST_BYTES);
@@ -22,7 +23,7 @@ Writer *ix_open(Arena *arena, uint32_t shard, const char *tenant, const char *fo
 Part *ix_add_part(Writer *writer) {
     Offset *link = &writer->slice->first_part;
     while (*link) link = &((Part *)at(writer->arena, *link))->next;
-    Part *part = at(writer->arena, heap_alloc(writer->heap, sizeof *part));
+    Part *part = at(writer->arena, take_block(writer, sizeof *part));
     part->first_free = NO_ROW;
     STORE(*link, offset_of(writer->arena, part));
     return part;
@@ -41,10 +42,10 @@ void ix_destroy(Writer *writer) {
         Part part = *(Part *)at(writer->arena, next);
         Offset blocks[] = {part.lists, part.runs, next};
         for (size_t i = 0; i < sizeof blocks / sizeof *blocks; i++)
-            if (blocks[i]) heap_free(writer->heap, blocks[i]);
+            if (blocks[i]) free_block(writer, blocks[i]);
         next = part.next;
     }
-    heap_free(writer->heap, offset_of(writer->arena, writer->slice));
+    free_block(writer, offset_of(writer->arena, writer->slice));
 }
 
 void ix_close_writer(Writer *writer) {
@@ -83,6 +84,8 @@ void ix_set_thread(Writer *writer, int has_thread) {
 }
 
 uint64_t ix_retired_bytes(const Writer *writer) { return writer->retired_bytes; }
+
+uint64_t ix_held_blocks(const Writer *writer) { return LOAD(writer->held_blocks); }
 
 /* A reader whose pin has this epoch or a later one sees everything that the writer has done so far. */
 uint64_t ix_mark(Writer *writer) {
@@ -136,7 +139,7 @@ int ix_reclaim(Writer *writer, uint64_t limit_bytes) {
         if (freed >= limit_bytes) return true;
         Offset block = queue->blocks[queue->from++].block;
         uint64_t bytes = heap_size(writer->heap, block);
-        heap_free(heap_holding(writer->arena, block), block);
+        free_block(writer, block);
         writer->retired_bytes -= bytes;
         freed += bytes + 16 * LINE; /* a small block costs about this much in cache misses */
     }

@@ -45,6 +45,7 @@ class Findings(Struct):
     whole: bool = True  # otherwise `living` and `dead` are of the files that have changed since the last clean look
     living: list[bytes] = []  # for each file, the concatenated keys of its unpurged records and artifacts with a body
     dead: list[bytes] = []  # and those of its other items
+    named: list[bytes] = []  # in an audit scan, for each file: the keys and subjects of the items that are not stubs
 
     @property
     def clean(self) -> bool:
@@ -64,8 +65,9 @@ async def inspect(
 ) -> Findings:
     """Looks for all that should not be in a slice's folder. To repair it, load a new SegmentStore and shred.
 
-    The store must not be shredded or destroyed meanwhile. It may be put to, if `upto` is its `shredded`: then only what
-    lay there at that moment is judged. `bytes_per_s` paces the reading. With the store's `notes`, a look that is not
+    The store must not be shredded or destroyed meanwhile. It may be put to, given the extent `upto`: then what
+    lay there at that moment must be clean, and later slots must name no tombstone. `bytes_per_s` paces the reading.
+    With the store's `notes`, a look that is not
     deep reads only the files that have changed or may name a tombstone, and only the new frames and gaps in those.
     """
 
@@ -97,6 +99,19 @@ def _used_slots(front: bytes) -> int:
     return -(-(len(written) - int(written.argmax())) * 8 // SLOT_BYTES) if written.any() else 0
 
 
+def _owners(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """For each slot, the last at or before it that begins an item, or -1."""
+    return np.maximum.accumulate(np.where(sound & (slots["kind"] < layout.MORE_SUBJECTS), np.arange(len(slots)), -1))
+
+
+def _exposed(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """The slots, of further subjects too, of the items that are more than a stub."""
+    owners = _owners(slots, sound)
+    is_stub = slots["flags"][owners] & (layout.PURGED | layout.HAS_BODY) == layout.PURGED
+    exposed: NDArray[np.bool_] = sound & (slots["kind"] != layout.SHREDDED) & (owners >= 0) & ~is_stub
+    return exposed
+
+
 class _Look:
     def __init__(
         self, disk: Disk, folder: str, cipher: Cipher, tombstones: bytes, upto: Extent | None, known: Known
@@ -107,12 +122,14 @@ class _Look:
         self._new_marks: list[Marks] = [np.empty(0, np.uint32)]  # of those keys that the notes do not have there
         self._usable: Runs = sieves.joined([])
         self._segments, strays, _ = layout.sort_names(disk.listdir(folder))
+        self._later: list[int] = []
         self._before, self.known = known.segments, Known(uses=known.uses)
         self.findings = Findings(leftovers=len(strays), whole=not known.segments)
         if upto is not None:
             first_later = upto.serial + (upto.slots > 0)
             later = [serial for serial in map(layout.serial_of, self._segments) if serial >= first_later]
-            del self._segments[len(self._segments) - len(later) :]
+            first = len(self._segments) - len(later)
+            self._segments, self._later = self._segments[:first], self._segments[first:]
             # A segment store numbers its files without gaps, so any other later file is not its own.
             self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, first_later))
 
@@ -128,6 +145,8 @@ class _Look:
 
         tables = [await run(partial(self._check_table, segment, deep)) for segment in await run(self._changed)]
         tables += [await run(partial(self._check_table, segment, deep)) for segment in await run(self._suspected)]
+        for segment in self._later:
+            await run(partial(self._check_later_segment, segment))
         await run(self._check_keys)
         for table in tables:
             await in_steps(self._check_gaps, table.segment, table.gaps, _GAPS_A_STEP)
@@ -196,7 +215,9 @@ class _Look:
         is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
         artifacts, others = frames[inside & is_artifact], frames[inside & ~is_artifact & deep]
 
-        usable = sieves.runs_of(self._check_heads(slots, words, rows, more))
+        usable = sieves.runs_of(self._check_heads(slots, words, rows, sound))
+        if deep:
+            found.named.append(words[_exposed(slots, sound), :4].tobytes())
         marks = sieves.marks_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
         self.known.segments[segment] = Noted(file_version, marks, len(rows), usable, gaps, artifacts)
         before = self._before.get(segment)
@@ -219,26 +240,36 @@ class _Look:
         later = front[start : slot_offset(_used_slots(front))]
         if not layout.is_sound(later):
             self.findings.corrupt += later == self._disk.read(path, start, len(later))
+        self._check_later_heads(later)
+
+    def _check_later_segment(self, segment: int) -> None:
+        size = slot_offset(layout.capacity_of(segment))
+        front = self._disk.read(self._path(segment), 0, size).ljust(size, b"\0")
+        self.findings.bytes_read += size
+        self._check_later_heads(front[SLOT_BYTES : slot_offset(_used_slots(front))])
+
+    def _check_later_heads(self, table: bytes) -> None:
+        words = np.frombuffer(table, np.uint64).reshape(-1, SLOT_BYTES // 8)
+        self._covered(np.frombuffer(table, SLOT_FIELDS), words, layout.sound_slots(table))
+
+    def _covered(self, slots: NDArray[Any], words: NDArray[np.uint64], sound: NDArray[np.bool_]) -> list[int]:
+        """Notes and returns the first slot of each item that a tombstone covers, and that is more than a stub."""
+        # A slot of further subjects has one where a head has its key, so the two are searched alike.
+        exposed, owners = _exposed(slots, sound), _owners(slots, sound)
+        hits = self._tombstones.rows_of(words[:, :2], exposed) + self._tombstones.rows_of(words[:, 2:4], exposed)
+        rows: list[int] = owners[hits].tolist()
+        self.findings.erased += [words[row, :2].tobytes() for row in rows]
+        return rows
 
     def _check_heads(
-        self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], more: NDArray[np.bool_]
+        self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], sound: NDArray[np.bool_]
     ) -> Numbers:
         """Returns the numbers of the records and sources that artifacts may use."""
-        flags, keys = slots["flags"], words[:, :2]
-        exposed = np.zeros(len(slots), bool)
-        exposed[rows] = True
-        exposed &= (flags & layout.PURGED == 0) | (flags & layout.HAS_BODY != 0)
-        usable = (
-            exposed & (flags & layout.PURGED == 0) & (slots["kind"] <= Kind.SOURCE) & (slots["kind"] != Kind.ARTIFACT)
-        )
-        # A slot of further subjects has one where a head has its key, so the two are searched alike.
-        named = exposed | more
-        hits = self._tombstones.rows_of(keys, named) + self._tombstones.rows_of(words[:, 2:4], named)
-        living = exposed & (flags == layout.HAS_BODY) & (slots["kind"] != Kind.SOURCE)
-        for owner in (np.searchsorted(rows, hits, "right") - 1).tolist():
-            if owner >= 0 and exposed[row := rows[owner]]:
-                usable[row] = living[row] = False
-                self.findings.erased.append(keys[row].tobytes())
+        flags, kinds, keys = slots["flags"], slots["kind"], words[:, :2]
+        unpurged = sound & (kinds < layout.MORE_SUBJECTS) & (flags & layout.PURGED == 0)
+        unpurged[self._covered(slots, words, sound)] = False
+        usable = unpurged & (kinds <= Kind.SOURCE) & (kinds != Kind.ARTIFACT)
+        living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != Kind.SOURCE)
         self._keys.append(keys.take(rows, axis=0))
         self.findings.living.append(self._keys[-1].compress(living[rows], axis=0).tobytes())
         self.findings.dead.append(self._keys[-1].compress(~living[rows], axis=0).tobytes())

@@ -176,7 +176,7 @@ class SegmentStore:
             emptied = [segment for segment in self._segments.values() if not segment.live_bytes]
             if self._active in emptied:
                 self._active = None
-            extent = self._extent()
+            extent = self.extent()
             replaced, dropped, self._replaced, self._dropped = self._replaced, self._dropped, [], {}
             try:
                 written = await self._shred_places(replaced, dropped.values())
@@ -226,7 +226,8 @@ class SegmentStore:
         """Random, so that the names of a destroyed segment_store, and with them its locators, do not come back."""
         return 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
 
-    def _extent(self) -> Extent:
+    def extent(self) -> Extent:
+        """How much has been written."""
         if self._active is None:
             return Extent(self._serial + 1, 0, 0, self._table.places)
         return Extent(self._serial, self._active.slots, self._active.end, self._table.places)

@@ -11,7 +11,7 @@ from efface.base.errors import Overloaded, Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
-from efface.engine.door import covers
+from efface.engine.coverage import covers
 from efface.engine.slice import Slice, size_of, steps
 from efface.shard import calls
 from efface.shard.replication.primary import Primary

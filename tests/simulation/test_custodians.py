@@ -1,0 +1,190 @@
+"""Every custodian, with each step of its purge skipped in turn: verification must fail, and no receipt be given.
+
+Each case first completes an erasure, so that a verifier which goes on from an earlier purge's word would pass.
+"""
+
+import ast
+import asyncio
+from pathlib import Path
+
+import pytest
+
+import efface
+from efface.api import schemas as s
+from efface.base.tasks import insist
+from efface.engine import purge
+from efface.engine.index.part import Part
+from efface.engine.index.reader import IndexReader
+from efface.engine.index.writer import SliceIndex
+from efface.engine.phrases import Phrases
+from efface.engine.slice import Slice
+from efface.engine.storage.segment import Segment
+from efface.engine.storage.segment_store import SegmentStore
+from efface.erasure.custody import ReplicaCustodian
+from efface.server.cache import ResultCache
+from efface.server.cache_custodian import CacheCustodian
+from efface.shard.replica import Replica
+from tests.simulation import inspection
+from tests.simulation.clients import Clients
+from tests.simulation.faults import Faults
+from tests.simulation.sabotage import KEPT, SECRET, SHAPE, counted, erase, record, run, sabotage, state_of
+from tests.simulation.world import Shape, World
+
+
+def nothing(*_, **__):
+    return 0
+
+
+def no_steps(*_):
+    return iter(())
+
+
+async def no_work(*_):
+    return {}
+
+
+async def only_sync(store):
+    await store.sync()
+    return 0
+
+
+async def only_claim(store):
+    store.shredded = store.extent()
+    return await only_sync(store)
+
+
+# For each step: what verification must find without it, and what stands in for it.
+SERVING = {
+    "the cache's whole purge": ("buffer", [(CacheCustodian, "purge", no_work)]),
+    "dropping results": ("cache", [(ResultCache, "drop", nothing)]),
+    "wiping reply buffers": ("buffer", [(IndexReader, "wipe", nothing)]),
+}
+PERSON = SERVING | {
+    "the replica's whole purge": ("row", [(ReplicaCustodian, "purge", no_work)]),
+    "hiding": ("row", [(Slice, "erase", nothing)]),
+    "writing stubs": ("row", [(purge, "_write_stubs", no_work)]),
+    "shredding": ("row", [(SegmentStore, "shred", only_sync)]),
+    "shredding, though it is claimed": ("row", [(SegmentStore, "shred", only_claim)]),
+    "shredding slots": ("row", [(Segment, "shred_slots", nothing)]),
+    "zeroing frames": ("row", [(Segment, "zero", nothing)]),
+    "hiding in the index": ("vector", [(SliceIndex, "hide", nothing)]),
+    "the index's whole purge": ("vector", [(SliceIndex, "purge", no_work)]),
+    "sweeping vectors": ("vector", [(Part, "sweep_lists", no_steps)]),
+    "sweeping words": ("vector", [(Part, "sweep_runs", no_work)]),
+    "releasing rows": ("vector", [(Part, "release", no_steps)]),
+    "wiping retired blocks": (
+        "vector",
+        [(SliceIndex, "_reclaim_all", no_work), (SliceIndex, "_reclaim_some", nothing)],
+    ),
+    "removing phrases": ("suggest", [(Phrases, "remove", nothing)]),
+}
+ALL_OF_A_SLICE = SERVING | {
+    "destroying slices": ("row", [(Replica, "destroy_departed", no_work), (SegmentStore, "destroy", no_work)]),
+    "destroying files": ("row", [(SegmentStore, "destroy", no_work)]),
+    "wiping the index": ("vector", [(SliceIndex, "_wipe", no_steps)]),
+}
+TENANT = ALL_OF_A_SLICE | {"the replica's whole purge": ("row", [(ReplicaCustodian, "purge", no_work)])}
+FORMER_REPLICA = ALL_OF_A_SLICE | {"the whole deletion": ("row", [(Replica, "destroy", no_work)])}
+
+
+async def fill(world: World) -> None:
+    await insist(
+        lambda: world.ask("write_records", "t", s.WriteRecords([record("first", "c3x"), record("kept", KEPT)]))
+    )
+    first = await erase(world, s.Target(subject="person-first"))
+    while await state_of(world, first) != "complete":
+        await asyncio.sleep(0.2)
+    await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
+
+
+async def skipping(world: World, node: str, step):
+    """Returns a coroutine function that waits until the node has found the step's leftovers, and then mends it."""
+    kind, patches = step
+    assert (await world.ask("search", "t", s.Search(text=SECRET), node=node)).hits
+    mends = [sabotage(*patch, node=node) for patch in patches]
+
+    async def caught(is_signed_for) -> None:
+        deadline_s = world.loop.now_s + 40
+        while not await counted(world, node, f'efface_leftovers_found_total{{kind="{kind}"}}'):
+            assert not await is_signed_for(), "it was signed for with the step skipped"
+            assert world.loop.now_s < deadline_s
+            await asyncio.sleep(0.02)
+        assert not await is_signed_for()
+        for mend in mends:
+            mend()
+        while not await is_signed_for():
+            assert world.loop.now_s < deadline_s + 60
+            await asyncio.sleep(0.2)
+        assert inspection.remains(world.machines[node], [SECRET]) is None
+
+    return caught
+
+
+def check_erasure(step, target: s.Target) -> None:
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await fill(world)
+        caught = await skipping(world, "n2", step)
+        erasure = await erase(world, target)
+
+        async def is_complete() -> bool:
+            return await state_of(world, erasure) == "complete"
+
+        await caught(is_complete)
+        assert not await counted(world, "n1", "efface_leftovers_found_total")
+        for text, hits in (SECRET, 0), (KEPT, not target.everything):
+            assert len((await world.ask("search", "t", s.Search(text=text), node="n2")).hits) == hits
+            assert len((await world.ask("suggest", "t", s.Suggest(text), node="n2")).suggestions) == hits
+
+    run(script, SHAPE)
+
+
+@pytest.mark.parametrize("step", PERSON)
+def test_a_person_is_not_signed_for_without(step):
+    check_erasure(PERSON[step], s.Target(subject="person-gone"))
+
+
+@pytest.mark.parametrize("step", TENANT)
+def test_a_tenant_is_not_signed_for_without(step):
+    check_erasure(TENANT[step], s.Target(everything=True))
+
+
+@pytest.mark.parametrize("step", FORMER_REPLICA)
+def test_a_former_replica_is_not_released_without(step):
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await fill(world)
+        first = world.etcd.state.shards[0].members
+        async with Faults(clients).down(world.machines[first[-1]]):
+            await world.until(lambda: not set(world.etcd.state.shards[0].trusted) - set(first), 30)
+            [spare] = set(world.etcd.state.shards[0].trusted) - set(first)
+            await asyncio.sleep(1)
+            caught = await skipping(world, spare, FORMER_REPLICA[step])
+
+        async def is_released() -> bool:
+            return spare not in world.etcd.state.shards[0].holders
+
+        await caught(is_released)
+
+    run(script, Shape(nodes=5, shards=1, audit_pause_s=3600))
+
+
+def callers_of(name: str) -> set[str]:
+    """Each function of the product that calls this name, as `module:function`."""
+    root = Path(efface.__file__).parent
+    return {
+        f"{path.relative_to(root)}:{function.name}"
+        for path in root.rglob("*.py")
+        if f"{name}(" in (text := path.read_text())
+        for function in ast.walk(ast.parse(text))
+        if isinstance(function, ast.FunctionDef | ast.AsyncFunctionDef)
+        for call in ast.walk(function)
+        if isinstance(call, ast.Call) and name == getattr(call.func, "id", getattr(call.func, "attr", ""))
+    }
+
+
+def test_only_a_verifier_leads_to_a_receipt():
+    assert callers_of("Clean") == {"proof/custody.py:verdict"}
+    assert {caller.partition(":")[2] for caller in callers_of("verdict")} <= {"verify", "_receipt"}
+    assert callers_of("receipt") == {"erasure/driver.py:sign"}
+    assert callers_of("Receipt") == {"proof/receipt.py:receipt"}
