@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -273,12 +274,12 @@ async def test_a_rotten_value_is_never_served_and_its_member_is_made_anew(three,
 async def test_a_full_disk_causes_no_wipe(three, monkeypatch, tmp_path, caplog):
     node = three.nodes[2]
     identity = await three.identity(node)
-    real = node.member._binary
+    real = await node.member._find_binary()
     failing = tmp_path / "etcd"
     failing.write_text("#!/bin/sh\necho 'panic: cannot commit'\nexit 2\n")
     failing.chmod(0o755)
     monkeypatch.setattr(process, "ROOM_BYTES", 1 << 62)
-    node.member._binary = real._replace(path=str(failing))
+    monkeypatch.setattr(node.member, "_find_binary", AsyncMock(return_value=real._replace(path=str(failing))))
     node.signal(signal.SIGKILL)
 
     async def has_failed_often():
@@ -287,7 +288,6 @@ async def test_a_full_disk_causes_no_wipe(three, monkeypatch, tmp_path, caplog):
     await eventually(has_failed_often)
     await three.append()
     monkeypatch.undo()
-    node.member._binary = real
     await three.check_holds_everything(node)
     assert await three.identity(node) == identity
 

@@ -187,6 +187,18 @@ async def test_the_cluster_is_not_healthy_while_no_round_succeeds(clients):
     assert problem.startswith("n2: ") and "freshness round" in problem
 
 
+@scenario()
+async def test_the_cluster_is_not_healthy_while_the_control_log_cannot_be_written(clients):
+    world = clients.world
+    world.wires.cuts.append(lambda one, to: to.role == "supervisor" and one.role != "steward")
+    assert await attempt(erase_through(clients, "n2")) is None
+    await asyncio.sleep(2.0)
+    assert "cannot write to the control log" in " ".join((await world.ask("cluster", node="n3")).problems)
+    world.wires.cuts.clear()
+    await asyncio.sleep(6.0)
+    assert (await world.ask("cluster", node="n3")).healthy
+
+
 @scenario(nodes=5)
 async def test_a_spare_is_described_as_one(clients):
     world = clients.world

@@ -40,6 +40,8 @@ class Checkups:
     def notices(self) -> tuple[Notice, ...]:
         """One of each name, however many processes have posted it."""
         found = {notice.name: notice for told in self._told.values() for notice in told if notice.name != SICK}
+        if (node := self._state.nodes.get(self._env.node)) is None or node.boot != self._env.boot:
+            found[STARTING.name] = STARTING  # its state may be of any age
         if self._probation.is_running:
             found[SICK] = Notice(SICK, self._sickness, True)
         if self._room.spare_bytes <= 0:

@@ -13,7 +13,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
-from efface.placement.checkup import Checkups
+from efface.placement.checkup import STARTING, Checkups
 
 BEAT_S = 0.5
 AWAY_S = 3.0
@@ -36,6 +36,10 @@ class Bulletin(Struct, array_like=True):
     notices: dict[str, tuple[Notice, ...]] = {}
 
 
+def _bulletin(notices: dict[str, tuple[Notice, ...]]) -> Bulletin:
+    return Bulletin(zlib.crc32(msgspec.msgpack.encode(notices)), notices)
+
+
 class View(Struct, array_like=True):
     away_s: dict[str, float]
     bulletin: Bulletin | None  # none if the caller has it already
@@ -52,7 +56,7 @@ class Health:
     """Absence is counted in this process's own beats, so that its pause or its clock blames nobody."""
 
     def __init__(self, mirror: StateFollower) -> None:
-        self._env, self._state = mirror.env, mirror.state
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
         self._ticks = 0
@@ -61,7 +65,7 @@ class Health:
         self._sick_s: dict[str, float] = {}
         self._said: dict[str, set[Notice]] = {}  # by or of each node, as of the last beat
         self._notices: dict[str, tuple[Notice, ...]] = {}  # as each node last told this one
-        self._bulletin = Bulletin()
+        self._bulletin = _bulletin({mirror.env.node: (STARTING,)})
         self._bulletins: dict[str, Bulletin] = {}  # from the control nodes that answered the last beat
         self.away_s: dict[str, float] = {}  # by a majority of the control nodes, or sick by their own word
         self.in_touch = False
@@ -129,8 +133,8 @@ class Health:
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
         notices = {node: some for node in watched if (some := self._notices_of(node))}
-        if notices != self._bulletin.notices:
-            self._bulletin = Bulletin(zlib.crc32(msgspec.msgpack.encode(notices)), notices)
+        if self._mirror.booted and notices != self._bulletin.notices:
+            self._bulletin = _bulletin(notices)
 
     def _notices_of(self, node: str) -> tuple[Notice, ...]:
         """Silence vouches for nothing: after a power cut, no node is taken to be well before it has said so."""

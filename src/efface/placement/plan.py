@@ -86,7 +86,11 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
         for name in (name for name in shard.wanted if name not in sick):
             if name in away or state.nodes[name].stopping:
                 found.setdefault(f"{name} is away", []).append(number)
-            elif name not in shard.trusted and (not whole or name in shard.suspect) and is_led:
+            elif (
+                name not in shard.trusted
+                and is_led
+                and (not whole or (name in shard.holders and name not in shard.joining))
+            ):
                 found.setdefault(_lack(name, shard), []).append(number)
         if len(shard.wanted) < min(REPLICAS, state.size):
             found.setdefault("too few nodes are up for all replicas", []).append(number)

@@ -36,12 +36,14 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
     async def run(self) -> None:
         """An idle process still runs a round now and then, so that it knows whether it is ready."""
 
+        began_s = now_s()
+
         async def probe() -> None:
             if not self._round_succeeded_within(READY_ROUND_S):
                 self.when_fresh(lambda _: None)
             if self._round_succeeded_within(3 * READY_ROUND_S):
                 self.env.notices.clear("no_rounds")
-            else:
+            elif self.mirror.booted and now_s() > began_s + READY_ROUND_S:
                 self.env.notices.problem("no_rounds", "it answers no read, since no freshness round succeeds")
             if not self.mirror.booted:
                 return

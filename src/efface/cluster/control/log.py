@@ -69,7 +69,7 @@ class Log:
         self._queued = Signal()
         self.hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
-        self._store_doubted = self._admitted = False
+        self._is_refused = self._store_doubted = self._admitted = False
         self._turn = 0
         self._trimmed = self._unsynced_bytes = 0
         self._purged_s, self._checkpointed_s = -PURGE_S, now_s()
@@ -216,6 +216,8 @@ class Log:
             async with asyncio.timeout(PROPOSAL_S):
                 return await done
         except TimeoutError:
+            self._is_refused = True
+            self._env.notices.problem("no_log", "it cannot write to the control log, so it takes no erasure")
             raise Unavailable("the control log cannot be written now") from None
 
     async def _forwarded(self, call: calls.Forward) -> calls.Appended:
@@ -333,6 +335,10 @@ class Log:
                 await self._check_continues(self.tip)
             if self._may_have_forked:
                 await self._check_witness()
+            if self._is_refused:
+                await self.propose([])
+                self._is_refused = False
+                env.notices.clear("no_log")
 
         await every(1.0, stay_known)
 

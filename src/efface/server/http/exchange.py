@@ -139,7 +139,7 @@ class Exchange(msgspec.Struct, eq=False):
     def _run(self, fresh: bool) -> None:
         match: Match = self.match  # type: ignore[assignment]  # start() has checked, and cast() costs a call
         route, service = match.route, self.desk.service
-        if not fresh or (self._abandoned and route.overwrites):
+        if not fresh or (self._abandoned and (route.overwrites or route.reads_only)):
             self._finish(_DROPPED if fresh else _NOT_FRESH)
             return
         try:
