@@ -56,11 +56,30 @@ def test_verdict_from_memory(disk, memory, verdict):
         pytest.param(0, None, [peer(0)] * 3, 5, True, FIRST, id="late founder"),
         pytest.param(0, None, [peer(7)], 3, True, OLD, id="new machine"),
         pytest.param(0, 100, [peer(0, forgot=True)] * 3, 5, True, UNDECIDED, id="emptied, and one peer is silent"),
-        pytest.param(0, 100, [peer(0, forgot=True)] * 4, 5, True, FIRST, id="the whole cluster was emptied"),
+        pytest.param(0, 100, [peer(0, forgot=True)] * 4, 5, True, FIRST, id="all were emptied before any had started"),
     ],
 )
 def test_verdict_from_peers(disk, memory, answers, control, is_control, verdict):
     assert judge(disk, memory, answers, control, is_control) is verdict
+
+
+@pytest.mark.parametrize(
+    ("disk", "answers", "control", "bundled", "had_data", "verdict"),
+    [
+        pytest.param(100, [peer(100)], 3, 95, True, Verdict.UNVOUCHED, id="two of three"),
+        pytest.param(100, [peer(100)] * 2, 5, 95, True, Verdict.UNVOUCHED, id="three of five"),
+        pytest.param(100, [peer(100)], 5, 95, True, UNDECIDED, id="two of five"),
+        pytest.param(100, [peer(100)], 3, None, True, UNDECIDED, id="no bundle"),
+        pytest.param(100, [peer(0, forgot=True)], 3, 95, True, UNDECIDED, id="the other has lost its disk"),
+        pytest.param(100, [peer(100)] * 2, 3, 95, True, CURRENT, id="all are back"),
+        pytest.param(100, [peer(100)] * 2, 3, 101, True, OLD, id="a backup of all"),
+        pytest.param(0, [peer(0, forgot=True)] * 2, 3, 95, False, OLD, id="no volume is mounted"),
+        pytest.param(0, [peer(0, forgot=True)] * 2, 3, None, True, OLD, id="nor is the bundle"),
+        pytest.param(0, [peer(0, forgot=True)] * 2, 3, 0, False, FIRST, id="a restored cluster"),
+    ],
+)
+def test_verdict_with_the_bundle(disk, answers, control, bundled, had_data, verdict):
+    assert judge(disk, None, answers, control, True, bundled, had_data) is verdict
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,7 @@ from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
 from efface.shard.writes import artifacts, records, subjects
+from efface.shard.writes.refusals import once_bundled
 
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
@@ -71,11 +72,11 @@ class Store:
         net.handle(calls.Probe, self._probe)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
-        self.as_primary(calls.WriteRecords, records.write_records)
+        self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
         self.as_primary(calls.FindSources, subjects.find_sources)
         self.as_primary(calls.Flush, records.flush)
         self.as_primary(calls.Describe, describing.describe)
-        self.as_primary(calls.WriteArtifacts, artifacts.write_artifacts)
+        self.as_primary(calls.WriteArtifacts, once_bundled(artifacts.write_artifacts))
         self.as_primary(calls.SettleLinks, linking.settle_links)
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
         self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)

@@ -25,7 +25,7 @@ LOOK_S = 3.0
 COMPARE_S = 60.0
 ASK_S = 1.0
 AGAIN_S = 0.25  # between tries, while the node may not serve
-UNSEEN = "bundle_unseen"
+UNSEEN, CONTRADICTED = "bundle_unseen", "bundle_contradicts"
 
 
 class Lookout:
@@ -59,6 +59,7 @@ class Lookout:
                 await self._look()
                 self.trouble, self._contradicted, self._sound_s = "", False, now_s()
                 env.notices.clear(UNSEEN)
+                env.notices.clear(CONTRADICTED)
             except Unavailable as failure:
                 self.seen, self.trouble = None, str(failure)
                 self._failed(failure)
@@ -78,7 +79,10 @@ class Lookout:
         # A node that starts is behind the bundle until its etcd member has a leader.
         lasts = now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
         if lasts and (self._contradicted or (state.bundle.shared and env.node in state.control)):
-            env.notices.problem(UNSEEN, self.trouble)
+            if isinstance(failure, Contradicted):
+                env.notices.problem(CONTRADICTED, self.trouble)
+            else:
+                env.notices.problem(UNSEEN, f"cannot read the recovery bundle: {self.trouble}")
 
     async def _look(self) -> None:
         began_s, site, state = now_s(), self._site, self._state
