@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 
+from efface.base.config import pki
 from efface.base.config.authority import is_endorsed
 from efface.base.config.layout import add_node, init_cluster, loopback_addresses
 from efface.base.config.settings import ConfigError, load
@@ -157,3 +158,15 @@ def test_rotation_issues_new_keys_under_the_same_authority(tmp_path):
     after.verify_directly_issued_by(authority)
     key = serialization.load_pem_private_key((tmp_path / "n3" / "node.key").read_bytes(), None)
     assert before.public_key() != after.public_key() == key.public_key()
+
+
+def test_a_revocation_list_bars_every_certificate_that_a_node_was_given_and_no_other(tmp_path):
+    first, _, third = init_cluster(tmp_path, THREE)
+    drawn_by_an_earlier_release = x509.random_serial_number()
+    barred = x509.load_der_x509_crl(pki.revocation_list(first.folder, {"n3": drawn_by_an_earlier_release.to_bytes(20)}))
+    given = {drawn_by_an_earlier_release}
+    for _ in range(pki.SERIALS + 1):
+        pki.issue(tmp_path, third.me)
+        given.add(int.from_bytes(pki.serial(third.folder)))
+    assert {entry.serial_number for entry in barred} == given
+    assert int.from_bytes(pki.serial(first.folder)) not in given

@@ -118,7 +118,8 @@ class Endpoint:
                 del self.answering[answer]
                 answer(outcome, answered)
 
-        self._handlers.take(wire.codec(kind).code, body, sender.node == self.me.node, answer_if_alive)
+        peer = None if sender.node == self.me.node else sender.node
+        self._handlers.take(wire.codec(kind).code, body, peer, answer_if_alive)
 
 
 _TIMED_OUT = wire.encode("no answer in time")

@@ -5,9 +5,12 @@ import asyncio
 import pytest
 
 from efface.base.errors import Refused, Unavailable
+from efface.base.net.rpc import Address
 from efface.base.tasks import insist
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Forward
 from efface.erasure.signing import signer_of
+from efface.placement.health import Heartbeat
 from efface.proof.custody import Clean
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, write
@@ -91,3 +94,22 @@ async def test_a_receipt_for_an_absent_node_by_another_completes_nothing(clients
         forging.result()
         await asyncio.sleep(5)
         assert [waiting.name for waiting in (await clients.follow(erasure)).waiting_on] == ["n3"]
+
+
+@scenario()
+async def test_a_member_cannot_speak_for_another(clients):
+    world = clients.world
+    process, service = world.machines["n1"].services[0]
+
+    async def speak(role, call):
+        with pytest.raises(Unavailable, match="may not speak for another"):
+            await service.env.net.call(Address("n2", role), call, 5)
+
+    for role, call in (
+        ("steward", Heartbeat("n3")),
+        ("log", Forward([c.Swept("n3", 1)], 0)),
+        ("log", Forward([c.Restarted("n3", 1, True)], 0)),
+    ):
+        speaking = world.loop.start(process, speak(role, call))
+        await asyncio.wait([speaking])
+        speaking.result()

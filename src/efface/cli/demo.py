@@ -7,14 +7,13 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import NoReturn, TypeVar, cast
+from typing import NoReturn, TypeVar
 
 import click
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
 from efface.api.schemas import Hits, Job, StoredArtifact
+from efface.base.config import trust
 from efface.cli.exits import Exit, Stop
 from efface.cli.output import say, table
 from efface.client import Artifact, Chunk, Client, Erasing, Parent, Record, pack_vector
@@ -175,7 +174,7 @@ class Story:
 
     def _verify(self, erasure_id: str, cluster_key: Path) -> None:
         _step("Verify the certificate offline, with only the cluster's public key")
-        key = cast(Ed25519PublicKey, load_pem_public_key(cluster_key.read_bytes()))
+        key = trust.decode(cluster_key.read_bytes())
         certificate = self._client.certificate(erasure_id)
         _require(PERSON not in json.dumps(certificate), "the certificate does not name her")
         _require(_is_valid(certificate, key), "the certificate is valid")
@@ -228,7 +227,7 @@ class Story:
         return _eventually(lambda: self._client.get_artifact(TENANT, name), f"the summary {name} is built")
 
 
-def _is_valid(certificate: dict[str, object], key: Ed25519PublicKey) -> bool:
+def _is_valid(certificate: dict[str, object], key: trust.Trust) -> bool:
     try:
         check.check(check.parse(json.dumps(certificate).encode(), Certificate), key)
     except check.Invalid:

@@ -51,6 +51,9 @@ class Heartbeat(Call[View]):
     notices: tuple[Notice, ...] = ()
     bulletin: int = 0  # the checksum of the last one from this control node
 
+    def may_come_from(self, node: str) -> bool:
+        return node == self.node
+
 
 class Health:
     """Absence is counted in this process's own beats, so that its pause or its clock blames nobody."""

@@ -41,6 +41,9 @@ class Report(Call[None]):
     shards: dict[int, Load]
     large: list[tuple[SliceId, Load]]
 
+    def may_come_from(self, node: str) -> bool:
+        return node == self.node
+
 
 @dataclass
 class Survey:

@@ -4,7 +4,6 @@ import json
 from typing import Any, TypeVar
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import UNSET
 
 from efface.base.config.authority import is_endorsed, is_signature
@@ -46,10 +45,8 @@ def parse(text: bytes, kind: type[D]) -> D:
     return document
 
 
-def check(certificate: Certificate, trust: Trust | Ed25519PublicKey) -> None:
+def check(certificate: Certificate, trust: Trust) -> None:
     """Returns only if the cluster issued exactly this certificate and it shows a complete erasure."""
-    if not isinstance(trust, Trust):
-        trust = Trust(trust.public_bytes_raw())
     _check_signers(certificate, trust)
     _check_inclusion(certificate)
     for custodian in certificate.custodians:

@@ -30,16 +30,20 @@ class Handlers:
             raise ValueError(f"{kind} and {self._by_code[code][0]} have the same name on the wire")
         self._by_code[code] = (kind, decoder, handler)
 
-    def take(self, code: int, body: bytes, from_own_node: bool, answer: Answer, has_room: bool = True) -> None:
+    def take(self, code: int, body: bytes, peer: str | None, answer: Answer, has_room: bool = True) -> None:
+        """`peer` is the node that has called, unless it is this one."""
         if code not in self._by_code:
             return answer(*wire.encode_failure(Unavailable(f"{self._name} does not take this call now")))
         kind, decoder, handler = self._by_code[code]
         try:
             if len(self.running) >= wire.MAX_OPEN_CALLS or not has_room:
                 raise Overloaded(f"{self._name} has too many calls to answer")
-            if kind.own_node_only and not from_own_node:
+            if kind.own_node_only and peer:
                 raise Unavailable(f"{self._name} takes {kind.__name__} only from its own node")
-            reply = handler(decoder.decode(body))
+            call = decoder.decode(body)
+            if peer and not call.may_come_from(peer):
+                raise Unavailable(f"{peer} may not speak for another node")
+            reply = handler(call)
             if not isinstance(reply, _AWAITABLES):
                 return answer(wire.OK, _encoded(reply))
         except Exception as error:

@@ -61,9 +61,9 @@ class _Connection(wire.Framed):
         elif code == wire.PING:
             self._send(wire.frame(wire.PING, wire.OK))
         else:
-            is_own = self._caller.node == listener.identity.node
+            peer = None if self._caller.node == listener.identity.node else self._caller.node
             has_room = self.transport.get_write_buffer_size() <= wire.MAX_UNSENT_BYTES
-            listener.handlers.take(code, body, is_own, functools.partial(self._answer, number), has_room)
+            listener.handlers.take(code, body, peer, functools.partial(self._answer, number), has_room)
 
     def _greet(self, version: int, body: bytes) -> None:
         identity, name = self._listener.identity, self._listener.name

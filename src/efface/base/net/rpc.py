@@ -27,6 +27,10 @@ class Call(Struct, Generic[Reply], array_like=True):
 
     own_node_only: ClassVar[bool] = False  # refused when another node asks
 
+    def may_come_from(self, node: str) -> bool:
+        """A call that speaks in a node's name is taken from that node alone."""
+        return True
+
 
 C = TypeVar("C", bound=Call[Any])
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from efface.base.net.rpc import Call
-from efface.cluster.control.commands import Command
+from efface.cluster.control.commands import Command, Rejoin, Restarted, Stopping, Swept
 
 
 class GetState(Call[bytes]):
@@ -47,6 +47,11 @@ class Forward(Call[Appended]):
 
     commands: list[Command]
     after: int
+
+    def may_come_from(self, node: str) -> bool:
+        own = Restarted | Stopping | Rejoin
+        named = {command.node for command in self.commands if isinstance(command, own)}
+        return named.union(command.keeper for command in self.commands if isinstance(command, Swept)) <= {node}
 
 
 class CanAppend(Call[bool]):

@@ -47,6 +47,9 @@ class SwapStamps(Call[Stamps]):
 
     mine: Stamps
 
+    def may_come_from(self, node: str) -> bool:
+        return node == self.mine.node
+
 
 class Recollection(Struct, array_like=True):
     """What a peer remembers of a node."""
