@@ -212,9 +212,11 @@ SECTIONS: dict[str, list[Route]] = {
               (), lambda v, c: v.delete_snapshot(c.grant, c.id), s.Empty, cluster_wide=True),
         Route("rebuild", "POST /v1/snapshots/{id}/rebuild", "Rebuild every replica from a snapshot, while serving",
               (), lambda v, c: v.rebuild(c.grant, c.id), s.OperationStarted, s.Empty, cluster_wide=True),
-        Route("get_operation", "GET /v1/operations/{id}", "A rebuild's state",
+        Route("move_snapshots", "POST /v1/settings/places", "Move the snapshots, the recovery bundle or both",
+              (), lambda v, c: v.move_snapshots(c.grant, c.request), s.OperationStarted, s.Places, cluster_wide=True),
+        Route("get_operation", "GET /v1/operations/{id}", "The state of a rebuild or a move",
               (), lambda v, c: v.get_operation(c.id), s.Operation, cluster_wide=True),
-        Route("cancel_operation", "DELETE /v1/operations/{id}", "Stop a rebuild",
+        Route("cancel_operation", "DELETE /v1/operations/{id}", "Stop a rebuild or a move",
               (), lambda v, c: v.cancel_operation(c.grant, c.id), s.Operation, cluster_wide=True),
     ],
     "Tokens": [

@@ -737,6 +737,14 @@ class Snapshots(Reply):
     snapshots: list[Snapshot]
 
 
+class Places(Request):
+    """Each is an absolute folder or `s3://BUCKET/PREFIX`. `abandon`: the old ones are destroyed, with all snapshots."""
+
+    snapshot_dir: Annotated[str, Meta(min_length=1, max_length=1024)] | None = None
+    bundle_path: Annotated[str, Meta(min_length=1, max_length=1024)] | None = None
+    abandon: bool = False
+
+
 class OperationStarted(Reply):
     operation: str
 

@@ -7,6 +7,7 @@ import click
 
 from efface.base.config import layout, pki
 from efface.base.config.exposure import unencrypted
+from efface.base.config.places import unshared_places
 from efface.base.config.settings import ConfigError, load, parse_settings
 
 DEFAULT_NODES = 3
@@ -30,6 +31,8 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
     """Write a new cluster's settings and credentials to DIR. Starts nothing."""
     configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
     for text in unencrypted(configs[0].settings, configs[0].founders):
+        click.echo(f"Warning: {text}.", err=True)
+    if text := unshared_places(configs[0].founders, configs[0].written_places):
         click.echo(f"Warning: {text}.", err=True)
     for config in configs:
         click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")

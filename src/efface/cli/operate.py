@@ -1,5 +1,7 @@
 """`efface status`, `snapshot` and `condense`."""
 
+import os
+
 import click
 
 from efface.api.schemas import State
@@ -60,7 +62,7 @@ def condense(client: Client, tenant: str, as_json: bool) -> None:
 
 @click.group()
 def snapshot() -> None:
-    """Take, list and delete snapshots, and rebuild replicas from one."""
+    """Take, list, delete and move snapshots, and rebuild replicas from one."""
 
 
 @snapshot.command()
@@ -123,6 +125,27 @@ def cancel_rebuild(client: Client, operation_id: str, as_json: bool) -> None:
         print_json(run)
     else:
         say(f"The rebuild (operation {run.id}) has ended: {run.detail}.")
+
+
+@snapshot.command()
+@click.option("--snapshots", metavar="PLACE", help="The new snapshot_dir: a folder, or s3://BUCKET/PREFIX.")
+@click.option("--bundle", metavar="PLACE", help="The new bundle_path.")
+@click.option("--abandon", is_flag=True, help="The old place is destroyed: give up every snapshot, and begin anew.")
+@yes_option
+@wait_option
+@json_option
+@with_client
+def move(
+    client: Client, snapshots: str | None, bundle: str | None, abandon: bool, yes: bool, wait: bool, as_json: bool
+) -> None:
+    """Move the snapshots, the recovery bundle or both, while serving. The old places are emptied."""
+    if not (snapshots or bundle):
+        raise click.UsageError("give --snapshots, --bundle or both")
+    if abandon and not yes:
+        confirm("Give up every snapshot? Certificates will list the old archive as abandoned.")
+    places = (place and (place if "://" in place else os.path.abspath(place)) for place in (snapshots, bundle))
+    run = client.move_snapshots(*places, abandon=abandon, wait=wait)
+    _conclude(run, f"The move (operation {run.id}) is {run.state}.", run.state, run.detail, as_json)
 
 
 def _conclude(result: object, sentence: str, state: str, detail: str, as_json: bool) -> None:

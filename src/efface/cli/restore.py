@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import shutil
+import tempfile
 from pathlib import Path
 
 import click
@@ -15,7 +17,10 @@ from efface.cli.cluster import split_settings
 from efface.cli.exits import Exit, Stop
 from efface.cli.output import counted, say
 from efface.cluster.control import commands as c
+from efface.cluster.control import local_log
+from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.snapshots import describe_loss
+from efface.node import databases
 from efface.proof.documents import rfc3339
 from efface.snapshots import restore as restoring
 from efface.snapshots.checking import Findings, check
@@ -31,6 +36,14 @@ from efface.snapshots.restore import Source, Survey
     "--key", required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path), help="Its recovery.key."
 )
 @click.option("--snapshot", metavar="ID", help="Which one to load.  [default: the newest that has all its files]")
+@click.option(
+    "--log",
+    "logs",
+    metavar="DATA",
+    multiple=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="The data folder of a node that has survived. Its erasures are added to the bundle's. Repeatable.",
+)
 @click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="Overrides an inherited setting. Repeatable.")
 @click.option("--check", "only_check", is_flag=True, help="Read and decrypt everything, print counts, store nothing.")
 @click.option("--drill", is_flag=True, help="Only read both places, and write a separate cluster with its own keys.")
@@ -42,6 +55,7 @@ def restore(
     bundle: str,
     key: Path,
     snapshot: str | None,
+    logs: tuple[Path, ...],
     pairs: tuple[str, ...],
     only_check: bool,
     drill: bool,
@@ -54,7 +68,7 @@ def restore(
     """
     if only_check + drill + take_over > 1:
         raise click.UsageError("give only one of --check, --drill and --take-over")
-    source = Source(snapshots, bundle, _operator_key(key), snapshot)
+    source = Source(snapshots, bundle, _operator_key(key), snapshot, [_surviving_log(data) for data in logs])
     if only_check:
         return asyncio.run(_check(source))
     if folder is None or not addresses:
@@ -105,6 +119,17 @@ def _describe(found: Survey, findings: Findings | None) -> None:
     others = [f"{one}{'' if whole else ' (lacks files)'}" for one, whole in found.restorable.items()]
     if len(others) > 1:
         say(f"For --snapshot: {', '.join(others)}.")
+
+
+def _surviving_log(data: Path) -> LocalLog:
+    """A copy, since opening a database changes it. It holds no personal data."""
+    if not (files := list((data / databases.FOLDER).glob(f"{local_log.DATABASE}.db*"))):
+        raise click.BadParameter(f"{data} is not the data folder of a node", param_hint="--log")
+    scratch = Path(click.get_current_context().with_resource(tempfile.TemporaryDirectory()))
+    copies = databases.Databases(scratch)
+    for file in files:
+        shutil.copy(file, scratch / databases.FOLDER)
+    return LocalLog(copies.open(local_log.DATABASE))
 
 
 def _operator_key(path: Path) -> X25519PrivateKey:

@@ -133,6 +133,7 @@ class Client:
     snapshots = _call(AsyncClient.snapshots)
     delete_snapshot = _call(AsyncClient.delete_snapshot)
     rebuild = _call(AsyncClient.rebuild)
+    move_snapshots = _call(AsyncClient.move_snapshots)
     cancel_rebuild = _call(AsyncClient.cancel_rebuild)
     create_token = _call(AsyncClient.create_token)
     tokens = _call(AsyncClient.tokens)

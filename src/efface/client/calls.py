@@ -394,6 +394,14 @@ class AsyncClient:
         started = await self._session.call(b"POST", path, schemas.OperationStarted, b"{}")
         return await self._follow(f"/v1/operations/{segment(started.operation)}", schemas.Operation, wait)
 
+    async def move_snapshots(
+        self, snapshots: str | None = None, bundle: str | None = None, *, abandon: bool = False, wait: bool = True
+    ) -> schemas.Operation:
+        """Moves either place, or both. With `abandon` the old ones count as destroyed, and every snapshot as lost."""
+        body = encode(schemas.Places(snapshots, bundle, abandon))
+        started = await self._session.call(b"POST", "/v1/settings/places", schemas.OperationStarted, body)
+        return await self._follow(f"/v1/operations/{segment(started.operation)}", schemas.Operation, wait)
+
     async def cancel_rebuild(self, operation_id: str) -> schemas.Operation:
         """Stops a rebuild, which then is `failed`. Every replica stays whole."""
         return await self._session.call(b"DELETE", f"/v1/operations/{segment(operation_id)}", schemas.Operation)

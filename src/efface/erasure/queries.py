@@ -98,7 +98,8 @@ class StatusQueries:
     def gauges(self) -> dict[str, float]:
         batches = [batch for batches in self._ledger.tally.open.values() for batch in batches]
         batches += [batch for proven in self._ledger.tally.proven for batch in proven.batches]
-        ages_ms = [(self._env.wall_ms() - batch.blocked_ms, len(batch.kinds)) for batch in batches]
+        # A time in the future came from a wrong clock, and must not keep the alerts quiet.
+        ages_ms = [(abs(self._env.wall_ms() - batch.blocked_ms), len(batch.kinds)) for batch in batches]
         return {
             "efface_erasures_total": self._ledger.book.size,
             "efface_erasures_open": sum(count for _, count in ages_ms),

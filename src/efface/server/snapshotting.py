@@ -1,9 +1,12 @@
-"""Snapshots and rebuilds. A call only puts its wish in the log; the snapshot leader does the work."""
+"""Snapshots, rebuilds and moves. A call only puts its wish in the log; the snapshot leader does the work."""
 
+import os
 import secrets
 from typing import TypeVar
 
 from efface.api import schemas as s
+from efface.base.config import shared
+from efface.base.config.settings import PLACE_KEYS, ConfigError
 from efface.base.errors import Overloaded, Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
@@ -41,6 +44,8 @@ class Snapshotting(Front):
         snapshots = self.state.snapshots
         if (state := self._snapshot(snapshot).state) != "ready":
             raise Refused(409, "snapshot_not_ready", f"the snapshot is {state}")
+        if snapshots.moving:
+            raise Refused(409, "busy", "the snapshots are being moved")
         if self.state.size < REPLICAS:
             raise Refused(409, "too_few_nodes", f"a rebuild rewrites live replicas, so it needs {REPLICAS} nodes")
         operation = secrets.token_hex(8)
@@ -51,7 +56,35 @@ class Snapshotting(Front):
             return s.OperationStarted(running)
         raise Refused(409, "busy", "another rebuild or a restore is running, or the snapshot has just been deleted")
 
+    async def move_snapshots(self, grant: s.Grant, request: s.Places) -> s.OperationStarted:
+        snapshots, places = self.state.snapshots, self._new_places(request)
+        operation = secrets.token_hex(8)
+        await self.decide(c.MoveArchive(operation, places, request.abandon, self.env.wall_ms(), grant.id))
+        if operation in snapshots.moves:
+            return s.OperationStarted(operation)
+        running = snapshots.moves[name] if (name := snapshots.moving) else None
+        if name and running and places.items() <= running.target.items() and running.abandon == request.abandon:
+            return s.OperationStarted(name)
+        raise Refused(409, "busy", "another move or a restore is running")
+
+    def _new_places(self, request: s.Places) -> dict[str, str]:
+        given = {name: place for name in PLACE_KEYS if (place := getattr(request, name))}
+        if not given or not all("://" in place or os.path.isabs(place) for place in given.values()):
+            raise Refused(400, "bad_place", "give snapshot_dir, bundle_path or both, as an absolute folder or s3://...")
+        if not all(place.isprintable() for place in given.values()):
+            raise Refused(400, "bad_place", "a place holds no control characters")
+        present = {name: getattr(self.env.settings, name) for name in PLACE_KEYS}
+        try:
+            checked = shared.parsed(present | given)
+        except ConfigError as error:
+            raise Refused(400, "bad_place", str(error)) from None
+        return {name: str(checked[name]) for name in given if request.abandon or checked[name] != present[name]}
+
     async def get_operation(self, operation: str) -> s.Operation:
+        if move := self.state.snapshots.moves.get(operation):
+            if move.stage == "ended":
+                return await self.settled(s.Operation(operation, "failed" if move.failure else "done", move.failure))
+            return await self.settled(s.Operation(operation, "running", self.state.snapshots.trouble or move.stage))
         if (rebuild := self.state.snapshots.rebuilds.get(operation)) is None:
             raise not_found("operation")
         progress = f"{len(rebuild.shards_done)} of {len(self.state.shards)} shards rebuilt"
@@ -61,6 +94,10 @@ class Snapshotting(Front):
         """One that has ended stays as it ended."""
         if operation == self.state.snapshots.rebuilding:
             await self.decide(c.EndRebuild(operation, "cancelled", grant.id))
+        elif operation == self.state.snapshots.moving:
+            if (stage := self.state.snapshots.moves[operation].stage) not in ("copying", "frozen"):
+                raise Refused(409, "too_late", "the move has gone too far to be cancelled")
+            await self.decide(c.AdvanceArchiveMove(operation, stage, "cancelled"))
         return await self.get_operation(operation)
 
     async def settled(self, answer: T) -> T:

@@ -60,22 +60,24 @@ class Archive:
 
     @classmethod
     async def open(cls, site: Site, secret: bytes, inherited: bytes | None = None, *, create: bool) -> "Archive":
-        archive = await cls.claim(site, secret, inherited, "" if create else None)
+        archive = await cls.claim(site, secret, inherited, "" if create else None, anew=create)
         await archive.begin(0)
         return archive
 
     @classmethod
-    async def claim(cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None) -> "Archive":
+    async def claim(
+        cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None, anew: bool = False
+    ) -> "Archive":
         """`inherited` is the secret of a lost cluster.
 
         If the head is missing or beyond repair, the archive is empty and has this name: an empty one stands for a new
-        name, and None makes that an error.
+        name, and None makes that an error. Only one that is begun `anew` takes the place of one that has moved away.
         """
-        await cls._read(site, secret, inherited, name)  # so that a writer with no right to it disturbs nobody
+        await cls._read(site, secret, inherited, name, anew)  # so that a writer with no right to it disturbs nobody
         await site.require_no_history()
         await site.bundle.claim()
         await site.content.claim()
-        return await cls._read(site, secret, inherited, name)
+        return await cls._read(site, secret, inherited, name, anew)
 
     async def begin(self, least_turn: int) -> None:
         """Takes the archive over from any earlier writer."""
@@ -84,12 +86,12 @@ class Archive:
         await self.commit()
 
     @classmethod
-    async def _read(cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None) -> "Archive":
+    async def _read(cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None, anew: bool) -> "Archive":
         stored, head = await site.bundle.get(HEAD), None
         with contextlib.suppress(*() if name is None else [Damaged]):
             head = stored and site.own_head(stored.data)
         tag = stored.tag if stored else None
-        if head and head.moved_to and name != "":
+        if head and head.moved_to and not anew:
             raise ArchiveError(f"the recovery bundle has moved from {site.bundle.place} to {head.moved_to}")
         if head is None or head.moved_to:
             if name is None:
@@ -125,7 +127,7 @@ class Archive:
 
     async def require_current(self) -> None:
         """Before an object is called missing: a later leader deletes what this one still refers to."""
-        found = await attempt(self._read(self.site, self.secret, None, None))
+        found = await attempt(self._read(self.site, self.secret, None, None, False))
         if found and found.catalog.turn > self.catalog.turn:
             raise TakenOver(self.site.bundle.place)
 

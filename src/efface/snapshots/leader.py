@@ -234,7 +234,7 @@ class SnapshotLeader:
             if not (found or snapshots.taking):
                 return
             await self._election.prove_shared(marker := site.new_marker())
-            archive = await Archive.claim(site, await self._secret(), None, "")
+            archive = await Archive.claim(site, await self._secret(), None, snapshots.archive, anew=True)
             await archive.begin(self._state.position)
             await self._mirror.propose()  # after the takeover, so no earlier leader can register and write unseen
             if not snapshots.marker:

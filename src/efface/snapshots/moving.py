@@ -75,6 +75,7 @@ class ArchiveMover:
         if target.bundle is not source.bundle:
             await self._require_vacant(target, archive)
         if not move.abandon:
+            await self._require_tail(source, target)
             await self._require_distinct(source, target)
         await self._election.prove_shared(marker, move.target)
         if move.abandon:
@@ -96,6 +97,11 @@ class ArchiveMover:
             in_use = in_use or not archive.opens(head)
         if in_use:
             raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
+
+    async def _require_tail(self, source: Site, target: Site) -> None:
+        moves_tail = self._state.bundle.shared and target.bundle is not source.bundle
+        if moves_tail and await Bundle.of(self._env.config, source.bundle).read() is None:
+            raise ArchiveError(f"the bundle is missing from {source.bundle.place}; if it is destroyed, add --abandon")
 
     async def _require_distinct(self, source: Site, target: Site) -> None:
         """Two names for one storage would have the move clear what it has just filled."""

@@ -8,10 +8,11 @@ Whatever can refuse it comes first. Its only write to the lost cluster's places 
 
 import asyncio
 import os
+import secrets
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -27,8 +28,10 @@ from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.places import open_store
 from efface.bundle.tail import Tail
+from efface.cluster.bundling.union import ForeignLog, united
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import entrusting
+from efface.cluster.control.local_log import LocalLog
 from efface.snapshots import drill, liveness, seed
 from efface.snapshots.checking import Findings, check
 from efface.snapshots.remains import Pages, Remains
@@ -46,7 +49,7 @@ class Source:
     bundle: str
     operator_key: X25519PrivateKey
     snapshot: str | None = None
-    unite: Callable[[Pages], Pages] = lambda pages: pages  # adds what surviving nodes' logs know
+    logs: Sequence[LocalLog] = ()  # of nodes that have survived
 
 
 @dataclass(frozen=True)
@@ -74,9 +77,11 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
             seed.begin_log(log_file)
         try:
             await remains.replay(
-                source.unite(remains.pages()), partial(seed.write_page, log_file) if log_file else None
+                united(remains.pages(), source.logs), partial(seed.write_page, log_file) if log_file else None
             )
             break
+        except ForeignLog as error:
+            raise ConfigError(f"--log: {error}") from None
         except ArchiveError:  # a living cluster merges the log's parts
             if not tries_left:
                 raise
@@ -199,7 +204,9 @@ def _found(
         name: value for name, value in state.settings.values.items() if name in (*shared.CHANGEABLE, "encrypt")
     }
     heritage = inherit(state.admissions.authority, site.credentials.signing_key, source.operator_key, drill=is_drill)
-    ancestor = layout.Ancestor(site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage)
+    # A machine remembers each node that has run on it by name, so a drill takes none that the real cluster will need.
+    first = 10_001 + 10 * secrets.randbelow(8_000) if is_drill else 1
+    ancestor = layout.Ancestor(site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first)
     return layout.init_cluster(root, addresses, len(state.shards), inherited | dict(settings), ancestor)
 
 

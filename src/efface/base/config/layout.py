@@ -56,6 +56,7 @@ class Ancestor(msgspec.Struct, frozen=True):
     recovery_public_key: bytes
     node_names: list[str]
     heritage: authority.Heritage
+    first_number: int = 1  # of the new nodes' names, at least
 
 
 def init_cluster(
@@ -67,8 +68,8 @@ def init_cluster(
 ) -> list[NodeConfig]:
     """Founds a cluster of the nodes at `addresses` (HOST:PORT[@ZONE]). Writes nothing unless all input is good."""
     root = Path(os.path.abspath(root))
-    used = ancestor.node_names if ancestor else []
-    names = (name for number in itertools.count(1) if (name := f"n{number}") not in used)
+    used, first = (ancestor.node_names, ancestor.first_number) if ancestor else ([], 1)
+    names = (name for number in itertools.count(first) if (name := f"n{number}") not in used)
     members = [parse_member(name, address) for name, address in zip(names, addresses, strict=False)]
     _check_ports(members)
     shards = DEFAULT_SHARDS if shards is None else shards

@@ -8,7 +8,7 @@ from efface.base.config.settings import PLACE_KEYS, Member
 
 def unshared_places(members: Iterable[Member], written: Mapping[str, object]) -> str:
     """A warning, or nothing. A relative place lies beside each node's own folder, and so on its own machine."""
-    machines = {"localhost" if member.is_loopback else member.host for member in members}
+    machines = {member.machine for member in members}
     places = {name: str(written[name]) for name in PLACE_KEYS if name in written}
     local = [name for name, place in places.items() if "://" not in place and not PurePath(place).is_absolute()]
     if len(machines) < 2 or not local:

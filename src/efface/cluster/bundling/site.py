@@ -55,7 +55,7 @@ class Site:
         if tail is None or tail.origin != self._state.bundle.origin:
             raise ArchiveError(
                 f"the recovery bundle is missing from {bundle.store.place}. Bring it back, or if it is destroyed,"
-                " make a new one with `efface snapshot move --bundle`"
+                " make a new one with `efface snapshot move --abandon --bundle PLACE`"
             )
         return tail
 
