@@ -2,11 +2,13 @@
 
 import hmac
 import os
+import threading
 from collections.abc import Callable, Iterator
 from itertools import count
 from zlib import crc32
 
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import ciphers
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 NONCE_BYTES = 12
@@ -25,6 +27,18 @@ class _Checksummed:
         return plain
 
 
+class DigestCipher(threading.local):
+    """AES as a bare permutation of 16-byte digests, so that a slot keeps its size and a table opens in one call.
+
+    It shows only which inputs are equal, and it has no nonce that an old disk could repeat. Each thread has its own
+    contexts, which cannot be shared.
+    """
+
+    def __init__(self, key: bytes) -> None:
+        aes = ciphers.Cipher(ciphers.algorithms.AES(key), ciphers.modes.ECB())
+        self.seal, self.open = aes.encryptor().update, aes.decryptor().update
+
+
 class Cipher:
     """`key` is 32 bytes, or None to leave content readable. Only a simulation passes `entropy`."""
 
@@ -33,6 +47,7 @@ class Cipher:
         # Bound methods, not wrappers: a search opens a block for every hit.
         self.seal: Callable[[bytes, bytes, None], bytes] = scheme.encrypt
         self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
+        self.digests = DigestCipher(hmac.digest(key, b"efface-slot-key-v1", "sha256")) if key else None
         self.entropy = entropy
         # Tells a wrong key from damage, which would be shredded.
         self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]

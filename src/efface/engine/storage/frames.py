@@ -15,7 +15,16 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.layout import MORE_SUBJECTS, OFFSET_BITS, PURGED, SLOT, SLOT_BYTES, is_sound, slots_needed
+from efface.engine.storage.layout import (
+    MORE_SUBJECTS,
+    OFFSET_BITS,
+    PURGED,
+    SLOT,
+    SLOT_BYTES,
+    is_sound,
+    opened,
+    slots_needed,
+)
 
 Locators = Sequence[int]
 """For each chunk of an item: segment, offset of the block, and place in the block, in 63 bits."""
@@ -98,6 +107,7 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     """The item that these slots and this frame hold. Every byte of both is checked; raises Corrupt."""
     if not slots or not is_sound(slots):
         raise Corrupt("a slot fails its checksum")
+    slots = opened(slots, cipher)
     key, subjects, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
     if count != 1 or len(slots) != SLOT_BYTES:
         subjects = _all_subjects(slots, subjects, count) if count else b""

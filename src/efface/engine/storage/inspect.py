@@ -185,7 +185,6 @@ class _Look:
         front = self._disk.read(path, 0, start).ljust(start, b"\0")
         found.bytes_read += start
         synced = self._synced_slots(path, front)
-        words = np.frombuffer(front, np.uint64, offset=SLOT_BYTES).reshape(-1, SLOT_BYTES // 8)
         slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
         if upto:
             claimed = int((slots["offset"].astype(np.int64) + slots["length"]).max())
@@ -194,9 +193,7 @@ class _Look:
             used, size = upto.slots, min(size, upto.end)
         else:
             used = max(min(synced, len(slots)), _used_slots(front))
-        words, slots = words[:used], slots[:used]
-
-        sound = layout.sound_slots(front[SLOT_BYTES : slot_offset(used)])
+        slots, words, sound = self._open(front[SLOT_BYTES : slot_offset(used)])
         found.corrupt += int(used - sound.sum())
         kinds = slots["kind"]
         rows = np.flatnonzero(sound & (kinds < layout.MORE_SUBJECTS))
@@ -249,8 +246,14 @@ class _Look:
         self._check_later_heads(front[SLOT_BYTES : slot_offset(_used_slots(front))])
 
     def _check_later_heads(self, table: bytes) -> None:
-        words = np.frombuffer(table, np.uint64).reshape(-1, SLOT_BYTES // 8)
-        self._covered(np.frombuffer(table, SLOT_FIELDS), words, layout.sound_slots(table))
+        self._covered(*self._open(table))
+
+    def _open(self, table: bytes) -> tuple[NDArray[Any], NDArray[np.uint64], NDArray[np.bool_]]:
+        """The slots by field and by word, and which are sound."""
+        self.findings.leftovers += len(layout.unsealed_slots(table, self._cipher))
+        readable = layout.opened(table, self._cipher)
+        words = np.frombuffer(readable, np.uint64).reshape(-1, SLOT_BYTES // 8)
+        return np.frombuffer(readable, SLOT_FIELDS), words, layout.sound_slots(table)
 
     def _covered(self, slots: NDArray[Any], words: NDArray[np.uint64], sound: NDArray[np.bool_]) -> list[int]:
         """Notes and returns the first slot of each item that a tombstone covers, and that is more than a stub."""

@@ -3,6 +3,9 @@
 A slot is an item's head and the range of its frame. Slots have one size and never cross a sector, so a bad one hides no
 other, a power loss never tears one, and a whole table can be judged as an array. Every byte after the table that no
 slot claims is zero.
+
+A slot's two digests are sealed under the node's key, so a revoked disk pairs no person with a record. Its checksum is
+of the sealed form, or it would confirm a guess. Each slot says whether it is sealed, which those of version 1 are not.
 """
 
 import errno
@@ -19,7 +22,7 @@ from efface.base.items import Head
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 SLOT_BYTES = 64
 OFFSET_BITS = 29
 MAX_FILE_BYTES = 1 << OFFSET_BITS
@@ -33,8 +36,9 @@ _NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
 # Besides the item kinds, a slot's kind can be one of these.
 MORE_SUBJECTS = 0xFE
 SHREDDED = 0xFF
-PURGED, HAS_BODY = 1, 2
+PURGED, HAS_BODY, SEALED = 1, 2, 4
 
+_FLAGS_AT = 59
 _MAGIC = b"effaceSG"
 _HEADER = Struct("<8sII8s36x")  # magic, format version, synced slots, key fingerprint
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
@@ -83,17 +87,54 @@ def slots_needed(subjects: int) -> int:
     return 1 + subjects // 2
 
 
-def pack_slots(head: Head, has_body: bool, offset: int, length: int) -> bytes:
+def pack_slots(head: Head, has_body: bool, offset: int, length: int, cipher: Cipher) -> bytes:
     """An item's slot, which holds its first subject, and one more slot for each further two."""
     subjects = head.subjects
     count, flags = len(subjects) // DIGEST_BYTES, head.purged | has_body << 1
-    slots = with_checksum(
-        SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
-    )
+    first = SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
     if count < 2:
-        return slots
+        return _finished(first, cipher)
     pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
-    return slots + b"".join(with_checksum(SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0)) for pair in pairs)
+    more = (SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0) for pair in pairs)
+    return b"".join(_finished(fields, cipher) for fields in (first, *more))
+
+
+def _finished(fields: bytes, cipher: Cipher) -> bytes:
+    if cipher.digests:
+        fields = cipher.digests.seal(_mixed(fields)) + fields[32:_FLAGS_AT] + bytes([fields[_FLAGS_AT] | SEALED])
+    return with_checksum(fields)
+
+
+def _mixed(fields: bytes) -> bytes:
+    """The first digest, and the two combined, so that one person's records look unrelated. It is its own inverse."""
+    return fields[:16] + (int.from_bytes(fields[:16]) ^ int.from_bytes(fields[16:32])).to_bytes(16)
+
+
+def opened(slots: bytes, cipher: Cipher) -> bytes:
+    """These whole slots with their digests readable. Their checksums then mean nothing."""
+    if not cipher.digests:
+        return slots
+    if len(slots) == SLOT_BYTES:
+        return _mixed(cipher.digests.open(slots[:32])) + slots[32:] if slots[_FLAGS_AT] & SEALED else slots
+    table = np.frombuffer(slots, np.uint64).reshape(-1, SLOT_BYTES // 8).copy()
+    sealed = np.frombuffer(slots, SLOT_FIELDS)["flags"] & SEALED != 0
+    digests = np.frombuffer(cipher.digests.open(table[sealed, :4].tobytes()), np.uint64).reshape(-1, 4)
+    table[sealed, :2], table[sealed, 2:4] = digests[:, :2], digests[:, :2] ^ digests[:, 2:]
+    return table.tobytes()
+
+
+def unsealed_slots(table: bytes, cipher: Cipher) -> list[int]:
+    """The sound slots that show their digests, though there is a key."""
+    fields = np.frombuffer(table, SLOT_FIELDS)
+    places = np.flatnonzero((fields["flags"] & SEALED == 0) & (fields["kind"] != SHREDDED)) if cipher.digests else ()
+    return [slot for slot in map(int, places) if is_sound(table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES])]
+
+
+def with_all_sealed(table: bytes, cipher: Cipher) -> bytes:
+    sealed = bytearray(table)
+    for at in (slot * SLOT_BYTES for slot in unsealed_slots(table, cipher)):
+        sealed[at : at + SLOT_BYTES] = _finished(table[at : at + SLOT.size], cipher)
+    return bytes(sealed)
 
 
 def slot_offset(slot: int) -> int:
@@ -109,8 +150,8 @@ def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
     if not header.startswith(_MAGIC) or not is_sound(header):
         return None
     _, version, synced_slots, fingerprint = _HEADER.unpack_from(header)
-    if version != FORMAT_VERSION:
-        raise Unreadable(f"{path} has format version {version}, and this release reads version {FORMAT_VERSION}")
+    if not 1 <= version <= FORMAT_VERSION:
+        raise Unreadable(f"{path} has format version {version}, and this release reads 1 to {FORMAT_VERSION}")
     if fingerprint != cipher.fingerprint:
         raise Unreadable(f"{path} was written with another key, or another value of the `encrypt` setting")
     return int(synced_slots)
@@ -118,7 +159,7 @@ def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
 
 def segment_id(serial: int, slots: int) -> int:
     if serial >> SERIAL_BITS:
-        raise OSError(errno.EOVERFLOW, "this segment_store has used up its file names")
+        raise OSError(errno.EOVERFLOW, "this slice has used up its file names")
     return serial << _CAPACITY_BITS | (slots - 1).bit_length()
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
+from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import Disk, is_zero, write_zeros
 from efface.base.items import Item
 from efface.engine.storage import layout
@@ -43,8 +44,8 @@ class Segment:
     def start(self) -> int:
         return slot_offset(self.capacity)
 
-    def live_keys(self, disk: Disk, is_live: Callable[[bytes], bool]) -> Iterator[bytes]:
-        table = disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES)
+    def live_keys(self, disk: Disk, cipher: Cipher, is_live: Callable[[bytes], bool]) -> Iterator[bytes]:
+        table = layout.opened(disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES), cipher)
         return filter(is_live, (table[at : at + 16] for at in range(0, len(table), SLOT_BYTES)))
 
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
@@ -74,7 +75,7 @@ class Recovery:
         header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
         synced = layout.unpack_header(header, cipher, segment.path)
         self._size = disk.size(segment.path)
-        if self._size >= layout.MAX_FILE_BYTES:  # no segment_store wrote that far
+        if self._size >= layout.MAX_FILE_BYTES:  # no store wrote that far
             self._size = layout.MAX_FILE_BYTES - 1
             disk.truncate(segment.path, self._size)
         self._synced = min(synced or 0, segment.capacity)
@@ -85,6 +86,19 @@ class Recovery:
         self.appendable = synced is not None and self._size >= segment.start
         segment.slots = max(self._synced, -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES))
         segment.end = max(self._size, segment.start)
+        self._seal_old_slots(synced)
+
+    def _seal_old_slots(self, synced: int | None) -> None:
+        """Takes a segment of version 1 to version 2, where it lies.
+
+        A slot is never torn, and is valid in either form, so after a crash the next start just does the rest.
+        """
+        used = self._segment.slots * SLOT_BYTES
+        if (sealed := layout.with_all_sealed(self._table[:used], self._cipher)) != self._table[:used]:
+            if synced is not None:
+                self._disk.write(self._segment.path, 0, layout.pack_header(self._cipher, synced))
+            self._disk.write(self._segment.path, slot_offset(0), sealed)
+            self._table = sealed + self._table[used:]
 
     def frames(self) -> Iterator[tuple[bytes, Place, tuple[Item, Locators] | None]]:
         """Each frame's key, place and content, newest first. A frame without content still outranks older ones."""
@@ -94,7 +108,7 @@ class Recovery:
         unclaimed: list[int] = []
         for slot in reversed(range(segment.slots)):
             at = slot * SLOT_BYTES
-            key, _, _, _, offset, length, subjects, kind, _ = SLOT.unpack_from(table, at)
+            _, _, _, _, offset, length, subjects, kind, _ = SLOT.unpack_from(table, at)
             count = layout.slots_needed(subjects)
             if (
                 kind >= layout.MORE_SUBJECTS
@@ -118,6 +132,7 @@ class Recovery:
             if offset + length < claimed_from:
                 self._check_gap(offset + length, claimed_from)
             claimed_from, next_slot = offset, slot
+            key = content[0].head.key if content else layout.opened(slots, self._cipher)[:DIGEST_BYTES]
             yield key, (segment.id, slot, count, offset, length), content
         self._check_gap(segment.start, claimed_from)
         self._check_slots(unclaimed)

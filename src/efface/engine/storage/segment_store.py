@@ -57,7 +57,7 @@ class SegmentStore:
         self._serial = self._first_serial()  # of the newest segment
         self._replaced: list[Place] = []
         self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
-        self._strays: list[str] = []  # names that are not this segment_store's segments
+        self._strays: list[str] = []  # names that are not this store's segments
         self._emptied: list[str] = []  # paths of segments that hold only zeros
         self._unsynced: dict[int, Segment] = {}
         self._changes = self._synced_changes = 0
@@ -205,7 +205,9 @@ class SegmentStore:
         if self._active in sparse:
             self._active = None
         keys: dict[bytes, None] = {}
-        for key in chain.from_iterable(s.live_keys(self._disk, partial(self._lies_in, s)) for s in sparse):
+        for key in chain.from_iterable(
+            s.live_keys(self._disk, self._cipher, partial(self._lies_in, s)) for s in sparse
+        ):
             if len(keys) == limit:
                 break
             keys[key] = None
@@ -223,7 +225,7 @@ class SegmentStore:
             self.shredded, self.notes = None, Notes()
 
     def _first_serial(self) -> int:
-        """Random, so that the names of a destroyed segment_store, and with them its locators, do not come back."""
+        """Random, so that the names of a destroyed store, and with them its locators, do not come back."""
         return 1 + (int.from_bytes(self._cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
 
     def extent(self) -> Extent:
@@ -269,7 +271,7 @@ class SegmentStore:
             length = len(frame)
             if offset + length >= layout.MAX_FILE_BYTES:
                 raise ValueError(f"an item of {length} bytes is too large to store")
-            append.table.append(pack_slots(head, item.body is not None, offset, length))
+            append.table.append(pack_slots(head, item.body is not None, offset, length, cipher))
             append.frames.append(frame)
             places.append((segment, append.slots, slots, offset, length))
             all_locators.append(locators)
