@@ -51,7 +51,7 @@ def remains(machine: Machine, words: Iterable[str]) -> str | None:
     """Says where one of the words is, in the open or inside the encryption."""
     views = machine.disk, machine.disk.synced()
     files = b"\0".join({view.read_file(path) for view in views for path in view.paths()}).replace(bytes(32), b"\0")
-    in_memory, in_the_open = set(_arena_words(machine)), set(words_in(files))
+    in_memory, in_the_open = set(arena_words(machine)), set(words_in(files))
     for word in words:
         if word in in_the_open or any(sealed in files for sealed in machine.sealed.get(word.encode(), ())):
             return f"{word} is on the disk of {machine.name}"
@@ -60,7 +60,7 @@ def remains(machine: Machine, words: Iterable[str]) -> str | None:
     return None
 
 
-def _arena_words(machine: Machine) -> Iterator[str]:
+def arena_words(machine: Machine) -> Iterator[str]:
     end = 0
     while machine.arena is not None:
         try:

@@ -45,6 +45,8 @@ class Hubs:
                 if appended := await attempt(self._env.net.call(Address(hub, "log"), call, FORWARD_S)):
                     return appended
                 self._shunned.add(hub)
+                # Several may have gone together, and finding that out in turn would cost a time-out for each.
+                await attempt_all(self._look(other) for other in hubs if other not in self._shunned)
                 if controls:
                     break
         return None

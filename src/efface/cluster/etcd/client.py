@@ -15,7 +15,7 @@ from efface.base.config.settings import ConfigError, Member, NodeConfig, Setting
 from efface.base.errors import Unavailable
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.etcd.filler import Filler
-from efface.cluster.etcd.gateway import Answer, Gateway, abandon, first_answer
+from efface.cluster.etcd.gateway import Answer, Gateway, Hedging, abandon
 from efface.cluster.etcd.keys import Keys, Range, pack, read_page, unpack
 from efface.cluster.etcd.notes import read_notes
 from efface.cluster.etcd.roster import client_url
@@ -60,6 +60,7 @@ class EtcdStore(ControlStore):
         self._members = [url.rstrip("/") for url in config.settings.etcd_endpoints]
         tls = _operator_tls(config.settings) if self._members else pki.peer_context(config.folder, server=False)
         self._gateway = Gateway(tls)
+        self._reads, self._writes = Hedging(), Hedging()
         self._filler = Filler(self._gateway, self._keys)
         self._former: list[str] = []
         self._detour: str | None = None  # the member that answered when the first choice did not
@@ -108,7 +109,7 @@ class EtcdStore(ControlStore):
 
         # A proposal passed to a leader that has just died is lost without a word, so each member is asked again.
         hedge_s = WRITE_HEDGE_S + len(entry) / WRITE_HEDGE_BYTES_PER_S
-        url, answer = await first_answer(self._urls() * WRITE_ROUNDS, swap, hedge_s, TIMEOUT_S)
+        url, answer = await self._writes.first_answer(self._urls() * WRITE_ROUNDS, swap, hedge_s, TIMEOUT_S)
         self._prefer(url)
         self._filler.follow(url, len(entry))
         return answer
@@ -143,7 +144,7 @@ class EtcdStore(ControlStore):
         async def delete(url: str) -> Answer:
             return await self._gateway.post(url, "kv/deleterange", request, Answer, TIMEOUT_S)
 
-        await first_answer(self._urls() * WRITE_ROUNDS, delete, 4 * WRITE_HEDGE_S, TIMEOUT_S)
+        await self._writes.first_answer(self._urls() * WRITE_ROUNDS, delete, 4 * WRITE_HEDGE_S, TIMEOUT_S)
 
     async def close(self) -> None:
         self._stop_watching()
@@ -153,7 +154,9 @@ class EtcdStore(ControlStore):
     async def _read(self, after: int) -> _Page:
         started = self._loop.time()
         try:
-            _, page = await first_answer(self._urls(), lambda url: self._page(url, after), READ_HEDGE_S, TIMEOUT_S)
+            _, page = await self._reads.first_answer(
+                self._urls(), lambda url: self._page(url, after), READ_HEDGE_S, TIMEOUT_S
+            )
         except Unavailable:
             if self._loop.time() - started > TIMEOUT_S / 2:  # the page may have been too large to arrive in time
                 self._page_entries = max(1, self._page_entries // 4)

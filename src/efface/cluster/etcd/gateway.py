@@ -5,6 +5,7 @@ On that wire bytes are base64, 64-bit numbers are strings, and a field that hold
 
 import asyncio
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
@@ -17,6 +18,7 @@ from efface.base.errors import Unavailable
 T = TypeVar("T")
 
 CONNECTIONS_PER_MEMBER = 32
+DIAL_S = 5.0
 
 
 class Header(Struct):
@@ -32,11 +34,39 @@ class TooLarge(Unavailable):
     """The gateway passes on no answer of more than 4 MiB."""
 
 
+class _Dialler(aiohttp.TCPConnector):
+    """Opens one connection to a member at a time, and finishes it even if whoever wanted it has gone.
+
+    On busy cores a TLS handshake outlasts its request. Dropped with it, none would end, and each try would add one.
+    """
+
+    def __init__(self, tls: ssl.SSLContext) -> None:
+        super().__init__(ssl=tls, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER, keepalive_timeout=120)
+        self._turns: defaultdict[tuple[str, int | None], asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def connect(
+        self, req: aiohttp.ClientRequest, traces: list[Any], timeout: aiohttp.ClientTimeout
+    ) -> aiohttp.connector.Connection:
+        turn = self._turns[req.host, req.port]
+        await turn.acquire()
+        dialling = asyncio.ensure_future(super().connect(req, traces, aiohttp.ClientTimeout(connect=DIAL_S)))
+        dialling.add_done_callback(lambda _: turn.release())
+        try:
+            return await asyncio.shield(dialling)
+        except asyncio.CancelledError:
+            dialling.add_done_callback(_give_back)
+            raise
+
+
+def _give_back(dialling: asyncio.Future[aiohttp.connector.Connection]) -> None:
+    if not dialling.cancelled() and not dialling.exception():
+        dialling.result().release()
+
+
 class Gateway:
     def __init__(self, tls: ssl.SSLContext) -> None:
-        connector = aiohttp.TCPConnector(ssl=tls, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER, keepalive_timeout=120)
         self._session = aiohttp.ClientSession(
-            connector=connector,
+            connector=_Dialler(tls),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept-Encoding", "User-Agent"),
@@ -81,35 +111,50 @@ class Gateway:
         await self._session.close()
 
 
-async def first_answer(
-    urls: Sequence[str], ask: Callable[[str], Coroutine[Any, Any, T]], hedge_s: float, timeout_s: float
-) -> tuple[str, T]:
-    """Asks the members in turn, and returns the first answer and who gave it. `ask` must be safe to repeat.
+class Hedging:
+    """Asks the members in turn, and takes the first answer. It waits longer for each when answers have been slow.
 
-    The next member is asked at once after a failure, and after `hedge_s` of silence. Earlier requests stay open.
+    A fixed wait turns slowness into collapse: every request is then sent many times, and each copy slows the rest.
     """
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + timeout_s
-    waiting: dict[asyncio.Task[T], str] = {}
-    untried = list(urls)
-    failure: BaseException = Unavailable("no etcd member answered in time")
-    try:
-        while (untried or waiting) and (left_s := deadline - loop.time()) > 0:
-            if untried:
-                url = untried.pop(0)
-                waiting[loop.create_task(ask(url))] = url
-            patience_s = min(hedge_s, left_s) if untried else left_s
-            done, _ = await asyncio.wait(waiting, timeout=patience_s, return_when=asyncio.FIRST_COMPLETED)
-            for task in done:
-                url = waiting.pop(task)
-                try:
-                    return url, task.result()
-                except Unavailable as error:
-                    failure = error
-                    untried = [other for other in untried if other != url]
-        raise failure
-    finally:
-        abandon(list(waiting))
+
+    def __init__(self) -> None:
+        self._slowness_s = 0.0
+
+    async def first_answer(
+        self, urls: Sequence[str], ask: Callable[[str], Coroutine[Any, Any, T]], hedge_s: float, timeout_s: float
+    ) -> tuple[str, T]:
+        """Returns the answer and who gave it. `ask` must be safe to repeat.
+
+        The next member is asked at once after a failure, and after at least `hedge_s` of silence. Earlier requests
+        stay open.
+        """
+        loop = asyncio.get_running_loop()
+        deadline, hedge_s = loop.time() + timeout_s, min(max(hedge_s, 2 * self._slowness_s), timeout_s / 2)
+        waiting: dict[asyncio.Task[T], tuple[str, float]] = {}
+        untried = list(urls)
+        failure: BaseException = Unavailable("no etcd member answered in time")
+        try:
+            while (untried or waiting) and (left_s := deadline - loop.time()) > 0:
+                if untried:
+                    url = untried.pop(0)
+                    waiting[loop.create_task(ask(url))] = url, loop.time()
+                patience_s = min(hedge_s, left_s) if untried else left_s
+                done, _ = await asyncio.wait(waiting, timeout=patience_s, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    url, asked_s = waiting.pop(task)
+                    try:
+                        answer = task.result()
+                    except Unavailable as error:
+                        failure = error
+                        untried = [other for other in untried if other != url]
+                    else:  # only this copy's time counts, so an election teaches nothing
+                        self._slowness_s = (self._slowness_s + loop.time() - asked_s) / 2
+                        return url, answer
+            if waiting:
+                self._slowness_s = 2 * hedge_s
+            raise failure
+        finally:
+            abandon(list(waiting))
 
 
 def abandon(tasks: Sequence[asyncio.Task[Any]]) -> None:

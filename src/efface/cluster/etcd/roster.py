@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct, field
 
 from efface.base.config.settings import ETCD_CLIENT_PORT, ETCD_PEER_PORT, Member
-from efface.cluster.etcd.gateway import Answer, Gateway, first_answer
+from efface.cluster.etcd.gateway import Answer, Gateway, Hedging
 
 ASK_TIMEOUT_S = 1.0
 CHANGE_TIMEOUT_S = 2.0
@@ -70,14 +70,14 @@ class Registrar:
     """The membership calls. Each raises Unavailable; a change may then have happened."""
 
     def __init__(self, gateway: Gateway) -> None:
-        self._gateway = gateway
+        self._gateway, self._hedging = gateway, Hedging()
 
     async def status(self, url: str) -> Status:
         return await self._gateway.post(url, "maintenance/status", {}, Status, ASK_TIMEOUT_S)
 
     async def glance(self, urls: Sequence[str]) -> Roster:
         """Some member's list, which may be stale."""
-        return Roster(*await first_answer(urls, self._list, HEDGE_S, ASK_TIMEOUT_S))
+        return Roster(*await self._hedging.first_answer(urls, self._list, HEDGE_S, ASK_TIMEOUT_S))
 
     async def current(self, urls: Sequence[str]) -> Roster:
         """The list with every change that was committed before this call. It also shows that a majority is up."""
@@ -88,7 +88,7 @@ class Registrar:
             return await self._list(url)
 
         # Each member is asked more than once: a proposal that meets a change of leader is lost without a word.
-        return Roster(*await first_answer([*urls] * 4, list_after_write, HEDGE_S, CHANGE_TIMEOUT_S))
+        return Roster(*await self._hedging.first_answer([*urls] * 4, list_after_write, HEDGE_S, CHANGE_TIMEOUT_S))
 
     async def add_learner(self, url: str, node: Member) -> Roster:
         request = {"peerURLs": [peer_url(node)], "isLearner": True}
