@@ -87,6 +87,8 @@ def test_the_manual_lists_every_endpoint_with_its_roles():
     listed = dict(re.findall(r"^\| `([A-Z]+ /\S+)` \| ([^|]+) \|", manual, re.MULTILINE))
 
     def roles(route):
-        return "no token" if route.roles is None else "any" if "admin" in route.roles else ", ".join(route.roles)
+        if route.roles and "admin" in route.roles:
+            return "any" if "metrics" in route.roles else "all but metrics"
+        return "no token" if route.roles is None else ", ".join(route.roles)
 
     assert listed == {route.line: roles(route) or "admin" for route in ROUTES}

@@ -152,10 +152,10 @@ async def test_look_ups_are_all_counted_once_in_few_entries_and_name_nobody(clie
     world.wires.taps.append(lose_the_first_reply)
     for _ in range(200):
         await ask_as(clients, token, "preview", TENANT, guesses)
-        await asyncio.sleep(0.2)
+        await asyncio.sleep(0.7)
     await asyncio.sleep(60)
     lines = [line for line in await trail(clients) if line[1] == "look_up"]
-    assert len(set(notes)) == len(lines) == len(notes) - 1 < 10
+    assert len(set(notes)) == len(lines) == len(notes) - 1 < 12
     assert {line[:3] for line in lines} == {(token.id, "look_up", TENANT)}
     words = [line[3].split() for line in lines]
     assert (sum(int(one[1]) for one in words), sum(int(one[3]) for one in words)) == (200, 2000)

@@ -19,7 +19,7 @@ from efface.client import Client
 @json_option
 @with_client
 def audit(client: Client, limit: int | None, as_json: bool) -> None:
-    """Show which token asked for what, and when."""
+    """Show what each token did, was refused and looked up."""
     limit = (None if as_json else 50) if limit is None else limit or None
     entries = list(itertools.islice(client.audit(), limit))
     if as_json:

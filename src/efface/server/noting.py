@@ -1,7 +1,7 @@
 """Tells the audit trail of look-ups and refusals, which change nothing and so are in no other command.
 
 Every entry of the log is kept for ever and read by every process, so calls are counted here and noted together. The
-first after a quiet spell is noted at once, and the gap between notes then doubles, up to a minute.
+first after a quiet minute is noted at once, and the gap between notes then doubles, up to a minute.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import secrets
 from typing import NoReturn
 
 from efface.api import schemas as s
-from efface.base.tasks import Signal, attempt
+from efface.base.tasks import Signal, attempt, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front
@@ -24,6 +24,7 @@ class Noting(Front):
         super().__init__(mirror)
         self._tallies: dict[tuple[str, str, str, str], list[int]] = {}  # the calls and targets of each
         self._unsent: c.Note | None = None
+        self._sent_s = -FIRST_GAP_S
         self._counted, self._sending = Signal(), asyncio.Lock()
 
     def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> None:
@@ -46,13 +47,15 @@ class Noting(Front):
                 await asyncio.sleep(gap_s)
                 gap_s = min(2 * gap_s, LONGEST_GAP_S)
             else:
-                gap_s = FIRST_GAP_S
-                await self._counted.wait(60)
+                await self._counted.wait(LONGEST_GAP_S)
+                gap_s = gap_s if self._tallies else FIRST_GAP_S
 
     async def send_note(self) -> None:
         """A note that may have been appended is sent again as it was, so that the trail can tell."""
         async with self._sending:
             if self._tallies and not self._unsent:
+                await asyncio.sleep(self._sent_s + FIRST_GAP_S - now_s())  # a reader of the trail may hurry it, so far
+                self._sent_s = now_s()
                 counted, self._tallies = self._tallies, {}
                 tallies = [
                     c.Tally(by, route, self.sealer.seal_name(tenant) if tenant else None, refusal, *counts)
