@@ -267,7 +267,7 @@ class Clients:
             except check.Invalid as invalid:
                 raise Violation(f"certificate: {invalid}") from invalid
             for custodian in certificate.custodians:
-                if custodian.outcome == "revoked":
+                if custodian.outcome == "revoked" and custodian.name in self.world.machines:
                     self._check_revoked(custodian.name)
             self._check_disks_taken_out(erasure, certificate)
         erasure.proved = claim

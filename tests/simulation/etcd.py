@@ -16,13 +16,13 @@ if TYPE_CHECKING:
 
 class Etcd:
     def __init__(self, world: "World", voters: list[str]) -> None:
-        self._world, self._voters, self._voters_position = world, voters, 0
+        self.world, self._voters, self._voters_position = world, voters, 0
         self.entries = Entries()
         self.trouble = 0.0
         self._state = ClusterState()
 
     def client(self, node: str) -> MemoryControlStore:
-        world = self._world
+        world = self.world
         return MemoryControlStore(
             self.entries, world.random, lambda: self._has_quorum(node), lambda: self.trouble, world.later
         )
@@ -40,6 +40,13 @@ class Etcd:
         entries.tip, entries.trimmed = Tip(position, commands.link_of(entries.raw[-1])), min(entries.trimmed, position)
         self._state = ClusterState()
 
+    def expect(self, entries: list[commands.Entry]) -> None:
+        """Restored nodes have these already, and will append them one by one."""
+        for entry in entries:
+            self._state.position = entry.position
+            for command in entry.commands:
+                self._state.apply(command)
+
     @property
     def state(self) -> ClusterState:
         """As of the end of the log, which no node may have seen yet."""
@@ -50,8 +57,8 @@ class Etcd:
         return self._state
 
     def _has_quorum(self, node: str) -> bool:
-        wires, needed = self._world.wires, majority(len(self._voters))
-        machines = [self._world.machines[name] for name in self._voters]
+        wires, needed = self.world.wires, majority(len(self._voters))
+        machines = [self.world.machines[name] for name in self._voters]
         up = [Address(m.name, "supervisor") for m in machines if not m.frozen and not m.holds]
         if not wires.cuts:
             return len(up) >= needed

@@ -37,6 +37,7 @@ class Record:
     tenant: str
     perhaps_subjects: dict[str, None] = field(default_factory=dict)
     subjects: dict[str, float] = field(default_factory=dict)  # when each was acknowledged
+    lists: set[frozenset[str]] = field(default_factory=set)  # of subjects, in the writes that were acknowledged
     acknowledged: list[tuple[float, int]] = field(default_factory=list)  # versions
     words: dict[int, str] = field(default_factory=dict)  # of each version that anyone saw
     refused: set[str] = field(default_factory=set)  # words that surely were not kept
@@ -57,6 +58,7 @@ class History:
         self._ticks, self._words = count(1), count()
         self.erasures: dict[str, Erasure] = {}  # by the id of the subject, record or tenant
         self.records: dict[str, Record] = {}
+        self._restored = 0
         self.posts: dict[str, list[Post]] = {}  # those that may be an artifact's last
         self.attempts: Counter[str] = Counter()  # how many posts of each artifact may have been stored
         self.tenants: dict[str, str] = {}  # of each word
@@ -123,6 +125,20 @@ class History:
 
         return exists(artifact, frozenset())
 
+    def restored(self, snapshot_began: int) -> None:
+        """Writes since the snapshot may be lost, and with them the names of subjects.
+
+        A person's erasure must still reach the record, unless it was lost whole and had one list and no erasure.
+        """
+        self._restored = self.tick()
+        self.posts.clear()
+        for record in self.records.values():
+            record.acknowledged = [(at, version) for at, version in record.acknowledged if at < snapshot_began]
+            record.replaced.clear()
+            if not record.acknowledged and len(record.lists) < 2:
+                record.subjects = {who: at for who, at in record.subjects.items() if self.completed(who) != NEVER}
+                record.lists.clear()
+
     # Judging replies
 
     def saw(self, words: Iterable[str], began: int, where: str) -> None:
@@ -152,7 +168,9 @@ class History:
                 raise Violation(f"lost write: {name} is gone, after version {least}")
         elif found.version < least:
             raise Violation(f"lost write: {name} is at version {found.version}, after {least}")
-        elif lost := [who for who, at in record.subjects.items() if at < began and who not in found.subjects]:
+        elif lost := [
+            who for who, at in record.subjects.items() if self._restored < at < began and who not in found.subjects
+        ]:
             raise Violation(f"lost write: {name} lacks the subjects {lost}")
         else:
             self.saw_version(name, found.version, found.chunks[0].text.split()[0])
@@ -172,5 +190,6 @@ class History:
             raise Violation(f"version: two writes of {sent.id} replaced version {sent.if_version}")
         self.saw_version(sent.id, version, word)
         record.acknowledged.append((now, version))
+        record.lists.add(frozenset(sent.subjects))
         for subject in sent.subjects:
             record.subjects.setdefault(subject, now)

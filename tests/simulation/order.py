@@ -37,6 +37,9 @@ class WriteOrder:
     def stored(self, call: Call, name: str, text: str) -> None:
         self._stored.setdefault(name, []).append((text, call.began, self._tick()))
 
+    def forget(self) -> None:
+        self._stored.clear()
+
     def saw(self, name: str, text: str, read_began: int) -> None:
         if self._open[name, text] or (ended := self._ended.get((name, text))) is None:
             return

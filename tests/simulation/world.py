@@ -1,6 +1,7 @@
 """A simulated cluster, and the way in for its clients."""
 
 import asyncio
+import copy
 import hashlib
 import random
 from collections.abc import Callable, Coroutine
@@ -10,6 +11,7 @@ from typing import Any
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.api.schemas import NewNode
 from efface.base.config import authority
@@ -66,6 +68,7 @@ class World:
         places = self.config.settings.snapshot_dir, self.config.settings.bundle_path
         self.stores = {place: SlowStore(place, self.random) for place in places}
         self.secrets: dict[str, bytes] = {}
+        self.inherited_secret: bytes | None = None  # of the archive of a cluster that this one was restored from
         watch_dealings(self)
         self.etcd = Etcd(self, self.config.control)
         self.machines: dict[str, Machine] = {}
@@ -90,12 +93,30 @@ class World:
             admin_token_hash=hashlib.sha256(TOKEN).digest(),
             cluster_signing_key=secret(32),
             node_signing_key=b"",
-            recovery_public_key=secret(32),
+            recovery_public_key=b"",
         )
+        self.recovery_key = X25519PrivateKey.from_private_bytes(secret(32))
+        config = msgspec.structs.replace(config, recovery_public_key=self.recovery_key.public_key().public_bytes_raw())
         self.signing_key = Ed25519PrivateKey.from_private_bytes(config.cluster_signing_key)
         described = Authority(authority.public_key_of(config.cluster_signing_key), b"")
         admissions = self._endorse(config.cluster_id, members, len(members))
         return msgspec.structs.replace(config, cluster_signing_key=b"", authority=described, admissions=admissions)
+
+    def successor(self, members: list[Member]) -> NodeConfig:
+        """Of a cluster that is restored from this one."""
+        control = [member.name for member in members[: voter_count(len(members))]]
+        admissions = self._endorse(self.config.cluster_id, members, len(members))
+        fields = {"me": members[0], "founders": members, "control": control, "admissions": admissions}
+        return msgspec.structs.replace(self.config, **fields)
+
+    def hand_over(self, config: NodeConfig, etcd: Etcd) -> "World":
+        """Goes on as another cluster, with no machines yet. The present ones get a world of their own."""
+        old = copy.copy(self)
+        old.etcd.world = old
+        for machine in old.machines.values():
+            machine.world = old
+        self.config, self.etcd, self.machines = config, etcd, {}
+        return old
 
     def _endorse(self, cluster_id: str, members: list[Member], nodes: int) -> dict[str, Admission]:
         return authority.endorse(self.signing_key, cluster_id, {one.name: seed_of(one) for one in members}, nodes)

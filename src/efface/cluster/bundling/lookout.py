@@ -8,7 +8,7 @@ import asyncio
 import math
 from typing import NoReturn
 
-from efface.base.environment import Environment
+from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, now_s, together
@@ -68,6 +68,8 @@ class Lookout:
 
     def _failed(self, failure: Unavailable) -> None:
         env, state = self._env, self._state
+        if self._site.booted and self._site.generation > state.bundle.generation:
+            raise Reboot(str(failure))  # and is not admitted again, so that it leaves the snapshots alone too
         if isinstance(failure, Behind) and self._admitted.is_set():  # it only lags, and its last look may run out
             return
         self._contradicted = self._contradicted or isinstance(failure, Contradicted)

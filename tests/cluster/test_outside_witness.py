@@ -1,0 +1,75 @@
+"""The recovery bundle as the witness of real nodes whose power, volumes or folders all fail at once."""
+
+import shutil
+import time
+
+import pytest
+
+from efface import Client
+from efface.base.errors import Unavailable
+from efface.cluster.etcd.notes import memory_path
+from efface.node.local import LocalCluster
+from tests.snapshots.living import QUICK, erase, ticket, until
+
+NODES = range(3)
+
+
+def cut_power(cluster) -> None:
+    for node, config in enumerate(cluster.configs):
+        cluster.kill(node)
+        memory_path(config.cluster_id, config.me.name).unlink(missing_ok=True)
+
+
+def is_refused(cluster) -> None:
+    """Every node says why, none becomes ready, and the bundle stays as it is."""
+    tail = cluster.folder / "recovery/bundle/tail"
+    before, said = tail.read_bytes(), [cluster.log_path(node).stat().st_size for node in NODES]
+    for node in NODES:
+        cluster.start(node)
+    until(lambda: all(b"data folders are old" in cluster.log_path(n).read_bytes()[said[n] :] for n in NODES))
+    with pytest.raises(Unavailable, match="is not ready"):
+        cluster.wait_ready(0.5)
+    assert tail.read_bytes() == before
+
+
+def test_empty_and_old_folders_are_refused_and_a_bare_majority_starts(tmp_path):
+    folder = tmp_path / "cluster"
+    with LocalCluster(folder, **QUICK) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("acme", [ticket(name, name) for name in ("gone", "kept", "later")])
+        cluster.stop()
+        for node in NODES:
+            shutil.copytree(cluster.data(node), tmp_path / f"backup{node}")
+            cluster.start(node)
+        cluster.wait_healthy()
+        erase(client, folder, "acme", "gone")
+        time.sleep(3)
+        cut_power(cluster)
+        for node in NODES:
+            cluster.data(node).rename(tmp_path / f"volume{node}")
+        is_refused(cluster)
+
+        cut_power(cluster)
+        for node in NODES:
+            shutil.rmtree(cluster.data(node))
+            (tmp_path / f"backup{node}").rename(cluster.data(node))
+        is_refused(cluster)
+
+        for node in NODES:  # one at a time, and with no reboot
+            cluster.kill(node)
+            shutil.rmtree(cluster.data(node))
+            (tmp_path / f"volume{node}").rename(cluster.data(node))
+            cluster.start(node)
+            time.sleep(2)
+        cluster.wait_healthy()
+        assert client.get_record("acme", "id-kept-end") and not client.get_record("acme", "id-gone-end")
+
+        cut_power(cluster)
+        for node in 0, 1:
+            cluster.start(node)
+        cluster.wait_ready(60)
+        assert client.get_record("acme", "id-kept-end")
+        assert client.put_records("acme", [ticket("new", "new")])[0].status == "stored"
+        blocked = client.erase("acme", "later")
+        cluster.start(2)
+        cluster.wait_healthy()
+        assert blocked.wait(60)[0].state == "complete"
