@@ -29,7 +29,7 @@ class Ticket(Struct, array_like=True, frozen=True):
         return msgspec.msgpack.decode(sealer.open("job", bytes.fromhex(token)), type=cls)
 
 
-class Input(Struct, array_like=True, frozen=True, gc=False):
+class Input(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     version: int
     text: str
     vector: bytes | None
