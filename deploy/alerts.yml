@@ -71,10 +71,6 @@ groups:
         expr: efface_oldest_job_seconds > 3600
         labels: {severity: warning}
         annotations: {summary: "A job has waited an hour for a worker."}
-      - alert: EffaceJobsSetAside
-        expr: efface_jobs_set_aside > 0
-        labels: {severity: warning}
-        annotations: {summary: "Inputs that kept failing are set aside; see efface jobs list."}
       - alert: EffaceProbeBlind
         expr: increase(efface_probe_living_total[30m]) == 0
         for: 30m

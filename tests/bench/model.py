@@ -31,6 +31,9 @@ class Model:
     def cluster(self):
         return s.Cluster([s.Node("n1", "up", self.url, "", True)], 1, True)
 
+    def put_settings(self, grant, request):
+        return request
+
     def get_tenant(self, tenant):
         return s.TenantInfo(1, None, [self.url])
 

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from itertools import islice
 from typing import Any, NoReturn, TypeVar, cast
 
-from efface.base.errors import Unavailable
+from efface.base.errors import Internal, Unavailable
 
 T = TypeVar("T")
 
@@ -72,6 +72,16 @@ async def attempt(work: Awaitable[T]) -> T | None:
     """The result, or None if it is unavailable."""
     try:
         return await work
+    except Unavailable:
+        return None
+
+
+async def attempt_for_client(work: Awaitable[T]) -> T | None:
+    """As `attempt`, but a bug of ours is raised, since the client would otherwise be told to try again."""
+    try:
+        return await work
+    except Internal:
+        raise
     except Unavailable:
         return None
 

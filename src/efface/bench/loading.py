@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from efface.api.schemas import Artifact, Parent, StoredArtifact
+from efface.api.schemas import Artifact, Parent, Settings, StoredArtifact
 from efface.base.errors import Unavailable
 from efface.bench import meters
 from efface.bench.crew import Crew, each
@@ -33,6 +33,8 @@ SETTLE_WITHIN_S = 600
 
 
 async def load(plan: Plan, crew: Crew) -> Load:
+    async with plan.client() as client:
+        await client.put_settings(Settings(builtin_workers=True))  # they make the summaries
     await _spread_large_tenants(plan)
     first, loaders = plan.part * plan.processes, plan.parts * plan.processes
     shares = [(plan, first + process, loaders) for process in range(plan.processes)]

@@ -1,5 +1,6 @@
 """The operator's calls about jobs: what waits, what is set aside, and queueing work again."""
 
+import asyncio
 import re
 from bisect import bisect_right
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from typing import TypeVar
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt_all
+from efface.base.tasks import attempt_for_client
 from efface.cluster.control.model import SLOTS
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front, not_found
@@ -56,7 +57,8 @@ class Backlog(Front):
             if (known := self.living(key := self.tenant_key(tenant))) is None:
                 raise not_found("tenant")
             shards = known.shards
-        answers = await attempt_all(ask_primary(self.mirror, shard, kind, key, *fields) for shard in shards)
+        asking = (ask_primary(self.mirror, shard, kind, key, *fields) for shard in shards)
+        answers = await asyncio.gather(*map(attempt_for_client, asking))
         if silent := [shard for shard, answer in zip(shards, answers, strict=True) if answer is None]:
             raise Unavailable(f"the primary of shard {silent[0]} does not answer")
         return [answer for answer in answers if answer is not None]

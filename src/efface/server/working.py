@@ -1,5 +1,6 @@
 """The lease API of outside workers."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
@@ -7,7 +8,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt, attempt_all, now_s
+from efface.base.tasks import attempt, attempt_for_client, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
 from efface.server.reading import numbers
@@ -87,7 +88,7 @@ class Working(Front):
                 answers[at] = answer
 
         by_slice = group([(ticket.shard, ticket.tenant) for ticket in tickets])
-        await attempt_all(ask(shard, key, places) for (shard, key), places in by_slice.items())
+        await asyncio.gather(*(attempt_for_client(ask(shard, key, at)) for (shard, key), at in by_slice.items()))
         return answers
 
     def _ticket(self, grant: s.Grant, at: int, token: str) -> calls.Ticket:

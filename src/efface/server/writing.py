@@ -11,7 +11,7 @@ from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.net.rpc import Call
 from efface.base.spellings import names_several
-from efface.base.tasks import attempt, attempt_all, now_s, paced
+from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.server.erasing import Erasing
@@ -113,7 +113,7 @@ class Writing(Erasing):
         )
         results = list(map(_result, (record.id for record in records), outcomes))
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
-            await attempt(self._erase_merged(grant, tenant, merged))
+            await attempt_for_client(self._erase_merged(grant, tenant, merged))
         return s.WriteResults(results, encode_seen(key, seen))
 
     async def _erase_merged(self, grant: s.Grant, tenant: str, results: list[s.WriteResult]) -> None:
@@ -239,9 +239,8 @@ class Writing(Erasing):
     async def condense(self, tenant: str) -> s.Queued:
         key = self.tenant_key(tenant)
         known = self.living(key)
-        counts = (
-            [await attempt(ask_primary(self.mirror, shard, Condense, key)) for shard in known.shards] if known else []
-        )
+        shards = known.shards if known else ()
+        counts = [await attempt_for_client(ask_primary(self.mirror, shard, Condense, key)) for shard in shards]
         if None in counts:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
         return s.Queued(sum(filter(None, counts)))

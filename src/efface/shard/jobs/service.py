@@ -45,10 +45,9 @@ class JobService:
 
     def gauges(self) -> dict[str, float]:
         oldest = [next(iter(jobs.queue.since_s.values())) for jobs in self._jobs.values() if jobs.queue.since_s]
-        slices = [slice_ for primary in self._jobs for slice_ in primary.replica.slices.values()]
         return {
             "efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0,
-            "efface_jobs_set_aside": sum(len(slice_.catalog.set_aside) for slice_ in slices),
+            "efface_jobs_set_aside": self._count_set_aside(),
         }
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
@@ -60,6 +59,7 @@ class JobService:
 
         async def forget() -> None:
             jobs.forget_expired()
+            self._post_notice()
 
         settings = self._env.settings
         try:
@@ -72,6 +72,20 @@ class JobService:
             )
         finally:
             del self._jobs[primary]
+            self._post_notice()
+
+    def _count_set_aside(self) -> int:
+        return sum(
+            len(slice_.catalog.set_aside) for primary in self._jobs for slice_ in primary.replica.slices.values()
+        )
+
+    def _post_notice(self) -> None:
+        if self._count_set_aside():
+            self._env.notices.warning(
+                "jobs_set_aside", "inputs that kept failing are set aside; see `efface jobs list`"
+            )
+        else:
+            self._env.notices.clear("jobs_set_aside")
 
     async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
         await self._store.mirror.reach(call.position)
