@@ -106,8 +106,15 @@ class History:
         No erasure has taken the `living` records, whatever subjects failed writes may have brought them.
         """
 
+        def keeps_lineage(post: Post) -> bool:
+            """An edit has it rebuilt from its parents as they are then, and one that was posted again has others."""
+            parents = [parent.artifact for parent in post.artifact.parents if parent.artifact]
+            return not post.artifact.recipe or all(
+                self.attempts[parent] == 1 and all(map(keeps_lineage, self.posts[parent])) for parent in parents
+            )
+
         def survives(post: Post, above: frozenset[str]) -> bool:
-            if post.artifact.text and not self.perhaps_erased(post.sources, living):
+            if post.artifact.text and keeps_lineage(post) and not self.perhaps_erased(post.sources, living):
                 return True
             return bool(post.artifact.recipe) and any(
                 not self.perhaps_erased(self.origins[parent.record], living)

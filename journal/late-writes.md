@@ -1,0 +1,56 @@
+# Late writes
+
+## The problem
+
+A try that its sender had given up could land over a later, acknowledged write. On five nodes, with one link to the
+primary cut for 8 to 12 s, a removed card number came back in 11 of 80 tickets. Behind nginx or HAProxy, a frozen node
+undid a write at its thaw. The only defences were the primary's term, and a reset from the client, which a proxy need not pass on.
+
+## Options
+
+models/late_writes.py searches every state of each.
+
+| Option | Verdict |
+| --- | --- |
+| `if_version` | Safe, but it needs a read first, and the default is what has to be safe. |
+| An idempotency key | A held copy that arrives after a 503 or a proxy's 504 looks like a new write. After a result it works only if keys are kept for ever. |
+| The node supplies a seqno that it has seen | Safe for every try that a node has answered. A try that a proxy holds gets a fresh seqno when it arrives, and lands. |
+| **The client carries the seqno, and the node supplies it if the client does not** | Chosen. It keeps no memory for each write, and reads no clock. |
+
+## What the model leaves out
+
+- **Spread tenants.** The token has a seqno for each shard. A move gives a record a new seqno on its target, which is
+  higher than any that the target gave out before.
+- **A request that waits for a move.** The first version of the node's loop sent its second round with the seqnos that
+  its first round had brought back, which would have renewed a held request's token. This was found by reading, before it was
+  committed. With a client's token the node now never uses a newer one.
+- **An id twice in one call.** The second would be fenced by the first, so a call knows its own seqnos.
+- **A parent and its child in one call.** If the parent is fenced, so is the child, or it would get `stale_parent`.
+- **Tokens from elsewhere.** One from another tenant, or above the primary's last seqno, counts as empty.
+- **A hot record.** A call that is refused whole does not wait for the commit of the write that beat it, and the client's
+  first retry has no pause. In the simulation, 40 writers of one record all get through.
+- **Restores.** Terms leap, so every later write is above every token of the lost cluster.
+
+End of input drops a connection only if it has a write under way. A client that closes its sending side after a search
+still gets its answer.
+
+## Evidence
+
+- With the client's `seen` stripped from its requests, tests/client/test_proxies.py fails for both nginx and HAProxy.
+  With `seen` it passes.
+- With the fence removed, the simulation's judge of write order failed 6 of the first 12 schedules.
+
+## The cost
+
+A repeat must take a new seqno, so it is now a real write. CPU of all three nodes for each record of four chunks, from one
+run of 10,000 records on shared cores, against commit e2178d0. Other changes lie between the two, so only the repeat's
+difference is clearly the fence's.
+
+| Write | Before, µs | After, µs |
+| --- | --- | --- |
+| A new record | 301 | 297 |
+| A repeat | 136 | 326 |
+| New `meta` | 330 | 378 |
+| New text | 283 | 352 |
+
+A snapshot reuses rows by seqno, so it saves a repeated record again.
