@@ -8,12 +8,13 @@ from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
+from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.bundle.stores.objects import ArchiveError, Stored
 from efface.cluster.keys import vault
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
-from efface.snapshots.bundle import Turn
+from efface.snapshots.bundle import HEAD, Turn
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site
 from tests.fakes.objects import MemoryStore
@@ -67,14 +68,18 @@ class Mounted:
         return getattr(self._current(), name)
 
 
+def places_of(world: "World") -> list[str]:
+    """Of the snapshots and the bundle, as they are in force."""
+    settings = shared.in_force(world.config, world.etcd.state.settings.values)
+    return [settings.snapshot_dir, settings.bundle_path]
+
+
 async def words_in_snapshots(world: "World") -> set[str]:
     """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes."""
     config, state = world.config, world.etcd.state
-    content, bundle = (
-        world.stores[place].copy() for place in (config.settings.snapshot_dir, config.settings.bundle_path)
-    )
-    found = set(words_in(b"\0".join([*content.objects.values(), *bundle.objects.values()])))
-    if not state.snapshots.marker:
+    content, bundle = (world.stores[place].copy() for place in places_of(world))
+    found = set(words_in(b"\0".join(data for store in world.stores.values() for data in store.objects.values())))
+    if not state.snapshots.marker or HEAD not in bundle.objects:
         return found
     credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
     site = Site(content, bundle, config.cluster_id, credentials, config.recovery_public_key, False, _at_once)
