@@ -17,6 +17,7 @@ from efface.api.schemas import Target
 from efface.base.disk import RealDisk
 from efface.cli.main import main
 from efface.cluster.keys.keeper import Share
+from efface.cluster.keys.replica_keys import derive
 from efface.cluster.keys.vault import combine
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
@@ -74,7 +75,7 @@ def opened(data, keys):
     """The items on a disk that any of these keys opens."""
     items = []
     for folder in data.glob("shards/*/*/*"):
-        for key in keys:
+        for key in [*keys, *(derive(key, int(folder.parent.name)) for key in keys)]:
             try:
                 items += [
                     item for item, _ in SegmentStore(RealDisk(data), str(folder.relative_to(data)), Cipher(key)).load()

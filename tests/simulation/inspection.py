@@ -2,12 +2,12 @@
 
 import errno
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 import msgspec
 
 from efface.base.items import Item
-from efface.cluster.keys import data_key, keeper, vault
+from efface.cluster.keys import keeper, replica_keys, vault
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 from efface.engine.storage.segment_store import SegmentStore
@@ -17,11 +17,13 @@ from tests.simulation.storage import Drive
 from tests.simulation.words import WORD, words_in
 from tests.simulation.world import World
 
+MOST_SHARDS = 16
+
 
 def items_on(machine: Machine, shard: int, tenant: bytes) -> dict[bytes, Item]:
     """What would be left of a slice after the worst power loss."""
-    for incarnation in reversed(machine.disk.listdir(data_key.FOLDER)):
-        folder = f"{data_key.FOLDER}/{incarnation}/{shard}/{tenant.hex()}"
+    for incarnation in reversed(machine.disk.listdir(replica_keys.FOLDER)):
+        folder = f"{replica_keys.FOLDER}/{incarnation}/{shard}/{tenant.hex()}"
         for key in reversed(machine.keys) if machine.disk.is_folder(folder) else ():
             try:
                 return {
@@ -85,25 +87,31 @@ def shares_on(disk: Drive) -> list[keeper.Share]:
     return shares
 
 
-def keys_from(disks: Iterable[Drive], secret: str) -> Iterator[bytes]:
-    """What each dealing's shares on these disks combine to, for each secret whose name begins so."""
+def keys_from(disks: Iterable[Drive], secret: str, but: Container[str] = ()) -> Iterator[bytes]:
+    """What each dealing's shares on these disks combine to, and its replicas' keys, for each secret that begins so."""
     dealings: dict[tuple[str, int], dict[keeper.Share, None]] = {}
     for share in (share for disk in disks for share in shares_on(disk) if f"{share.secret}/".startswith(f"{secret}/")):
         dealings.setdefault((share.secret, share.replaces), {})[share] = None
-    for shares in dealings.values():
-        yield vault.combine(list({share.index: share for share in shares}.values()))
+    for (name, _), shares in dealings.items():
+        if name not in but:
+            yield (key := vault.combine(list({share.index: share for share in shares}.values())))
+            yield from (replica_keys.derive(key, shard) for shard in range(MOST_SHARDS))
 
 
 def check_unopenable(revoked: Machine, secret: str, machines: Iterable[Machine]) -> None:
     """Not with any minority, and not with all the disks there are."""
-    if any(key in revoked.keys for key in keys_from((machine.disk for machine in machines), secret)):
+    state = revoked.world.etcd.state
+    node = state.nodes[revoked.name]
+    # The keys of lost shards' replicas outlive their node's, and no certificate speaks of them before they have gone.
+    kept = {*map(node.secret_of, node.kept), *(old.secret for old in state.obsolete if old.secret.count("/") == 3)}
+    if any(key in revoked.keys for key in keys_from((machine.disk for machine in machines), secret, kept)):
         raise Violation(f"revocation: the shares that are left open the disk of {revoked.name}")
 
 
 def remains_on(taken_out: list[Drive], machine: Machine, words: list[str], others: list[Machine]) -> str | None:
     """Says where one of the words can be read on a disk that was taken out, given its shares and those of the rest."""
     for disk in taken_out:
-        files = b"\0".join({disk.read_file(path) for path in disk.paths() if path.startswith(data_key.FOLDER)})
+        files = b"\0".join({disk.read_file(path) for path in disk.paths() if path.startswith(replica_keys.FOLDER)})
         held = sorted(word for word in words if any(each in files for each in machine.sealed.get(word.encode(), ())))
         if held:
             for key in keys_from([disk, *(other.disk for other in others)], f"node/{machine.name}"):

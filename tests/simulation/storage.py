@@ -7,7 +7,7 @@ from typing import Any
 
 import apsw
 
-from efface.cluster.keys import data_key
+from efface.cluster.keys import replica_keys
 from tests.fakes.disk import MemoryDisk, PowerCut
 
 
@@ -27,7 +27,7 @@ class Drive(MemoryDisk):
             raise
 
     def shred_file(self, path: str) -> None:
-        self.slices_destroyed += path.startswith(data_key.FOLDER)
+        self.slices_destroyed += path.startswith(replica_keys.FOLDER)
         super().shred_file(path)
 
     def image(self) -> "Drive":

@@ -236,6 +236,8 @@ SECTIONS: dict[str, list[Route]] = {
               (), lambda v, c: v.add_node(c.grant, c.request), s.Empty, s.NewNode, cluster_wide=True),
         Route("remove_node", "DELETE /v1/cluster/nodes/{id}", "Move a node's replicas away, then retire it",
               (), lambda v, c: v.remove_node(c.grant, c.id), s.Empty, cluster_wide=True),
+        Route("give_up_shard", "POST /v1/cluster/shards/{id}/give-up", "Refill a lost shard from the newest snapshot",
+              (), lambda v, c: v.give_up_shard(c.grant, c.id), s.GivenUp, cluster_wide=True),
         Route("get_settings", "GET /v1/settings", "The settings that all nodes share",
               (), lambda v, c: v.get_settings(), s.Settings, cluster_wide=True),
         Route("put_settings", "PUT /v1/settings", "Change those that are given",

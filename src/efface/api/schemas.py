@@ -845,6 +845,20 @@ class Node(Reply):
     wanted: int = 0
 
 
+class GivenUp(Reply):
+    """What is lost with a shard: what `tenants` wrote to it after `snapshot_at`, or all of it if there is no snapshot.
+
+    `moved_tenants` were spread further since the snapshot, and also lose the records that moved to this shard."""
+
+    shard: int
+    snapshot: str | None
+    snapshot_at: str | None
+    tenants: list[str]
+    moved_tenants: list[str]
+    nodes: list[str]  # that held it and are down; their keys are destroyed once they have been away for evict_after_s
+    open_erasures: int
+
+
 class Cluster(Reply):
     """`healthy`: every shard has all its replicas in sync. `problems` says in words what is amiss.
 

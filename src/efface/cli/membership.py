@@ -1,4 +1,4 @@
-"""`efface cluster add`, `remove` and `replace`. Each changes the running cluster and keeps DIR in step with it."""
+"""`efface cluster add`, `remove`, `replace` and `give-up`. Each changes the running cluster, and DIR with it."""
 
 import shutil
 import time
@@ -16,7 +16,7 @@ from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
 from efface.cli.keys import publish_after_growth, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
-from efface.cli.output import remark, say
+from efface.cli.output import counted, printable, remark, say
 from efface.client import Client
 from efface.client.access import read_config
 
@@ -80,6 +80,32 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
     if wait:
         _follow_removal(folder, name)
         _forget(folder, name, node.url)
+
+
+@cluster.command("give-up")
+@folder_argument
+@click.option("--shard", type=click.IntRange(min=0), required=True, help="The shard that `efface status` calls lost.")
+@yes_option
+def give_up(folder: Path, shard: int, yes: bool) -> None:
+    """Give a lost shard's data up for good, and refill it from the newest snapshot, so that its erasures complete."""
+    if not yes:
+        confirm(f"Give up shard {shard}? What was written to it since the newest snapshot is lost for good.")
+    with _client(folder) as client:
+        given = client.give_up_shard(shard)
+    if given.snapshot:
+        say(f"Shard {shard} is given up, and is being refilled from the snapshot {given.snapshot}.")
+        lost = f"what was written to it, or deleted from it, after {given.snapshot_at}"
+    else:
+        say(f"Shard {shard} is given up. There is no snapshot, so it begins again empty.")
+        lost = "all that it held"
+    say(f"Lost: {lost}, for {counted(len(given.tenants), 'tenant')}. Send their writes again.")
+    for tenant in given.tenants:
+        moved = " (also the records that moved to this shard since then)" * (tenant in given.moved_tenants)
+        say(f"  {printable(tenant)}{moved}")
+    say(
+        f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
+        f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."
+    )
 
 
 @contextmanager

@@ -128,6 +128,7 @@ class Client:
     keys = _call(AsyncClient.keys)
     rotate_keys = _call(AsyncClient.rotate_keys)
     heads = _iterate(AsyncClient.heads)
+    give_up_shard = _call(AsyncClient.give_up_shard)
     remove_node = _call(AsyncClient.remove_node)
     create_snapshot = _call(AsyncClient.create_snapshot)
     snapshots = _call(AsyncClient.snapshots)

@@ -371,6 +371,10 @@ class AsyncClient:
                 yield head
             page = await self._get(with_query("/v1/cluster/heads", cursor=page.next, limit=PAGE_SIZE), schemas.Heads)
 
+    async def give_up_shard(self, shard: int) -> schemas.GivenUp:
+        """Gives a shard's data up for good, and refills it from the newest snapshot. It must be lost."""
+        return await self._session.call(b"POST", f"/v1/cluster/shards/{shard:d}/give-up", schemas.GivenUp)
+
     async def remove_node(self, name: str) -> None:
         """Begins to move a node's replicas away. It is then revoked, and stops."""
         await self._session.call(b"DELETE", f"/v1/cluster/nodes/{segment(name)}", dict)

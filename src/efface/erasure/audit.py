@@ -98,6 +98,8 @@ def _asked(command: c.Command) -> Line | None:
             return Line(command.by, "add_node", command.member.name + replaced)
         case c.Retire():
             return Line(command.by, "remove_node", command.node)
+        case c.GiveUp():
+            return Line(command.by, "give_up_shard", f"{command.shard}, from snapshot {command.snapshot or 'none'}")
         case c.Entrust() if command.by:
             return Line(command.by, "rotate_keys", f"to {command.authority.public_key.hex()}")
         case c.RotateKey():
@@ -131,6 +133,8 @@ def _took_effect(command: c.Command, state: ClusterState) -> bool:
         case c.AddNode():
             node = state.nodes.get(command.member.name)
             return node is not None and node.member == command.member and not node.leaving
+        case c.GiveUp():
+            return state.losses.reloaded_at.get(command.shard) == state.position
         case c.Entrust():
             return state.admissions.authority == command.authority
         case c.RotateKey():

@@ -108,7 +108,7 @@ class ReplicaCustodian:
             with replica.guard(tenant):
                 if slice_ := replica.slices.get(tenant) or replica.departed.get(tenant):
                     await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
-            await self._store.context.heap.wipe_closed(debt.shard, tenant)
+            await replica.context.heap.wipe_closed(debt.shard, tenant)
         return removed
 
     async def _reached(self, replica: Replica, debt: Debt) -> Removed:
@@ -131,14 +131,14 @@ class ReplicaCustodian:
         for tenant in debt.erasures:
             replica, before = self._replica(debt), mark.slices.get(tenant)
             if tenant in mark.gone:
-                found = find_remains(self._store.context, debt.shard, tenant)
+                found = find_remains(replica.context, debt.shard, tenant)
             elif self._state.tenants[tenant].gone or replica.slices.get(tenant) is not (before and before.slice):
                 raise Unavailable(f"a slice of shard {debt.shard} has come or gone since its purge began")
             elif before:
                 async with before.slice.upkeep:
                     found = await find_leftovers(before, debt.tombstones(tenant))
             else:
-                found = find_remains(self._store.context, debt.shard, tenant)
+                found = find_remains(replica.context, debt.shard, tenant)
             if any(found.values()):
                 await self._repair(replica, tenant, found)
                 return verdict(debt, found)
@@ -206,7 +206,7 @@ class FormerReplicaCustodian:
         return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
-        return verdict(debt, find_remains(self._store.context, self._replica(debt).number))
+        return verdict(debt, find_remains(self._replica(debt).context, debt.shard))
 
 
 def _census(slice_: Slice, target: bytes, debt: Debt) -> list[int]:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.debts import debt_of
+from efface.cluster.control.model import owner_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Step, advance
@@ -122,7 +123,7 @@ class Ledger:
                 tally.receipts.pop(command.node, None)  # they were for another disk
             case c.Suspect():
                 tally.receipts.get(command.node, {}).pop(command.shard, None)
-            case c.Revoke():
+            case c.Revoke() | c.RevokeReplicas():
                 self._revoked(entry, command.node)
             case c.Swept():
                 self._swept()
@@ -182,11 +183,12 @@ class Ledger:
 
     def _revoked(self, entry: c.Entry, name: str) -> None:
         node = self.state.nodes.get(name)
-        if node and node.revoked_at == entry.position:
+        if node and entry.position in (node.revoked_at, node.shed_at):
             # With no dealing it never had a key, and so never a byte.
             for old in self.state.obsolete:
-                if old.secret == node.secret and old.since == entry.position:
-                    shards = [number for number, shard in enumerate(self.state.shards) if name in shard.holders]
+                if owner_of(old.secret) == owner_of(node.secret) and old.since == entry.position:
+                    held = (number for number, shard in enumerate(self.state.shards) if name in shard.holders)
+                    shards = [number for number in held if number not in node.kept]
                     self.tally.revoking[name] = Revoking(
                         old.secret, old.since, entry.at_ms, shards, old.dealing.keepers, old.dealing.position
                     )

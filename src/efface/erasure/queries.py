@@ -59,9 +59,17 @@ _COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
 
 
 class StatusQueries:
-    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, is_away: Callable[[str], bool]) -> None:
+    def __init__(
+        self,
+        mirror: StateFollower,
+        ledger: Ledger,
+        signer: Signer,
+        is_away: Callable[[str], bool],
+        is_lost: Callable[[int], bool],
+    ) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
+        self._is_lost = is_lost
         self._announcer = Announcer(mirror.env, mirror.state)
         self._notary = Notary(mirror, ledger.book.merkle, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
@@ -152,11 +160,14 @@ class StatusQueries:
 
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:
         node = self._state.nodes.get(name)
+        if lost := ", ".join(str(shard) for shard in shards if self._is_lost(shard)):
+            reason = f"waits for a lost shard ({lost}): bring a replica back, or see `efface cluster give-up`"
+            return s.Waiting(name, "node" if node else name, reason)
         if node is None:
             return s.Waiting(
                 name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items"
             )
-        if node.revoked_at:
+        if node.revoked_at or node.shed_at:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):
             revocable = self._env.settings.encrypt

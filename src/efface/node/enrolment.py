@@ -14,7 +14,7 @@ from efface.base.net.rpc import Address, Call
 from efface.base.net.tcp import TcpNetwork
 from efface.base.tasks import insist
 from efface.cluster.etcd.process import bar_withdrawn
-from efface.cluster.keys import data_key, keeper
+from efface.cluster.keys import keeper, replica_keys
 
 LOOK_S = 0.5
 
@@ -74,7 +74,7 @@ async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
         disk = RealDisk(config.data)
         for name in disk.listdir(keeper.FOLDER):
             disk.shred_file(f"{keeper.FOLDER}/{name}")
-        disk.remove_tree(data_key.FOLDER)
+        disk.remove_tree(replica_keys.FOLDER)
 
 
 async def _withdrawn(network: TcpNetwork) -> None:

@@ -20,8 +20,9 @@ from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import DiskRecovered
 from efface.cluster.keys import lease
-from efface.cluster.keys.data_key import DataKey, DataKeyHolder, GetDataKey
+from efface.cluster.keys.data_key import DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
+from efface.cluster.keys.replica_keys import DataKey
 from efface.cluster.keys.vault import Vault
 from efface.engine.index.reader import Chunks, IndexReader
 from efface.engine.index.writer import IndexHeap
@@ -37,6 +38,7 @@ from efface.erasure.signing import signer_of
 from efface.gate.witness import serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
+from efface.placement.lost import LostShards
 from efface.placement.overseer import Overseer
 from efface.server.probe import Probe
 from efface.server.service import NodeService
@@ -88,12 +90,13 @@ async def run_steward(
     signer = signer_of(mirror)
     health, keeper = Health(mirror), Keeper(mirror)
     vault = Vault(mirror, lambda: health.leads)
-    overseer, inquiries = Overseer(mirror, health, ledger), StatusQueries(mirror, ledger, signer, health.is_away)
+    overseer, lost = Overseer(mirror, health, ledger, vault), LostShards(mirror, health, ledger)
+    inquiries = StatusQueries(mirror, ledger, signer, health.is_away, lost.has)
     supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
 
     async def stats(_: Stats) -> dict[str, float]:
         found = dict(env.metrics) | inquiries.gauges() | {"efface_cluster_healthy": float(overseer.describe().healthy)}
-        found |= health.checkups.gauges()
+        found |= health.checkups.gauges() | lost.gauges()
         if used := await attempt(env.net.call(supervisor, Usage(), 1.5)):
             found["efface_node_cpu_seconds_total"] = used.cpu_s
             found |= {"efface_memory_bytes": used.memory_bytes, "efface_disk_bytes": used.disk_bytes}
@@ -134,7 +137,12 @@ async def _data_key(env: Environment) -> DataKey:
 async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[bytes | None], Cipher] = Cipher) -> None:
     key = await _data_key(env)
     mirror = await StateFollower.open(env)
-    store = Store(mirror, heap, make_cipher(key.key), key.folder)
+
+    def sealing(shard: int) -> tuple[Cipher, str]:
+        replica_key, folder = key.of(shard)
+        return make_cipher(replica_key), folder
+
+    store = Store(mirror, heap, sealing)
     custody = ReplicaCustodian(store)
     jobs = JobService(store, env.pace.would_slow_a_purge)
     SnapshotService(store)
@@ -147,10 +155,23 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
 class _ChunksOnceKeyed:
     """A serving process answers as a witness, and from other nodes' replicas, before its own node has its key."""
 
-    reader: ChunkReader | None = None
+    def __init__(self, env: Environment) -> None:
+        self._env = env
+        self._key: DataKey | None = None
+        self._by_shard: dict[int, ChunkReader] = {}
+        self._by_folder: dict[str, ChunkReader] = {}
+
+    async def fetch_keys(self) -> None:
+        self._key = await _data_key(self._env)
 
     def read(self, folder: str, locator: int) -> StoredChunk | None:
-        return self.reader.read(folder, locator) if self.reader else None
+        if (reader := self._by_folder.get(folder)) is None:
+            if self._key is None:
+                return None
+            if (shard := int(folder.split("/")[-2])) not in self._by_shard:
+                self._by_shard[shard] = ChunkReader(self._env.disk, Cipher(self._key.of(shard)[0]))
+            reader = self._by_folder[folder] = self._by_shard[shard]
+        return reader.read(folder, locator)
 
 
 async def run_serve(
@@ -160,15 +181,12 @@ async def run_serve(
 ) -> None:
     """`listen` offers the service to clients while it is entered, and gives its own metrics."""
     serve_witness(env)
-    mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed()
+    mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed(env)
     service = NodeService(mirror, open_index(chunks))
     service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
-    async def fetch_key() -> None:
-        chunks.reader = ChunkReader(env.disk, Cipher((await _data_key(env)).key))
-
     probing = [Probe(service).run()] if env.me.slot == 0 else []
-    following = asyncio.ensure_future(together(mirror.run(), service.run(), fetch_key(), *probing))
+    following = asyncio.ensure_future(together(mirror.run(), service.run(), chunks.fetch_keys(), *probing))
     try:
         async with listen(service) as gauges:
             _report(env, service.gauges, gauges)

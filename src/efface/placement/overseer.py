@@ -11,6 +11,8 @@ from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import SetControl
+from efface.cluster.keys import replica_keys
+from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
@@ -33,9 +35,9 @@ class GetCluster(Call[s.Cluster]):
 
 
 class Overseer:
-    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger) -> None:
+    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._health, self._ledger = health, ledger
+        self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, int, int], float] = {}
         self._etcd_in_step = False
@@ -127,6 +129,10 @@ class Overseer:
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)
+        for some in plan.replica_revocations(state, away, lost) if settings.encrypt else ():
+            log.warning("revoking the replicas of %s, except those of lost shards", some.node)
+            await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
+            await self._mirror.propose(some)
 
     async def _balance(self) -> None:
         state, health, position = self._state, self._health, self._state.position

@@ -6,8 +6,11 @@ from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
+from efface.cluster.control.refills import is_lost
 from efface.cluster.control.state import ClusterState
 from efface.placement.balance import node_loads
+
+LOST = "lost: no replica in sync is up. Bring one back, or see `efface cluster give-up`"
 
 
 def staying(state: ClusterState, lost: Collection[str]) -> list[str]:
@@ -62,6 +65,22 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
     return []
 
 
+def replica_revocations(state: ClusterState, away: Collection[str], lost: Collection[str]) -> list[c.RevokeReplicas]:
+    """A lost node that holds a lost shard keeps that replica's key, and holds up no other shard's erasures."""
+    for name, node in state.nodes.items():
+        if name in away and (name in lost or node.leaving) and state.usable(name) and not node.shed_at:
+            held = {number: shard for number, shard in enumerate(state.shards) if name in shard.holders}
+            kept = tuple(
+                number
+                for number, shard in held.items()
+                if sum(other != name and other not in away for other in shard.trusted) < state.min_disks
+            )
+            has_own_keys = node.derives_keys or set(kept) <= node.kept.keys()
+            if 0 < len(kept) < len(held) and has_own_keys and all(is_lost(state, held[n], away) for n in kept):
+                return [c.RevokeReplicas(name, node.incarnation, kept)]
+    return []
+
+
 def shown_state(node: Node, is_away: bool, is_sick: bool) -> str:
     if node.revoked_at:
         return "leaving" if node.leaving else "revoked"
@@ -80,8 +99,11 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         whole = sum(name not in away for name in shard.trusted) >= REPLICAS
-        if all(name in away and name not in sick for name in shard.trusted or shard.in_sync):
-            found.setdefault("no replica in sync is up", []).append(number)
+        if is_lost(state, shard, [name for name in away if name not in sick]):
+            found.setdefault(LOST, []).append(number)
+        elif number in state.snapshots.refills:
+            found.setdefault("being refilled after it was given up", []).append(number)
+            continue
         is_led = shard.primary not in away and shard.primary not in sick
         for name in (name for name in shard.wanted if name not in sick):
             if name in away or state.nodes[name].stopping:

@@ -60,6 +60,7 @@ HELP = {
     "efface_snapshot_items_saved_total": "Items that this node wrote to snapshots.",
     "efface_snapshot_items_loaded_total": "Items that this node's replicas took from a snapshot.",
     "efface_cluster_healthy": "1 if every shard answers with all its replicas in sync, and no node has a problem.",
+    "efface_shards_lost": "Shards with no replica in sync that is up.",
     "efface_problems": "This node's problems, by name. Each makes the cluster unhealthy.",
     "efface_warnings": "This node's warnings, by name.",
 }

@@ -7,6 +7,7 @@ from efface.base.errors import Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
 from efface.erasure.calls import GetHeads
+from efface.placement.lost import GiveUpShard
 from efface.placement.overseer import GetCluster
 from efface.server.front import Front, not_found, number_in
 
@@ -77,6 +78,11 @@ class Operating(Front):
             raise not_found("node")
         if nodes[name].leaving or any(other.replaces == name and not other.leaving for other in nodes.values()):
             raise Refused(409, "node_leaving", f"{name} is being removed or replaced already")
+
+    async def give_up_shard(self, grant: s.Grant, shard: str) -> s.GivenUp:
+        if shard not in map(str, range(len(self.state.shards))):
+            raise Refused(404, "unknown_shard", f"the shards are numbered 0 to {len(self.state.shards) - 1}")
+        return await self.ask_steward(GiveUpShard(self.state.position, int(shard), grant.id))
 
     async def remove_node(self, grant: s.Grant, name: str) -> s.Empty:
         if (node := self.state.nodes.get(name)) is None:

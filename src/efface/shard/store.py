@@ -10,7 +10,7 @@ from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, together
+from efface.base.tasks import Signal, attempt, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
@@ -37,15 +37,18 @@ Read = TypeVar("Read", bound=calls.Read[Any])
 
 
 class Store:
-    def __init__(self, mirror: StateFollower, heap: IndexHeap, cipher: Cipher, folder: str) -> None:
+    def __init__(self, mirror: StateFollower, heap: IndexHeap, sealing: Callable[[int], tuple[Cipher, str]]) -> None:
+        """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
         door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
-        self.context = EngineContext(
-            env, self.state, door, cipher, heap, folder, self._slice_changed, self._slice_failed
-        )
+
+        def context(shard: int) -> EngineContext:
+            cipher, folder = sealing(shard)
+            return EngineContext(env, self.state, door, cipher, heap, folder, self._slice_changed, self._slice_failed)
+
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
-        self.replicas = {number: Replica(mirror, self.context, number) for number in numbers}
+        self.replicas = {number: Replica(mirror, context(number), number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
         self.duties.append(linking.settle_leftovers)
@@ -137,7 +140,11 @@ class Store:
         while True:
             if replica.needs_reload:
                 await replica.load()
-            elif self.state.snapshots.restoring:
+            elif (refill := self.state.snapshots.refills.get(replica.number)) and me in refill.unemptied:
+                await replica.destroy()
+                await attempt(self.mirror.propose(c.Emptied(replica.number, refill.position, me)))
+                await self.mirror.changed.wait(0.1)
+            elif self.state.snapshots.is_loading(replica.number):
                 await self.mirror.changed.wait(1.0)
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)

@@ -18,7 +18,7 @@ from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.snapshots import LOSSES_KEPT
+from efface.cluster.control.snapshots import LOSSES_KEPT, Refill
 from efface.erasure.ledger import Ledger
 from efface.proof.custody import Debt
 from efface.proof.receipt import Signer
@@ -73,7 +73,7 @@ class Leadership:
         return not is_busy and any(now_s() > since_s + STUCK_S for since_s in self._failing_s.values())
 
     async def run(self) -> None:
-        await together(self._tend_shards(), self._keep_head(), self._sweep(), self._load())
+        await together(self._tend_shards(), self._keep_head(), self._sweep(), self._load(), self._refill())
 
     async def _pause(self, position: int, is_busy: object) -> None:
         await asyncio.sleep(TICK_S)
@@ -266,6 +266,27 @@ class Leadership:
                     await self._mirror.changed.wait(IDLE_S)
                 loading.cancel()
             self._load_trouble = ""
+
+    async def _refill(self) -> NoReturn:
+        snapshots, loads = self._snapshots, dict[int, asyncio.Task[None]]()  # by the position of each giving up
+        async with asyncio.TaskGroup() as group:
+            while True:
+                due = {one.position: (shard, one) for shard, one in snapshots.refills.items() if not one.unemptied}
+                for position in [position for position in loads if position not in due]:
+                    loads.pop(position).cancel()
+                for position, (shard, refill) in due.items():
+                    if position not in loads:
+                        loads[position] = group.create_task(self._refill_shard(shard, refill))
+                await self._mirror.changed.wait(60)
+        raise AssertionError("unreachable")
+
+    async def _refill_shard(self, shard: int, refill: Refill) -> None:
+        loader = Loader(self._mirror, self._dispatcher, self._snapshots.by_id[refill.snapshot].number)
+        try:
+            while not await self._try(shard, "refill", loader.refill(shard, refill.position)):
+                await asyncio.sleep(RETRY_S)
+        finally:
+            self._troubles.pop((shard, "refill"), None)
 
     async def _load_to_the_end(self, loader: Loader, operation: str | None) -> NoReturn:
         while True:

@@ -39,6 +39,16 @@ class Loader:
         await together(*map(fill, dict.fromkeys(node for shard in self._state.shards for node in shard.members)))
         await self._mirror.propose(c.RestoreLoaded())
 
+    async def refill(self, number: int, given_up_at: int) -> None:
+        """Each replica of a shard that was given up is filled by itself, since none can copy to another yet."""
+
+        async def fill(node: str) -> None:
+            while not self._is_filled(number, node):
+                await self._step(number, node)
+
+        await together(*map(fill, self._state.shards[number].members))
+        await self._mirror.propose(c.Refilled(number, given_up_at))
+
     async def rebuild(self, operation: str) -> None:
         """Goes on after the shards that are done. An error of the archive is left to the caller."""
 

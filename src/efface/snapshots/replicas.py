@@ -1,8 +1,11 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
+from msgspec.structs import replace
+
 from efface.base.digests import unpack
-from efface.base.items import Head, Item
+from efface.base.items import Body, Head, Item, Kind
 from efface.base.tasks import paced
+from efface.cluster.control.model import Tenant
 from efface.engine.catalog import BUCKETS, bucket_of, seqno_in
 from efface.engine.slice import Slice, steps
 from efface.shard.replica import export_batch
@@ -32,16 +35,34 @@ class SnapshotService:
         replica, touched = self._store.replicas[call.shard], {}
         for step in steps(call.items):
             replica.require_open()
-            restoring = self._state.snapshots.restoring
+            restoring = self._state.snapshots.is_loading(call.shard)
             if not self._state.tenants[call.tenant].gone and (restoring or call.tenant in replica.slices):
                 slice_ = replica.slice(call.tenant)
                 touched[slice_] = False
                 items = [item for item in call.items[step] if (_is_lacking if restoring else _is_current)(slice_, item)]
+                if call.shard in self._state.snapshots.refills:
+                    items = _as_owned(self._state.tenants[call.tenant], call.shard, items)
                 with replica.guard(call.tenant):
                     slice_.admit(items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
             await self._env.pace.rest()
         await replica.sync(touched)
+
+
+def _as_owned(tenant: Tenant, shard: int, items: list[Item]) -> list[Item]:
+    """A record that has moved to another shard since the snapshot leaves only the stand-in that it left then."""
+
+    def stand_in(item: Item) -> Item:
+        if tenant.shards[0] != shard:
+            return Item(Head(item.head.key, Kind.SOURCE, item.head.seqno), None)
+        return Item(
+            replace(item.head, kind=Kind.SOURCE, chunks=0, job=""), item.body and Body(item.body.id, "", [], b"")
+        )
+
+    return [
+        stand_in(item) if item.head.kind is Kind.RECORD and tenant.shard_of(item.head.key) != shard else item
+        for item in items
+    ]
 
 
 def _is_lacking(slice_: Slice, item: Item) -> bool:

@@ -218,7 +218,7 @@ class SnapshotWorker:
 
     async def _send(self, brief: calls.Brief, tenant: bytes, items: list[Item]) -> None:
         snapshots, began_s = self._state.snapshots, now_s()
-        if not (snapshots.rebuilding or snapshots.restoring):
+        if not (snapshots.rebuilding or snapshots.is_loading(brief.ticket.shard)):
             raise Unavailable("the rebuild has ended")
         await self._ask(brief, calls.Load, tenant, items, timeout_s=LOAD_S)
         if snapshots.rebuilding:  # it has no deadline, so it leaves the store's allowance to erasures half the time

@@ -153,6 +153,31 @@ class Want(Base):
     nodes: tuple[str, ...]
 
 
+class GiveUp(Base):
+    """The shard is lost, and begins again on these nodes, if its epoch is still this one."""
+
+    shard: int
+    epoch: int
+    nodes: tuple[str, ...]
+    snapshot: str  # empty if there is none
+    by: str
+
+
+class Emptied(Base):
+    """The node holds nothing from before the shard was given up."""
+
+    shard: int
+    given_up_at: int
+    node: str
+
+
+class Refilled(Base):
+    """Every replica of a shard that was given up has been loaded from the snapshot."""
+
+    shard: int
+    given_up_at: int
+
+
 class Release(Base):
     """A former member has deleted its replica."""
 
@@ -213,6 +238,14 @@ class Retire(Base):
 class Revoke(Base):
     node: str
     incarnation: int
+
+
+class RevokeReplicas(Base):
+    """Revokes all of a node's replicas but those of these shards, whose keys have been dealt by themselves."""
+
+    node: str
+    incarnation: int
+    kept: tuple[int, ...]
 
 
 class Rejoin(Base):
@@ -549,6 +582,9 @@ Command = (
     | Configure
     | Suspect
     | Want
+    | GiveUp
+    | Emptied
+    | Refilled
     | Release
     | Restarted
     | Stopping
@@ -557,6 +593,7 @@ Command = (
     | Withdraw
     | Retire
     | Revoke
+    | RevokeReplicas
     | Rejoin
     | ChangeControl
     | SettleControl

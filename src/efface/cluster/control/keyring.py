@@ -12,7 +12,7 @@ from msgspec import Struct
 from efface.base.config.voters import across_zones
 from efface.cluster.control import commands as c
 from efface.cluster.control.membership import Membership
-from efface.cluster.control.model import Dealing, Obsolete
+from efface.cluster.control.model import Dealing, Obsolete, owner_of
 
 MOST_KEEPERS = 51
 
@@ -61,8 +61,8 @@ class Keyring(Membership, Struct):
         return latest.position if latest else 0
 
     def is_destroyed(self, secret: str) -> bool:
-        """Whether none of the secret's obsolete dealings can be opened any longer."""
-        return all(old.secret != secret for old in self.obsolete)
+        """Whether no obsolete dealing can be opened any longer: of the secret, or of any other of the same node."""
+        return all(owner_of(old.secret) != owner_of(secret) for old in self.obsolete)
 
     def has_stray_share(self, keeper: str, dealt_at: int) -> bool:
         """Whether the keeper's share of a dealing may be on a disk that it no longer has, and so cannot sweep."""
@@ -133,11 +133,15 @@ class Keyring(Membership, Struct):
     def _open(self, command: c.OpenDealing) -> None:
         secret = command.secret
         may_deal = secret not in self.dealings if command.is_new else self.living(secret)
+        if command.is_new and secret.count("/") == 3:  # a replica's key, which must not come back after its node's
+            may_deal = may_deal and self.living(secret.rpartition("/")[0])
         if may_deal and command.follows == self.dealt_at(secret):
             if given_up := self.open_dealings.get(secret):
                 self.obsolete.append(Obsolete(secret, self.position, given_up))
             dealing = Dealing(self.position, command.keepers, command.threshold, command.share_hashes)
             self.open_dealings[secret] = dealing
+            for node in self.nodes.values() if command.is_new else ():
+                node.derives_keys |= node.secret == secret
 
     def _confirm(self, command: c.ConfirmDealing) -> None:
         secret, dealing = command.secret, self.open_dealings.get(command.secret)

@@ -37,6 +37,9 @@ class Node(Struct):
     stray_key: bool = False  # its key also opens the disk before that, so its word counts for nothing until revoked
     speaks: int = 1  # the newest version that it ran at its latest start
     worn_incarnation: int = 0  # the latest whose key the operator has asked to be rotated
+    derives_keys: bool = False  # its replicas are sealed under keys derived from its own, and can be revoked singly
+    kept: dict[int, int] = {}  # by shard: the earlier incarnation whose key and folder that replica still has
+    shed_at: int = 0  # the position at which its other replicas were revoked, until their key is destroyed
 
     @property
     def is_rotating(self) -> bool:
@@ -52,6 +55,15 @@ class Node(Struct):
     def secret(self) -> str:
         """The name under which its data key is dealt."""
         return f"node/{self.member.name}/{self.incarnation}"
+
+    def secret_of(self, shard: int) -> str:
+        """The name under which the key of one replica is dealt, if it ever is."""
+        return f"node/{self.member.name}/{self.kept.get(shard, self.incarnation)}/{shard}"
+
+
+def owner_of(secret: str) -> str:
+    """The same for all of one node's secrets."""
+    return "/".join(secret.split("/")[:2])
 
 
 class Shard(Struct, frozen=True):
@@ -73,6 +85,14 @@ class Shard(Struct, frozen=True):
     @property
     def trusted(self) -> tuple[str, ...]:
         return tuple(node for node in self.in_sync if node not in self.suspect) if self.suspect else self.in_sync
+
+
+def merged_from(shard: Shard, min_disks: int) -> tuple[str, ...]:
+    """The nodes that between them surely have every acknowledged write.
+
+    When fewer were in sync than a write has disks, and all have lost something, its last copy may be on any holder.
+    """
+    return shard.trusted or (shard.in_sync if len(shard.in_sync) >= min_disks else shard.holders)
 
 
 class Move(Struct, array_like=True, frozen=True):

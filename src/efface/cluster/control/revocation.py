@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import majority, without
+from efface.cluster.control.model import Node, majority, owner_of, without
 
 if TYPE_CHECKING:
     from efface.cluster.control.state import ClusterState
@@ -18,22 +18,42 @@ def can_revoke(state: "ClusterState", name: str, absent: Container[str]) -> bool
         return False
     if name in state.control and len(state.keepers) - 1 < majority(len(state.control)):
         return False
+    return not state.nodes[name].shed_at and not guarded(state, name, absent)
+
+
+def guarded(state: "ClusterState", name: str, absent: Container[str]) -> list[int]:
+    """The shards of which the node may hold one of the last copies."""
     needed = 1 if state.nodes[name].stray_key and state.size == 2 else min(2, state.min_disks)
-    return all(
-        sum(other != name and other not in absent for other in shard.trusted) >= needed
-        for shard in state.shards
-        if name in shard.holders
-    )
+    return [
+        number
+        for number, shard in enumerate(state.shards)
+        if name in shard.holders and sum(other != name and other not in absent for other in shard.trusted) < needed
+    ]
 
 
 def revoke(state: "ClusterState", command: c.Revoke) -> None:
     name = command.node
     if not can_revoke(state, name, ()) or (node := state.nodes[name]).incarnation != command.incarnation:
         return
-    node.revoked_at, node.stray_key = state.position, False
-    term = state.next_term()
+    node.revoked_at, node.stray_key, node.kept = state.position, False, {}
+    _take_out(state, node)
+
+
+def revoke_replicas(state: "ClusterState", command: c.RevokeReplicas) -> None:
+    """The node stays a member, and begins a new incarnation that has only the replicas that are kept."""
+    name, kept = command.node, command.kept
+    if not state.usable(name) or (node := state.nodes[name]).incarnation != command.incarnation or node.shed_at:
+        return
+    if set(guarded(state, name, ())) <= set(kept) and all(state.living(node.secret_of(shard)) for shard in kept):
+        node.kept, node.shed_at = {shard: node.kept.get(shard, node.incarnation) for shard in kept}, state.position
+        _take_out(state, node)
+        node.incarnation += 1
+
+
+def _take_out(state: "ClusterState", node: Node) -> None:
+    name, term = node.member.name, state.next_term()
     for number, shard in enumerate(state.shards):
-        if name in shard.members:
+        if name in shard.members and number not in node.kept:
             state.shards[number] = replace(
                 shard,
                 term=term,
@@ -43,18 +63,25 @@ def revoke(state: "ClusterState", command: c.Revoke) -> None:
                 suspect=without(shard.suspect, name),
                 epoch=shard.epoch + 1,
             )
-    state.destroy(node.secret)
+    spared = set(map(node.secret_of, node.kept))
+    dealt = [secret for secret in state.dealings if state.living(secret)] + list(state.open_dealings)
+    for secret in dict.fromkeys([*dealt, node.secret]):
+        if owner_of(secret) == owner_of(node.secret) and secret not in spared:
+            state.destroy(secret)
     release_destroyed(state)
 
 
 def release_destroyed(state: "ClusterState") -> None:
-    """A revoked node stops being a custodian only when too few shares of its key are left to open it."""
+    """A revoked replica stops being a custodian only when too few shares of its key are left to open it."""
     for name, node in state.nodes.items():
-        if node.revoked_at and state.is_destroyed(node.secret):
-            state.shards = [
-                replace(shard, holders=without(shard.holders, name)) if name in shard.holders else shard
-                for shard in state.shards
-            ]
+        if (node.revoked_at or node.shed_at) and state.is_destroyed(node.secret):
+            for number, shard in enumerate(state.shards):
+                # One that is a member again is so under its next key.
+                if name in shard.holders and (
+                    node.revoked_at or (number not in node.kept and name not in shard.members)
+                ):
+                    state.shards[number] = replace(shard, holders=without(shard.holders, name))
+            node.shed_at = 0
 
 
 def rejoin(state: "ClusterState", command: c.Rejoin) -> None:

@@ -56,6 +56,14 @@ class ArchiveMove(Struct):
         return self.target if self.failure else self.source
 
 
+class Refill(Struct):
+    """A shard that has been given up, until it is loaded again."""
+
+    position: int
+    snapshot: str  # empty if there was none
+    unemptied: tuple[str, ...]  # its new members that may still hold an earlier, partial copy
+
+
 class Snapshots(Struct):
     by_id: dict[str, Snapshot] = {}  # oldest first
     taken: int = 0
@@ -71,6 +79,7 @@ class Snapshots(Struct):
     outdated_through: int = 0  # the snapshots up to this number may hold erased items again
     abandoned: dict[str, int] = {}  # when each archive was given up uninspected, by its marker
     moves: dict[str, ArchiveMove] = {}  # oldest first
+    refills: dict[int, Refill] = {}  # by shard
 
     @property
     def kept(self) -> list[int]:
@@ -105,8 +114,12 @@ class Snapshots(Struct):
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
 
     def in_use(self, snapshot: str) -> bool:
-        operation = self.rebuilding
-        return snapshot == self.restoring or (operation is not None and self.rebuilds[operation].snapshot == snapshot)
+        operation, loaded = self.rebuilding, [self.restoring, *(refill.snapshot for refill in self.refills.values())]
+        return snapshot in loaded or (operation is not None and self.rebuilds[operation].snapshot == snapshot)
+
+    def is_loading(self, shard: int) -> bool:
+        """Whether the shard's replicas are being filled from a snapshot, and so take no role."""
+        return bool(self.restoring) or shard in self.refills
 
     def predates_move(self, tenant: bytes) -> bool:
         """Whether a snapshot may hold one of the tenant's records under a shard that no longer owns it."""
@@ -236,7 +249,7 @@ class Snapshots(Struct):
                 self.abandoned[name] = move.at_ms
             move.stage, move.failure = "ended", "the cluster was lost"
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
-        self.restored_at, self.restoring = position, command.snapshot
+        self.restored_at, self.restoring, self.refills = position, command.snapshot, {}
 
 
 def describe_loss(loss: c.Loss, tenant: str) -> str:

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges, revocation
+from efface.cluster.control import ranges, refills, revocation
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
@@ -94,6 +94,12 @@ class ClusterState(Keyring, Struct):
                 self.nodes[command.node].leaving = True
             case c.Revoke():
                 revocation.revoke(self, command)
+            case c.RevokeReplicas():
+                revocation.revoke_replicas(self, command)
+            case c.GiveUp():
+                refills.give_up(self, command)
+            case c.Emptied() | c.Refilled():
+                refills.advance(self, command)
             case c.Rejoin():
                 revocation.rejoin(self, command)
             case c.ChangeControl():

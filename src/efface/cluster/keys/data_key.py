@@ -9,8 +9,6 @@ import asyncio
 from collections.abc import Callable, Collection
 from functools import partial
 
-from msgspec import Struct
-
 from efface.base.environment import Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
@@ -19,16 +17,11 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.keys import keeper, lease
+from efface.cluster.keys.replica_keys import FOLDER, DataKey
 from efface.cluster.keys.vault import Vault
 
-FOLDER = "shards"
 RETRY_S = 0.1
 LOOK_AGAIN_S = 0.5
-
-
-class DataKey(Struct, array_like=True):
-    key: bytes | None  # None with encryption off
-    folder: str
 
 
 class GetDataKey(Call[DataKey]):
@@ -57,6 +50,8 @@ class DataKeyHolder:
                     )
                     return
                 await self._rejoin()
+            elif node.shed_at:  # until then it must take no byte that its next key would seal
+                await mirror.changed.wait(1.0)
             elif (key := await attempt(self._fetch())) is None:
                 await asyncio.sleep(RETRY_S)
         self._env.net.handle(GetDataKey, lambda _: key)
@@ -81,18 +76,30 @@ class DataKeyHolder:
     async def _fetch(self) -> DataKey | None:
         """None if the node was revoked meanwhile."""
         env, node, disk = self._env, self._node, self._env.disk
-        incarnation, secret = node.incarnation, node.secret
-        for name in disk.listdir(FOLDER):
-            if name != str(incarnation):  # from an old disk; its key is destroyed
-                await disk.run(partial(disk.remove_tree, f"{FOLDER}/{name}"))
+        incarnation, secret, kept = node.incarnation, node.secret, dict(node.kept)
+        for path in self._unreadable():
+            await disk.run(partial(disk.remove_tree, path))
         try:
+            keys = {shard: (await self._vault.open(node.secret_of(shard)), of) for shard, of in kept.items()}
             key = await self._vault.key(secret) if env.settings.encrypt else None
         except Unavailable:
             # Its replicas can never be read again. Once others have every shard, it starts again as new.
             if self._mirror.state.can_revoke(env.node) and await self._vault.is_beyond_recall(secret):
                 await self._mirror.propose(c.Revoke(env.node, incarnation))
             raise
-        return None if node.revoked_at or node.incarnation != incarnation else DataKey(key, f"{FOLDER}/{incarnation}")
+        if node.revoked_at or node.incarnation != incarnation:
+            return None
+        return DataKey(key, incarnation, node.derives_keys, keys)
+
+    def _unreadable(self) -> list[str]:
+        """The folders of earlier incarnations, whose keys are destroyed, except for the replicas that were kept."""
+        node, disk, paths = self._node, self._env.disk, list[str]()
+        for name in disk.listdir(FOLDER):
+            if kept := {str(shard) for shard, incarnation in node.kept.items() if str(incarnation) == name}:
+                paths += [f"{FOLDER}/{name}/{shard}" for shard in disk.listdir(f"{FOLDER}/{name}") if shard not in kept]
+            elif name != str(node.incarnation):
+                paths.append(f"{FOLDER}/{name}")
+        return paths
 
     async def _give_up_key(self) -> None:
         """Only while the replicas that remain answer, and a new key could be dealt at once."""

@@ -16,6 +16,7 @@ from efface.base.probation import Probation
 from efface.base.room import Room, room_on
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
 from efface.cluster.control import commands as c
+from efface.cluster.control.model import merged_from
 from efface.cluster.control.placement import ranked, spare_order
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.lineage.encoding import decode
@@ -24,7 +25,7 @@ from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication.follower import TICK_S, Follower
-from efface.shard.replication.steering import merged_from, steer
+from efface.shard.replication.steering import steer
 from efface.shard.replication.turns import Turns
 
 PROBE_S = 0.4

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from efface.cluster.control.commands import Configure
-from efface.cluster.control.model import Shard
+from efface.cluster.control.model import Shard, merged_from
 
 
 def steer(
@@ -54,14 +54,6 @@ def steer(
     if (primary, set(in_sync), set(joining), set(suspect)) == unchanged:
         return None
     return Configure(number, shard.epoch, primary, in_sync, tuple(joining), tuple(suspect))
-
-
-def merged_from(shard: Shard, min_disks: int) -> tuple[str, ...]:
-    """The nodes that between them surely have every acknowledged write.
-
-    When fewer were in sync than a write has disks, and all have lost something, its last copy may be on any holder.
-    """
-    return shard.trusted or (shard.in_sync if len(shard.in_sync) >= min_disks else shard.holders)
 
 
 def heirs(shard: Shard) -> list[str]:

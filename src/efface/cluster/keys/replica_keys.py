@@ -1,0 +1,39 @@
+"""Each replica is sealed under a key of its own, derived from its node's.
+
+Only the node's key is dealt, as long as all its replicas share one fate. When a lost node holds the last copy of one
+shard, that replica's key is dealt by itself, and the node's can then be destroyed (cluster/control/revocation.py).
+"""
+
+import hmac
+
+from msgspec import Struct
+
+from efface.cluster.control.model import Node
+from efface.cluster.keys.vault import Vault
+
+FOLDER = "shards"
+
+
+def derive(node_key: bytes, shard: int) -> bytes:
+    return hmac.digest(node_key, b"efface-replica-key-1/%d" % shard, "sha256")
+
+
+class DataKey(Struct, array_like=True):
+    key: bytes | None  # None with encryption off
+    incarnation: int
+    derives: bool  # false for a key of release 0.1, which seals every replica itself
+    kept: dict[int, tuple[bytes, int]]  # by shard: keys that have outlived an earlier incarnation, with its number
+
+    def of(self, shard: int) -> tuple[bytes | None, str]:
+        """The key of a replica, and the folder in which it has its own."""
+        own = derive(self.key, shard) if self.key and self.derives else self.key
+        key, incarnation = self.kept.get(shard, (own, self.incarnation))
+        return key, f"{FOLDER}/{incarnation}"
+
+
+async def set_aside(vault: Vault, node: Node, shards: tuple[int, ...]) -> None:
+    """Deals the keys of these replicas of another node, so that they outlive the node's own."""
+    names = {shard: node.secret_of(shard) for shard in shards if shard not in node.kept}
+    key = await vault.open(node.secret) if names else b""
+    for shard, name in names.items():
+        await vault.adopt(name, derive(key, shard))

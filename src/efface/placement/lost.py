@@ -1,0 +1,89 @@
+"""Gives a lost shard up when an operator asks for it, and says what is lost with it."""
+
+from efface.api import schemas as s
+from efface.base.errors import Refused, Unavailable
+from efface.base.net.rpc import Call
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.placement import REPLICAS, Pool
+from efface.cluster.control.refills import is_lost
+from efface.cluster.control.snapshots import Refill
+from efface.erasure.ledger import Ledger
+from efface.gate.witness import Announcer
+from efface.placement import plan
+from efface.placement.balance import node_loads
+from efface.placement.health import Health
+from efface.proof.documents import rfc3339
+
+
+class GiveUpShard(Call[s.GivenUp]):
+    own_node_only = True
+
+    position: int
+    shard: int
+    by: str
+
+
+class LostShards:
+    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._health, self._ledger = health, ledger
+        self._announcer = Announcer(self._env, self._state)
+        self._env.net.handle(GiveUpShard, self._give_up)
+
+    def has(self, number: int) -> bool:
+        return self._health.in_touch and is_lost(self._state, self._state.shards[number], self._down())
+
+    def gauges(self) -> dict[str, float]:
+        return {"efface_shards_lost": sum(map(self.has, range(len(self._state.shards))))}
+
+    def _down(self) -> set[str]:
+        """A sick node is up, and its disk with it."""
+        return {name for name in self._health.away_s if not self._health.is_sick(name)}
+
+    async def _give_up(self, call: GiveUpShard) -> s.GivenUp:
+        await self._mirror.reach(call.position)
+        state, number = self._state, call.shard
+        if not self._health.in_touch or state.snapshots.restoring:
+            raise Unavailable("this node cannot tell now which nodes are up")
+        if self.has(number):
+            command = c.GiveUp(number, state.shards[number].epoch, self._new_homes(), self._newest_snapshot(), call.by)
+            position = await self._mirror.propose(command)
+            if state.losses.reloaded_at.get(number) != position:
+                raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
+            await self._announcer.announce(position)
+            await self._mirror.published(position)
+            return self._describe(number, Refill(position, command.snapshot, ()))
+        if refill := state.snapshots.refills.get(number):  # a repeat
+            return self._describe(number, refill)
+        up = [name for name in state.shards[number].in_sync if name not in self._down()]
+        raise Refused(409, "replica_up", f"shard {number} is not lost: it has a replica up, on {', '.join(up)}")
+
+    def _new_homes(self) -> tuple[str, ...]:
+        state = self._state
+        present = [state.nodes[name].member for name in plan.staying(state, self._health.away_s)]
+        pool, homes = Pool(present, node_loads(state, [1.0] * len(state.shards))), present[:0]
+        while len(homes) < REPLICAS and (best := pool.best(homes)):
+            homes.append(best)
+        if len(homes) < state.min_disks:
+            raise Refused(409, "too_few_nodes", f"a shard needs {state.min_disks} sound nodes; add or start one first")
+        return tuple(member.name for member in homes)
+
+    def _newest_snapshot(self) -> str:
+        """A damaged one would lose more than an older one that is whole, and more quietly."""
+        ready = {name: one for name, one in self._state.snapshots.by_id.items() if one.state == "ready"}
+        return max(ready, key=lambda name: (ready[name].is_whole, ready[name].number), default="")
+
+    def _describe(self, number: int, refill: Refill) -> s.GivenUp:
+        state, snapshot = self._state, self._state.snapshots.by_id.get(refill.snapshot)
+        held = {key: tenant for key, tenant in state.tenants.items() if number in tenant.shards}
+        names = {key: self._env.sealer.open_name(tenant.sealed_name) for key, tenant in held.items() if not tenant.gone}
+        return s.GivenUp(
+            shard=number,
+            snapshot=refill.snapshot or None,
+            snapshot_at=rfc3339(snapshot.at_ms) if snapshot else None,
+            tenants=sorted(names.values()),
+            moved_tenants=sorted(name for key, name in names.items() if snapshot and key in snapshot.ranges),
+            nodes=[name for name in state.shards[number].holders if name in self._down()],
+            open_erasures=sum(len(batch.kinds) for key in held for batch in self._ledger.tally.open.get(key, ())),
+        )
