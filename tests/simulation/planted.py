@@ -13,6 +13,7 @@ from efface.engine.storage.segment import Segment
 from efface.erasure import custody
 from efface.erasure.queries import StatusQueries
 from efface.gate.rounds import Rounds
+from efface.server.access import Access
 from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
 from efface.shard.replica import Replica
@@ -110,7 +111,19 @@ def _no_fence() -> None:
     _replace(Fence, "refuses", lambda *_: False)
 
 
+def _remembered_grants() -> None:
+    follow = Access._follow_tokens
+
+    def forget_nothing(self: Access, entry: Any, command: Any) -> None:
+        grants = dict(self._grants)
+        follow(self, entry, command)
+        self._grants = grants
+
+    _replace(Access, "_follow_tokens", forget_nothing)
+
+
 BUGS = {
+    "a revoked token that is remembered": Bug(_remembered_grants, ("token",)),
     "a stale gate": Bug(_stale_gate, ("leak", "door", "status", "lost write")),
     "an ungated cache": Bug(_ungated_cache, ("leak",)),
     "no fence for late writes": Bug(_no_fence, ("late write",)),

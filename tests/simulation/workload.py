@@ -10,6 +10,7 @@ from typing import Any
 from efface.api import schemas as s
 from efface.base.tasks import attempt, attempt_all
 from tests.simulation.clients import Clients
+from tests.simulation.tokens import Tokens
 
 OUTSIDE_RECIPE = "digest"
 
@@ -33,6 +34,7 @@ class Workload:
         self.tenants: list[Tenant] = []
         self.most_shards = self._world.shape.shards  # of a new tenant
         self.recipes = [OUTSIDE_RECIPE] if self._world.shape.builtin_workers else [OUTSIDE_RECIPE, "embed", "summary"]
+        tokens = Tokens(self._world, self._random)
         weights = {
             self._write: 20,
             self._add_subject_and_erase: 1.5,
@@ -44,6 +46,8 @@ class Workload:
             self._condense: 0.5,
             self._embed_again: 0.2,
             self._replace_tenant: 0.3,
+            tokens.churn: 0.4,
+            tokens.try_revoked: 0.6,
         }
         if self._random.random() < 0.4:
             weights[self._use_snapshots] = 2.5
