@@ -23,7 +23,7 @@ process that replays the log would let a removed node in again until it reached 
 
 | Option | Why not, or why |
 | --- | --- |
-| Trust only the members' own certificates | The strictest, and it would end open connections. But etcd reads its trusted certificates once, so each change of members would restart every voter, perhaps while one is down. |
+| Trust only the members' own certificates | The strictest, and it would end open connections. But etcd reads its trusted certificates once (its issue 11555), so each change of members would restart every voter, perhaps while one is down. |
 | A proxy of ours before etcd | It puts Python into every vote. |
 | A revocation list | Chosen. etcd reads the file for each new connection and compares only serials (`checkCRL` in its source), so a node can write it without the authority's key. |
 

@@ -25,7 +25,10 @@ def restored(folder, *arguments):
         nodes = [f"--node=127.0.0.1:{port}" for port, marker in blocks if stack.enter_context(marker)]
         settings = ["--set=workers=1", "--set=stores=2", "--set=purge_interval_s=0.2"]
         result = efface("restore", folder, *nodes, *settings, *arguments)
-        assert "What cannot be brought back" in result.output, (result.output, result.exception)
+        assert ("This is a drill" if "--drill" in arguments else "What cannot be brought back") in result.output, (
+            result.output,
+            result.exception,
+        )
         group = NodeGroup(folder)
         for node, config in enumerate(group.configs):
             stack.callback(memory_path(config.cluster_id, config.me.name).unlink, missing_ok=True)
