@@ -83,7 +83,7 @@ async def words_in_snapshots(world: "World") -> set[str]:
         return found
     credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
     site = Site(content, bundle, config.cluster_id, credentials, config.recovery_public_key, False, _at_once)
-    archive = await Archive.open(site, _secret(world), create=False)
+    archive = await Archive.open(site, _secret(world), world.inherited_secret, create=False)
     for shard, manifest in archive.catalog.manifests.items():
         section = await Section.read(site, Ticket(archive.catalog.archive, shard, manifest, Turn(0, 0)))
         for tenant in list(section.slices):
@@ -99,7 +99,7 @@ async def _at_once(work: Callable[[], T]) -> T:
 
 
 def _secret(world: "World") -> bytes:
-    name = "archive/0"
+    name = f"archive/{world.etcd.state.snapshots.restored_at}"
     return (
         world.secrets.get(name)
         or hashlib.blake2b(name.encode(), key=world.config.cluster_secret, digest_size=32).digest()

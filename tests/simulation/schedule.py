@@ -20,6 +20,7 @@ from Crypto.Protocol import SecretSharing
 from efface.base.tasks import insist
 from efface.cluster.control import commands
 from tests.simulation.clients import Clients
+from tests.simulation.disasters import Disasters
 from tests.simulation.faults import Faults
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.settling import settle, unwhole
@@ -28,6 +29,7 @@ from tests.simulation.workload import Workload
 from tests.simulation.world import Shape, World
 
 FAULT_PHASE_S = 18.0
+DISASTERS = 0.3  # the share of schedules that end with one
 MOST_STEPS = 5_000_000
 MOST_CPU_S = 300
 
@@ -70,6 +72,9 @@ async def faults_then_calm(clients: Clients) -> None:
     for _ in range(clients.world.random.choice((1, 1, 2))):
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S))
         await workload.finish()
+        await settle(clients, workload.recipes)
+    if clients.world.random.random() < DISASTERS:
+        await Disasters(clients, workload).run()
         await settle(clients, workload.recipes)
 
 

@@ -53,6 +53,9 @@ class Workload:
             weights[self._use_snapshots] = 2.5
         self._weights = {action: weight * self._random.choice((0.3, 1, 1, 2)) for action, weight in weights.items()}
 
+    def leave_snapshots_alone(self) -> None:
+        self._weights.pop(self._use_snapshots, None)
+
     async def add_tenant(self) -> None:
         tenant = Tenant(f"tenant{next(self._numbers)}")
         await self._clients.put_tenant(tenant.name, self._random.randint(1, self.most_shards))
