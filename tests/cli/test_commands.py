@@ -9,32 +9,11 @@ import uuid
 from pathlib import Path
 
 import pytest
-from click.testing import CliRunner
 
 from efface.cli.exits import Exit
-from efface.cli.main import main
-from efface.client import Chunk, Client, Record
+from efface.client import Chunk, Record
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
-
-
-@pytest.fixture
-def client(cluster):
-    with Client(cluster.client_toml) as connected:
-        yield connected
-
-
-@pytest.fixture
-def efface(cluster, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-
-    def run(*arguments, code=0, answer=None):
-        environment = {"EFFACE_CONFIG": str(cluster.client_toml), "EFFACE_TOKEN": None}
-        result = CliRunner().invoke(main, list(map(str, arguments)), answer, environment, catch_exceptions=False)
-        assert result.exit_code == code, result.output
-        return json.loads(result.stdout) if "--json" in arguments else result.output
-
-    return run
 
 
 @pytest.fixture
@@ -136,7 +115,7 @@ def test_from_erase_to_a_verified_certificate(efface, cluster, tenant):
 def test_a_list_with_an_unmatched_id_erases_nobody_unless_that_is_allowed(efface, client, tenant):
     Path("list.csv").write_text("Requests\ncase;subject\n1;ben@example.com\n2;bem@example.com\n", encoding="utf-8-sig")
     shown = efface("erase", tenant, "--list", "list.csv", "--yes", code=Exit.NOT_CONFIRMED)
-    assert "may be mistyped:\n  line 4: subject bem@example.com" in shown
+    assert "someone else's erasure:\n  line 4: subject bem@example.com" in shown
     assert client.count_erasures(tenant=tenant) == 0
     efface("erase", tenant, "--list", "list.csv", "--yes", "--allow-unmatched")
     assert client.count_erasures(tenant=tenant) == 2

@@ -62,7 +62,7 @@ def test_many_erasures_are_awaited_paged_and_fed(cluster, connect, tenant):
     cursor = None
     for page in client.events():
         cursor = page.next
-    erasing = client.erase(tenant, *(f"u{number}" for number in range(60)))
+    erasing = client.erase(tenant, *(f"u{number}" for number in range(60)), allow_unknown_tenant=True)
     progress = []
     erasing.wait(progress=lambda *counts: progress.append(counts))
     assert progress[-1] == (60, 60)

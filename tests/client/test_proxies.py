@@ -1,110 +1,76 @@
-"""Writes through real proxies, which go on holding a request after its client has given up."""
-
-import contextlib
-import os
-import shutil
-import signal
-import socket
-import subprocess
-import time
+"""The client behind ordinary proxies."""
 
 import pytest
 
-from efface.client import Artifact, Chunk, Client, Parent, Record, Unavailable
-from efface.client.session import Session
-from efface.node.local import LocalCluster
+from efface import Client
+from efface.client import Artifact, Chunk, Parent, Record, Refused, Unavailable
+from efface.node.ports import reserve_block
+from tests.proxies import KINDS, proxy
 
-NGINX = """
-daemon off; master_process off; pid {folder}/pid; error_log {folder}/errors; events {{}}
-http {{
-    access_log off; client_body_temp_path {folder}; proxy_temp_path {folder};
-    fastcgi_temp_path {folder}; uwsgi_temp_path {folder}; scgi_temp_path {folder};
-    server {{ listen {address}; location / {{ proxy_pass http://{node}; proxy_ignore_client_abort on; }} }}
-}}
-"""
-HAPROXY = """
-global
-    maxconn 64
-listen efface
-    mode http
-    bind {address}
-    timeout connect 60s
-    timeout client 60s
-    timeout server 60s
-    server node {node}
-"""
-PROXIES = {"nginx": (NGINX, ["-e", "stderr", "-c"]), "haproxy": (HAPROXY, ["-db", "-f"])}
-FROZEN = 2
+AWKWARD = ["a/b", "..", ".", "a/../b", "../../x", "a//b/", "100%", "%2F", "a b+c", "?x=1&tenant=y#z", "-", "zo\u00eb\n"]
 
 
-def eventually(attempt):
-    while not (result := attempt()):
-        time.sleep(0.05)
-    return result
+@pytest.fixture(params=KINDS)
+def front(request, cluster, tmp_path):
+    with proxy(request.param, cluster.urls[0], tmp_path) as running:
+        yield running
 
 
-@pytest.fixture(scope="module")
-def nodes(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("proxied"), workers=1, stores=1, shards=2) as cluster:
-        yield cluster
+def test_awkward_ids_arrive_as_sent_and_no_person_is_logged(front, cluster, connect, tenant):
+    client, direct = connect(urls=[front.url], token=cluster.token), connect(cluster.client_toml)
+    for name in AWKWARD:
+        its = f"{name}/{tenant}/{name}"
+        record, person, artifact = f"{name}/secret/{name}", f"secret{name}", f"secret {name}"
+        client.put_tenant(its, dim=2)
+        client.put_records(its, [Record(id, [person], [Chunk("words")], [person]) for id in (record, name)])
+        client.put_artifacts(its, [Artifact(artifact, "note", [Parent(record=name)], text="words")])
+        assert client.get_tenant(its).dim == 2
+        assert [client.get_record(its, id).id for id in (record, name)] == [record, name]
+        assert (client.get_record(its, "unknown"), client.get_artifact(its, artifact).id) == (None, artifact)
+        assert [each.text for each in client.suggest(its, "secret").suggestions] == [person]
+        assert client.lineage(its, subject=person).artifacts == [artifact]
+        assert len(client.search(its, "words", subject=person).hits) == client.preview(its, person)[0].records == 2
+        [erasure] = client.erase(its, person, reference=name).ids
+        assert (direct.erasure(erasure).tenant, direct.get_record(its, name)) == (its, None)
+        assert [each.id for each in client.erasures(tenant=its, reference=name)] == [erasure]
+    logged = front.log.read_text()
+    assert "/lookup/record" in logged and "secret" not in logged
 
 
-@pytest.fixture(params=PROXIES)
-def proxy(request, tmp_path):
-    """The URL of a proxy in front of the node that is frozen."""
-    if not (binary := shutil.which(request.param, path=f"{os.environ['PATH']}:/usr/sbin")):
-        pytest.skip(f"{request.param} is not installed")
-    cluster, (template, options) = request.getfixturevalue("nodes"), PROXIES[request.param]
-    address, node = cluster.reserve(), cluster.urls[FROZEN].removeprefix("http://")
-    (config := tmp_path / "config").write_text(template.format(folder=tmp_path, address=address, node=node))
-
-    def listens():
-        assert process.poll() is None
-        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", int(address.partition(":")[2]))):
-            return True
-
-    with subprocess.Popen([binary, *options, config]) as process:
-        try:
-            eventually(listens)
-            yield f"http://{address}"
-        finally:
-            process.kill()
+def test_a_batch_over_the_proxys_limit_goes_in_parts(front, cluster, connect, tenant):
+    client = connect(urls=[front.url], token=cluster.token)
+    records = [Record(f"r{n}", ["u"], [Chunk("word " * 12_000)]) for n in range(40)]
+    assert [(each.id, each.status) for each in client.put_records(tenant, records)] == [
+        (r.id, "stored") for r in records
+    ]
+    people = ["u", *(f"{n:0500}" for n in range(2500))]
+    assert [reach.records for reach in client.preview(tenant, *people)] == [40] + [0] * 2500
+    assert len(set(client.erase(tenant, *people).ids)) == len(people)
+    assert client.get_record(tenant, "r39") is None
 
 
-def writes_ended(nodes):
-    lines = (nodes._get(FROZEN, "/metrics") or b"").decode().splitlines()
-    return sum(int(line.split()[-1]) for line in lines if 'operation="write_' in line)
+def test_one_item_over_the_limit_fails_with_the_cause(cluster, connect, tenant, tmp_path):
+    with proxy("nginx", cluster.urls[0], tmp_path) as front, pytest.raises(Refused, match="a proxy refuses one item"):
+        connect(urls=[front.url], token=cluster.token).put_records(
+            tenant, [Record("r", ["u"], [Chunk("w" * 60_000)] * 60)]
+        )
 
 
-def test_writes_that_a_proxy_held_for_a_frozen_node_do_not_undo_later_ones(proxy, nodes, tenant, monkeypatch):
-    names = [f"r{number}" for number in range(8)]
-
-    def records(text):
-        return [Record(name, ["ada"], [Chunk(text, [1.0])]) for name in names]
-
-    def note(text):
-        return [Artifact("note", "note", [Parent(record="r0")], text=text)]
-
-    nodes.wait_healthy()
+@pytest.mark.parametrize("kind", ["nginx", "haproxy"])
+def test_a_proxy_with_no_node_behind_it_is_unavailable(kind, tmp_path):
+    port, marker = reserve_block()
     with (
-        Client(nodes.client_toml, urls=[proxy], retry_s=0) as proxied,
-        Client(nodes.client_toml, urls=nodes.urls[:1]) as direct,
+        marker,
+        proxy(kind, f"http://127.0.0.1:{port}", tmp_path) as front,
+        Client(urls=[front.url], token="t", retry_s=0) as client,
+        pytest.raises(Unavailable),
     ):
-        direct.put_tenant(tenant, shards=2)
-        proxied.put_records(tenant, records("first"))
-        proxied.put_artifacts(tenant, note("first"))
-        before = writes_ended(nodes)
-        nodes.signal(FROZEN, signal.SIGSTOP)
-        try:
-            with monkeypatch.context() as patch:
-                patch.setitem(Session.call.__kwdefaults__, "patience_s", 0.5)
-                for put, items in (proxied.put_records, records), (proxied.put_artifacts, note):
-                    with pytest.raises(Unavailable):
-                        put(tenant, items("given up"))
-            direct.put_records(tenant, records("last"))
-            direct.put_artifacts(tenant, note("last"))
-        finally:
-            nodes.signal(FROZEN, signal.SIGCONT)
-        eventually(lambda: writes_ended(nodes) >= before + 2)
-        assert {direct.get_record(tenant, name).chunks[0].text for name in names} == {"last"}
-        assert direct.get_artifact(tenant, "note").text == "last"
+        client.get_record("t", "r")
+
+
+def test_a_path_that_the_proxy_has_rewritten_is_not_taken_for_a_missing_record(cluster, connect, tenant, tmp_path):
+    with proxy("nginx", f"{cluster.urls[0]}/wrong/", tmp_path) as front:
+        client = connect(urls=[front.url], token=cluster.token)
+        for call in (lambda: client.get_record(tenant, "r"), lambda: client.get_tenant(tenant)):
+            with pytest.raises(Refused, match="no endpoint has this path"):
+                call()

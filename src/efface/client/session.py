@@ -20,6 +20,7 @@ from efface.api.schemas import Failure, TenantInfo
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.client.access import Node
 from efface.client.encoding import batches, tenant_path
+from efface.client.halving import send_in_parts
 from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import Router
@@ -89,7 +90,8 @@ class Session:
                 try:
                     answer = await self._attempt(node, node.request(method, path, body), reply, patience_s, silence_s)
                 except Refused as refusal:
-                    if method == b"DELETE" and refusal.status == 404 and maybe_done:
+                    is_missing = refusal.status == 404 and refusal.code not in ("not_efface", "no_such_path")
+                    if method == b"DELETE" and is_missing and maybe_done:
                         return _decoder(reply).decode(b"{}")
                     raise
                 except Unavailable as error:
@@ -130,6 +132,17 @@ class Session:
 
         A tenant's items go with `seen`, so that no try can land over a write that starts after this call has ended.
         """
+
+        async def post(part: list[bytes]) -> tuple[list[Result], bool]:
+            """The results, and whether `seen` has moved on."""
+            seen = None if tenant is None else self._seen.get(tenant, "")
+            more = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
+            body = b'{"%b":[%b]%b}' % (field, b",".join(part), more)
+            reply = await self.call(b"POST", path, _results_of(result), body, tenant=tenant, outlasts_crowds=True)
+            if tenant is not None:
+                self._seen[tenant] = reply.seen
+            return reply.results, seen not in (None, reply.seen)
+
         results: list[Result] = []
         for batch in batches(items, limits.BATCH):
             deadline = time.monotonic() + self._retry_s
@@ -143,15 +156,12 @@ class Session:
                 if rounds and not (is_fresh and rounds % 2):
                     await self._pause((rounds + 1) // 2)
                 rounds += 1
-                seen = None if tenant is None else self._seen.get(tenant, "")
-                more = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
-                body = b'{"%b":[%b]%b}' % (field, b",".join([batch[index] for index in waiting]), more)
-                reply = await self.call(b"POST", path, _results_of(result), body, tenant=tenant, outlasts_crowds=True)
-                if tenant is not None:
-                    self._seen[tenant], is_fresh = reply.seen, reply.seen != seen
-                settled.update(zip(waiting, reply.results, strict=True))
+                replies = await send_in_parts([[batch[index] for index in waiting]], post)
+                answered = [each for some, _ in replies for each in some]
+                is_fresh = any(moved for _, moved in replies)
+                settled.update(zip(waiting, answered, strict=True))
                 waiting = [index for index in waiting if settled[index].status == "unavailable"]
-                if len(waiting) < len(reply.results):
+                if len(waiting) < len(answered):
                     deadline = time.monotonic() + self._retry_s
             results += settled.values()
         return results

@@ -1,0 +1,115 @@
+"""The command erases the person who was meant, and says only what is true."""
+
+import hashlib
+import uuid
+from pathlib import Path
+
+import pytest
+
+from efface.cli.exits import Exit
+from efface.client import Artifact, Chunk, Client, Parent, Record, Refused
+
+INPUTS = Path(__file__).parent / "inputs"
+RENEE = "ren\u00e9e@example.com"
+
+
+@pytest.fixture
+def tenant():
+    return f"erasing-{uuid.uuid4().hex}"
+
+
+def left(client, tenant):
+    return sorted(hit.record for hit in client.search(tenant, "receipt").hits)
+
+
+def test_every_spelling_goes_and_the_certificate_is_about_each(efface, cluster, client, tenant):
+    efface("import", tenant, INPUTS / "same-person.jsonl")
+    [target] = efface("erase", tenant, RENEE, "--yes", "--wait", "--json")["targets"]
+    assert (target["records"], target["found"], left(client, tenant)) == (5, True, [])
+    assert client.erasure(target["erasure"]).records == 5
+    efface("erasure", "certificate", target["erasure"], "-o", "proof.json")
+    check = ["verify", "proof.json", "--key", cluster.folder / "cluster.pub", "--tenant", tenant]
+    check += ["--audit-key", cluster.folder / "audit.key", "--subject"]
+    assert "removed 5 records" in efface(*check, f"Ren\u00e9e Roy <{RENEE.upper()}>")
+    efface(*check, "renee@example.com", code=Exit.FAILED)
+
+
+def test_near_ids_stop_a_script_until_they_are_included_or_declined(efface, cluster, client, tenant):
+    client.put_tenant(tenant, subject_match="exact")
+    spellings = [RENEE, "Ren\u00e9e@Example.com", "rene\u0301e@example.com", f"{RENEE} ", f"\u200b{RENEE}"]
+    client.put_records(tenant, [Record(f"T-{n}", [who], [Chunk("receipt")]) for n, who in enumerate(spellings)])
+    shown = efface("erase", tenant, RENEE, "--yes", "--allow-unmatched", code=Exit.NOT_CONFIRMED)
+    assert all(part in shown for part in ("4 stored ids", r"'rene\u0301e@", r"'\u200bren", "--include-near"))
+    assert len(left(client, tenant)) == 5
+    [target] = efface("erase", tenant, RENEE, "--yes", "--ignore-near", "--wait", "--json")["targets"]
+    assert left(client, tenant) == ["T-1", "T-2", "T-3", "T-4"]
+    efface("erasure", "certificate", target["erasure"], "-o", "proof.json")
+    check = ["--key", cluster.folder / "cluster.pub", "--audit-key", cluster.folder / "audit.key", "--tenant", tenant]
+    efface("verify", "proof.json", *check, "--subject", spellings[1], code=Exit.FAILED)
+    efface("erase", tenant, RENEE, "--yes", "--include-near")
+    assert left(client, tenant) == []
+
+
+@pytest.mark.parametrize(("answer", "stays"), [("y\ny\n", []), ("n\ny\n", ["T-2"])])
+def test_a_person_at_the_terminal_is_asked_about_near_ids(efface, client, tenant, answer, stays):
+    people = {"T-1": "8052", "T-2": "8052.0"}
+    client.put_records(tenant, [Record(name, [who], [Chunk("receipt")]) for name, who in people.items()])
+    efface("erase", tenant, "8052", answer=answer)
+    assert left(client, tenant) == stays
+
+
+def test_what_quotes_the_person_is_named_to_those_who_may_see_ids(efface, cluster, client, tenant):
+    efface("import", tenant, INPUTS / "quoted-reply.csv")
+    client.put_artifacts(tenant, [Artifact("profile/ines@example.com", "note", [Parent(record="T-2")], text="x")])
+    with Client(cluster.client_toml, token=client.create_token("audit").token) as auditor:
+        [reach] = auditor.preview(tenant, "Ines@example.com")
+        assert (reach.mentions_count, reach.named_artifacts_count) == (1, 1)
+        assert (reach.near, reach.mentions, reach.named_artifacts) == (None, None, None)
+        shown = efface("erase", tenant, "ines@example.com", "--yes", "--wait")
+        [erasure] = client.erasures(tenant=tenant)
+        assert (auditor.remains(erasure.id).mentions, auditor.remains(erasure.id).mentions_count) == (None, 1)
+    for text in shown, efface("erasure", "show", erasure.id):
+        assert "1 other record, which this does not erase:\n  T-2\n" in text and "  profile/ines@example.com" in text
+    assert "Still to deal with: 1 other record" in shown and "0142" not in shown
+    efface("erasure", "report", erasure.id, "-o", "report.html")
+    page = Path("report.html").read_text()
+    assert "1 other record holds the address" in page and "T-2" in page and "ines" not in page
+
+
+def test_an_unknown_tenant_is_named_and_needs_its_own_consent(efface, client, tenant):
+    with pytest.raises(Refused, match="never held data"):
+        client.erase(tenant, "ada")
+    assert "never held data" in efface("erase", tenant, "ada", "--yes", "--allow-unmatched", code=Exit.NOT_CONFIRMED)
+    assert f"{tenant} is unknown" in efface("search", tenant, "words", code=Exit.FAILED)
+    assert client.count_erasures(tenant=tenant) == 0
+    result = efface("erase", tenant, "ada", "--yes", "--allow-unknown-tenant", "--json")
+    assert (result["unknown_tenant"], result["targets"][0]["found"]) == (True, False)
+
+
+def test_a_hash_of_an_address_is_said_to_have_found_nothing(efface, client, tenant):
+    efface("import", tenant, INPUTS / "same-person.jsonl")
+    shown = efface("erase", tenant, hashlib.sha256(RENEE.encode()).hexdigest(), "--yes", "--allow-unmatched", "--wait")
+    assert "is a hash" in shown and "Nothing was found for 1 target" in shown and "is gone" not in shown
+    assert "nothing found" in efface("erasure", "list", "--tenant", tenant)
+
+
+def test_a_second_request_shows_the_true_state_and_is_listed_under_its_reference(efface, client, tenant):
+    efface("import", tenant, INPUTS / "same-person.jsonl")
+    [first] = client.erase(tenant, RENEE).wait()
+    [again] = efface("erase", tenant, RENEE, "--reference", "CASE-99 ", "--yes", "--json")["targets"]
+    assert (again["erasure"], again["state"]) == (first.id, "complete")
+    [listed] = efface("erasure", "list", "--tenant", tenant, "--reference", "CASE-99", "--json")
+    assert (listed["id"], listed["references"]) == (first.id, ["CASE-99"])
+    assert "`reference` is empty" in efface("erasure", "list", "--reference", "", code=Exit.FAILED)
+
+
+def test_filters_by_range_and_shows_meta(efface, client, tenant):
+    client.put_records(tenant, [Record(f"T-{n}", ["u"], [Chunk("receipt")], meta={"n": n}) for n in range(4)])
+    hits = efface("search", tenant, "receipt", "--meta", 'n:={"$gt":2}', "--with-meta", "--json")["hits"]
+    assert [(hit["record"], hit["meta"]) for hit in hits] == [("T-3", {"n": 3})]
+    assert "is null" in efface("search", tenant, "receipt", "--meta", "n:=null", code=Exit.FAILED)
+
+
+def test_a_cursor_past_the_end_stops_the_feed_and_says_how_to_start_again(efface):
+    Path("cursor").write_text("999999999999-0123456789abcdef\n")
+    assert "delete cursor and run this again" in efface("events", "--cursor-file", "cursor", code=Exit.FAILED)
