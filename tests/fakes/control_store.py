@@ -21,6 +21,11 @@ class Entries:
         self.watchers: dict[asyncio.Event, None] = {}
         self.on_append: Callable[[bytes], None] = lambda _: None
 
+    def begin(self, after: Tip) -> None:
+        """`raw` has been given what came before, for those who look at the whole log."""
+        if not self.tip.position:
+            self.tip, self.trimmed = after, after.position
+
     def swap(self, after: Tip, entry: bytes, link: bytes) -> Tip:
         if self.tip == after:
             self.raw.append(entry)
@@ -63,8 +68,10 @@ class MemoryControlStore:
             await asyncio.sleep(TIMEOUT_S / 10)
         raise Unavailable("no quorum")
 
-    async def append(self, after: Tip, entry: bytes, link: bytes) -> Tip:
+    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         await self._reach_quorum()
+        if is_first:
+            self._entries.begin(after)
         if self._troubled():
             self._later(8 * self._random.random() ** 3, lambda: self._entries.swap(after, entry, link))
             await asyncio.sleep(self._random.uniform(0, TIMEOUT_S))

@@ -33,6 +33,12 @@ class Etcd:
             self._voters, self._voters_position = wanted, call.position
         return self._voters == wanted
 
+    def succeeded_by(self, founder: str, before: list[bytes]) -> "Etcd":
+        """An empty store, for an era that begins after these entries."""
+        new = Etcd(self.world, [founder])
+        new.entries.raw, new.entries.on_append = before, self.entries.on_append
+        return new
+
     def restore(self, position: int) -> None:
         """As an operator might, from a backup of etcd."""
         entries = self.entries
@@ -59,7 +65,7 @@ class Etcd:
     def _has_quorum(self, node: str) -> bool:
         wires, needed = self.world.wires, majority(len(self._voters))
         machines = [self.world.machines[name] for name in self._voters]
-        up = [Address(m.name, "supervisor") for m in machines if not m.frozen and not m.holds]
+        up = [Address(m.name, "supervisor") for m in machines if not m.frozen and not m.holds and m.etcd is self]
         if not wires.cuts:
             return len(up) >= needed
 

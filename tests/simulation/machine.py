@@ -9,12 +9,17 @@ from typing import TYPE_CHECKING, Any
 from efface.base.config.settings import NodeConfig
 from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
+from efface.base.era import Era
 from efface.base.net.rpc import Address
 from efface.base.notices import Notices
+from efface.base.versions import SPOKEN
 from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.etcd.calls import (
     BootWitnessed,
     DiskRecovered,
+    EnterEra,
+    FoundEra,
     GetStanding,
     LacksVote,
     SetControl,
@@ -36,6 +41,7 @@ from tests.simulation.storage import Databases, Drive
 from tests.simulation.words import WORD
 
 if TYPE_CHECKING:
+    from tests.simulation.etcd import Etcd
     from tests.simulation.world import World
 
 EPOCH_MS = 1_800_000_000_000
@@ -49,8 +55,9 @@ class Machine:
         self.disk_is_current, self.standing = True, Standing()
         self.taken_out: list[tuple[int, Drive]] = []  # each with the position of the log just then
         self.has_rotted = False  # a flipped bit may lie unnoticed long after the cluster looks whole
-        self.skew_ms = 0
+        self.skew_ms, self.era = 0, Era()
         self.mounts: dict[str, ObjectStore] = {}  # what it finds in a place where the others find the shared store
+        self.speaks = SPOKEN
         self.running = self.gone = False
         self.frozen = 0  # pauses of the whole machine
         self.holds = 0  # faults that keep it down
@@ -84,7 +91,9 @@ class Machine:
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
         warden = self._endpoint(Address(self.name, "supervisor"))
         Notices(warden)
-        warden.handle(SetControl, lambda call: self.world.etcd.set_control(self.name, call))
+        warden.handle(SetControl, lambda call: self.etcd.set_control(self.name, call))
+        warden.handle(FoundEra, self._found_era)
+        warden.handle(EnterEra, self._enter_era)
         warden.handle(LacksVote, lambda _: False)
         warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
         warden.handle(GetStanding, lambda _: self.standing)
@@ -130,6 +139,26 @@ class Machine:
         for end in self.ends.values():
             self.world.loop.resume(end.process)
 
+    # Eras
+
+    def _found_era(self, call: FoundEra) -> None:
+        if (era := call.control.era).number > self.era.number:
+            own, before = LocalLog(self.databases.open(DATABASE)), list[bytes]()
+            while len(before) < era.position - 1:
+                before += own.read(len(before))
+            self.world.etcds[self.era] = self.etcd
+            self.world.etcd = self.etcd.succeeded_by(self.name, before[: era.position - 1])
+            self._enter_era(call)
+
+    def _enter_era(self, call: FoundEra | EnterEra) -> None:
+        if call.control.era.number > self.era.number:
+            self.era = call.control.era
+            self.kill_process(Address(self.name, "supervisor"))
+
+    @property
+    def etcd(self) -> "Etcd":
+        return self.world.etcds.get(self.era, self.world.etcd)
+
     # Its processes
 
     def _endpoint(self, address: Address) -> Endpoint:
@@ -141,7 +170,7 @@ class Machine:
     def _spawn(self, address: Address) -> None:
         end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
-        self.envs[address] = env
+        self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _open_store(self, place: str) -> Any:
@@ -176,7 +205,7 @@ class Machine:
 
         match env.me.role:
             case "log":
-                store = self.world.etcd.client(self.name)
+                store = self.etcd.client(self.name)
                 await roles.run_log(env, store, self.disk_is_current, lambda _: None, self._open_store)
             case "steward":
                 await roles.run_steward(env, self._open_store)

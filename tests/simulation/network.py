@@ -46,12 +46,15 @@ class Wires:
             delay_s += self._latency_s * (0.2 + chance() ** 4 * 4)
         self.loop.call_later(delay_s, arrive, context=self.process.context)
 
-    def deliver(self, sender: Address, to: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
+    def deliver(
+        self, era: int, sender: Address, to: Address, kind: type[Call[Any]], body: bytes, answer: Answer
+    ) -> None:
         slots = range(self._workers) if to.slot == ANY else [to.slot]
         listening = [end for slot in slots if (end := self.endpoints.get(Address(to.node, to.role, slot)))]
         if listening:
             end = self._random.choice(listening)
-            if sender.node != to.node and sender.node in end.roll.withdrawn:
+            apart = to.role != "supervisor" and era != end.era
+            if sender.node != to.node and (apart or sender.node in end.roll.withdrawn):
                 answer(wire.UNAVAILABLE, wire.encode("refused"))
                 return
             end.answering[answer] = None
@@ -68,7 +71,7 @@ class Endpoint:
         self._handlers = Handlers(process.name)
         self.handlers: dict[type, Callable[[Any], Any]] = {}  # for a test that calls one with no network
         self.answering: dict[Answer, None] = {}
-        self.roll = Roll()
+        self.roll, self.era = Roll(), 0
         wires.endpoints[me] = self
 
     def close(self, reset: bool) -> None:
@@ -109,7 +112,7 @@ class Endpoint:
             wires.carry(to, self.me, partial(loop.call_soon, settle, outcome, answered, context=context))
 
         timer = loop.call_later(timeout_s, settle, wire.UNAVAILABLE, _TIMED_OUT, context=context)
-        wires.carry(self.me, to, partial(wires.deliver, self.me, to, kind, body, answer), delay_s)
+        wires.carry(self.me, to, partial(wires.deliver, self.era, self.me, to, kind, body, answer), delay_s)
         return reply
 
     def receive(self, sender: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:

@@ -18,6 +18,7 @@ from efface.base.config import authority
 from efface.base.config.settings import Admission, Authority, Member, NodeConfig, Settings
 from efface.base.config.voters import voter_count
 from efface.base.digests import Digests
+from efface.base.era import Era
 from efface.base.errors import Unavailable
 from efface.server.service import NodeService
 from tests.simulation.archive import SlowStore, watch_dealings
@@ -71,6 +72,7 @@ class World:
         self.inherited_secret: bytes | None = None  # of the archive of a cluster that this one was restored from
         watch_dealings(self)
         self.etcd = Etcd(self, self.config.control)
+        self.etcds: dict[Era, Etcd] = {}  # of earlier eras
         self.machines: dict[str, Machine] = {}
         for member in self.config.founders:
             self.add_machine(member)

@@ -818,6 +818,14 @@ class NodeKey(Reply):
     barrable: bool  # its TLS certificate is known, so that etcd can refuse it once the node is removed
 
 
+class Recovering(Reply):
+    """A recovery that has begun. The nodes serve again about 15 s later."""
+
+    present: list[str]
+    missing: list[str]
+    has_bundle: bool
+
+
 class Keys(Reply):
     cluster: str
     authority: Authority | None  # null until a cluster of an earlier release has rotated its keys

@@ -12,6 +12,7 @@ from efface.base.config.settings import NodeConfig, Settings
 from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
 from efface.base.disk import Disk
+from efface.base.era import Era
 from efface.base.net.rpc import Address, Network
 from efface.base.notices import Notices
 from efface.base.pace import Pace
@@ -33,6 +34,7 @@ class Environment:
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     speaks: Versions = SPOKEN
+    era: Era = field(default_factory=Era)  # a node that enters another starts again
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

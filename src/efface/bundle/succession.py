@@ -28,7 +28,7 @@ async def advances(bundle: Bundle) -> bool:
     return False
 
 
-async def claim(bundle: Bundle) -> Tail:
+async def claim(bundle: Bundle, recovers: int | None = None) -> Tail:
     """Shuts out the cluster that has the bundle, and returns once its nodes have stopped serving.
 
     The tail that is returned holds all that they ever acknowledged. The new cluster's log must go on from it, with a
@@ -37,11 +37,19 @@ async def claim(bundle: Bundle) -> Tail:
 
     def next_generation(tail: Tail) -> Tail:
         require_unmoved(bundle, tail)
-        return replace(tail, generation=tail.generation + 1, writer="")
+        if recovers is not None:
+            require_recoverable(bundle, tail, recovers)
+        return replace(tail, generation=tail.generation + 1, writer="", recovers=recovers)
 
     claimed = await _change(bundle, next_generation)
     await asyncio.sleep(LOOK_LASTS_S)
     return claimed
+
+
+def require_recoverable(bundle: Bundle, tail: Tail, generation: int) -> None:
+    """Nodes may claim the bundle over an attempt of their own that came to nothing, and never over a restore."""
+    if tail.generation > generation and (tail.recovers != generation or tail.writer):
+        raise TakenOver(bundle.store.place)
 
 
 def require_unmoved(bundle: Bundle, tail: Tail) -> None:

@@ -51,6 +51,7 @@ class Tail(Struct, frozen=True):
     stamps: dict[str, int] = {}  # of the nodes' disks (cluster/etcd/verdict.py)
     parts: list[Part] = []
     entries: list[bytes] = []  # those after the parts
+    recovers: int | None = None  # the generation whose own nodes made the latest claim, for a new control store
     tag: str | None = None  # of the object that it was read from
 
 

@@ -1,4 +1,4 @@
-"""`efface cluster add`, `remove`, `replace` and `give-up`. Each changes the running cluster, and DIR with it."""
+"""The commands under `efface cluster` that change the running cluster's nodes, and DIR with them."""
 
 import shutil
 import time
@@ -17,6 +17,7 @@ from efface.cli.cluster import cluster, folder_argument
 from efface.cli.keys import publish_after_growth, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
+from efface.cli.recover import recover
 from efface.client import Client
 from efface.client.access import read_config
 
@@ -26,6 +27,7 @@ address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
 wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
 
 cluster.add_command(rotate_keys)
+cluster.add_command(recover)
 
 
 @cluster.command()
@@ -106,6 +108,24 @@ def give_up(folder: Path, shard: int, yes: bool) -> None:
         f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
         f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."
     )
+
+
+@cluster.command("rotate-data-key")
+@folder_argument
+@click.argument("name", metavar="NODE")
+@wait_option
+def rotate_data_key(folder: Path, name: str, wait: bool) -> None:
+    """Destroy the key of a node's replicas, and copy them anew under another. The node keeps running.
+
+    Old blocks of its disk, and copies of its disk, can then no longer be read.
+    """
+    with _client(folder) as client:
+        _find(client.cluster(), folder, name)
+        client.rotate_data_key(name)
+    say(f"The data key of {name} is being rotated.")
+    if wait:
+        _follow(folder, lambda nodes: name not in nodes or nodes[name].state == "active")
+        say(f"{name} has a new data key, and the old one is destroyed.")
 
 
 @contextmanager

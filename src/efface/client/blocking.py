@@ -130,6 +130,8 @@ class Client:
     heads = _iterate(AsyncClient.heads)
     give_up_shard = _call(AsyncClient.give_up_shard)
     remove_node = _call(AsyncClient.remove_node)
+    rotate_data_key = _call(AsyncClient.rotate_data_key)
+    recover = _call(AsyncClient.recover)
     create_snapshot = _call(AsyncClient.create_snapshot)
     snapshots = _call(AsyncClient.snapshots)
     delete_snapshot = _call(AsyncClient.delete_snapshot)

@@ -379,6 +379,14 @@ class AsyncClient:
         """Begins to move a node's replicas away. It is then revoked, and stops."""
         await self._session.call(b"DELETE", f"/v1/cluster/nodes/{segment(name)}", dict)
 
+    async def rotate_data_key(self, name: str) -> None:
+        """Begins to replace the key of a node's replicas. They are copied anew, and the old key is destroyed."""
+        await self._session.call(b"POST", f"/v1/cluster/nodes/{segment(name)}/rotate-data-key", dict, b"{}")
+
+    async def recover(self) -> schemas.Recovering:
+        """Begins to make a lost control store anew. It is refused while the store works."""
+        return await self._session.call(b"POST", "/v1/cluster/recover", schemas.Recovering, b"{}")
+
     async def create_snapshot(self, *, wait: bool = True) -> schemas.Snapshot:
         """Takes a snapshot. With `wait`, the state of the one returned is `ready` or `failed`."""
         started = await self._session.call(b"POST", "/v1/snapshots", schemas.SnapshotStarted, b"{}")

@@ -18,6 +18,7 @@ from efface.base.tasks import together
 from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.cluster.etcd.client import EtcdStore
+from efface.cluster.etcd.notes import read_notes
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.node import enrolment, roles, swap
@@ -39,7 +40,8 @@ async def run(context: Context) -> None:
     if me.role == "log" and databases.is_condemned():
         log.error("a control database is corrupt; fetching the log again")
         databases.discard()
-    network = await open_network(config, me)
+    era = read_notes(config).control.era
+    network = await open_network(config, me, era.number)
     env = Environment(
         config,
         me,
@@ -50,6 +52,7 @@ async def run(context: Context) -> None:
         lambda: time.time_ns() // 1_000_000,
         databases.open,
         time.process_time,
+        era=era,
     )
     swap.keep_out(env.notices)
     # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.
@@ -74,7 +77,7 @@ async def _run_role(context: Context, env: Environment, rest: Rest) -> None:
             store = EtcdStore(context.config)
 
             def follow_control(state: ClusterState) -> None:
-                if state.control:
+                if state.control and state.era == env.era:  # an earlier era's voters may still run its store
                     store.use([state.nodes[name].member for name in state.control])
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)

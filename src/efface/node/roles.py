@@ -24,6 +24,7 @@ from efface.cluster.keys.data_key import DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
 from efface.cluster.keys.replica_keys import DataKey
 from efface.cluster.keys.vault import Vault
+from efface.cluster.recovery import Recovery
 from efface.engine.index.reader import Chunks, IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.engine.storage.cipher import Cipher
@@ -65,6 +66,7 @@ async def run_log(
 ) -> None:
     log = Log(env, store, disk_is_current)
     witness = OutsideWitness(env, log, open_store)
+    recovery = Recovery(env, log, disk_is_current, open_store)
     kept_its_log = disk_is_current and log.state.position > 0
     env.net.handle(KeptItsLog, lambda _: kept_its_log)
     _report(env, lambda: {"efface_log_position": log.state.position}, witness.gauges)
@@ -72,7 +74,7 @@ async def run_log(
     async def show_state() -> None:
         on_state(log.state)
 
-    await together(every(1.0, show_state), log.run(witness), witness.run())
+    await together(every(1.0, show_state), log.run(witness), witness.run(), recovery.run())
 
 
 async def run_steward(

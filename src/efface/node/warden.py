@@ -10,7 +10,7 @@ from efface.base.net.tcp import open_network
 from efface.base.notices import Notices
 from efface.base.tasks import together
 from efface.cluster.etcd.binary import NoEtcd
-from efface.cluster.etcd.member import EtcdMember
+from efface.cluster.etcd.member import EraEnded, EtcdMember
 from efface.cluster.etcd.vigil import Vigil
 from efface.node import enrolment
 from efface.node.calls import Usage
@@ -39,5 +39,7 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
         await together(tend(), enrolment.leave_once_withdrawn(network, config))
     except NoEtcd as error:
         parent.send(str(error))
+    except EraEnded:
+        pass
     finally:
         await network.close()

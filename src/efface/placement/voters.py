@@ -18,7 +18,7 @@ def next_change(state: ClusterState, away_s: Mapping[str, float], lost: Collecti
     stay = [name for name in state.members if state.usable(name) and name not in lost and away_s.get(name, 0) < AWAY_S]
     going = [name for name in control if name not in stay]
     beside = [state.nodes[name].member for name in control if name in stay]
-    others = [state.nodes[name].member for name in stay if name not in control and name not in away_s]
+    others = [state.nodes[name].member for name in stay if name not in (*control, *away_s, *state.awaited)]
     best = tuple(member.name for member in ranked(others, beside, {})[:1])
     zones = Counter(member.zone for member in beside)
     crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]

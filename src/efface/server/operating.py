@@ -4,8 +4,10 @@ from efface.api import schemas as s
 from efface.base.config.authority import is_endorsed, public_key_of
 from efface.base.config.settings import Admission, Member
 from efface.base.errors import Refused
+from efface.base.net.rpc import Address
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
+from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
 from efface.placement.lost import GiveUpShard
 from efface.placement.overseer import GetCluster
@@ -91,3 +93,23 @@ class Operating(Front):
             raise Refused(409, "too_few_nodes", "the nodes left could not hold every replica; add one first")
         await self.decide(c.Retire(name, grant.id))
         return s.Empty()
+
+    async def rotate_data_key(self, grant: s.Grant, name: str) -> s.Empty:
+        state = self.state
+        if name not in state.members:
+            raise not_found("node")
+        if not self.env.settings.encrypt:
+            raise Refused(409, "not_encrypted", "this cluster does not encrypt its replicas, so they have no key")
+        if state.size < REPLICAS:
+            raise Refused(409, "too_few_nodes", "two other nodes must hold the replicas meanwhile; add nodes first")
+        node = state.nodes[name]
+        await self.decide(c.RotateKey(name, incarnation := node.incarnation, grant.id))
+        if node.worn_incarnation != incarnation and node.incarnation == incarnation:
+            raise Refused(409, "rotation_under_way", "another node's key is being rotated; try again after that")
+        return s.Empty()
+
+    async def recover(self) -> s.Recovering:
+        outset = await self.env.net.call(Address(self.env.node, "log"), Recover(), OUTSET_S)
+        if outset.refusal:
+            raise Refused(409, "cannot_recover", outset.refusal)
+        return s.Recovering(outset.present, outset.missing, outset.has_bundle)

@@ -33,6 +33,7 @@ class Greeting(Struct, frozen=True):
     proof: bytes  # of the cluster's secret
     signature: bytes
     speaks: Versions
+    era: int
 
 
 _decode = msgspec.msgpack.Decoder(Greeting).decode
@@ -40,14 +41,14 @@ _decode = msgspec.msgpack.Decoder(Greeting).decode
 
 class Identity:
     def __init__(self, cluster: str, secret: bytes, node: str, seed: bytes, admission: Admission | None) -> None:
-        self.node, self.roll, self.speaks = node, Roll(), SPOKEN
+        self.node, self.roll, self.speaks, self.era = node, Roll(), SPOKEN, 0
         self._cluster, self._secret, self._key = cluster, secret, Ed25519PrivateKey.from_private_bytes(seed)
         self._admission = admission or Admission(self._key.public_key().public_bytes_raw(), 0, b"")
 
     def greet(self, side: bytes, listener: str, nonces: bytes) -> bytes:
-        message = _transcript(side, self.node, self.speaks, listener, nonces)
+        message = _transcript(side, self.node, self.speaks, self.era, listener, nonces)
         proof = hmac.digest(self._secret, message, "sha256")
-        return wire.encode(Greeting(self.node, self._admission, proof, self._key.sign(message), self.speaks))
+        return wire.encode(Greeting(self.node, self._admission, proof, self._key.sign(message), self.speaks, self.era))
 
     def hear(self, side: bytes, listener: str, nonces: bytes, body: bytes, transport: asyncio.Transport) -> Greeting:
         """Returns only if the greeting is a member's."""
@@ -55,7 +56,7 @@ class Identity:
             greeting = _decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise Stranger("it is no node") from None
-        node, message = greeting.node, _transcript(side, greeting.node, greeting.speaks, listener, nonces)
+        node, message = greeting.node, _transcript(side, greeting.node, greeting.speaks, greeting.era, listener, nonces)
         if not hmac.compare_digest(greeting.proof, hmac.digest(self._secret, message, "sha256")):
             raise Stranger("another node or another cluster answers at its address")
         if side == b"listener" and node != listener.partition("/")[0]:
@@ -68,6 +69,8 @@ class Identity:
             raise Stranger("its signature is wrong")
         if not greeting.speaks.meets(self.speaks):
             raise Stranger(f"it speaks {greeting.speaks}, and this release speaks {self.speaks}")
+        if greeting.era != self.era and listener.split("/")[1:2] != ["supervisor"]:
+            raise Stranger("one of the two nodes has yet to hear that the control store was made anew")
         self.check(side, greeting)
         return greeting
 
@@ -89,5 +92,12 @@ class Identity:
             raise Stranger("the operator has not endorsed its key")
 
 
-def _transcript(side: bytes, node: str, speaks: Versions, listener: str, nonces: bytes) -> bytes:
-    return b"efface-greeting\0%b\0%b\0%d\0%d\0%b\0%b" % (side, node.encode(), *speaks, listener.encode(), nonces)
+def _transcript(side: bytes, node: str, speaks: Versions, era: int, listener: str, nonces: bytes) -> bytes:
+    return b"efface-greeting\0%b\0%b\0%d\0%d\0%d\0%b\0%b" % (
+        side,
+        node.encode(),
+        *speaks,
+        era,
+        listener.encode(),
+        nonces,
+    )

@@ -21,9 +21,9 @@ from efface.base.tasks import Signal
 BACKLOG = 1024
 
 
-async def open_network(config: NodeConfig, me: Address) -> "TcpNetwork":
+async def open_network(config: NodeConfig, me: Address, era: int = 0) -> "TcpNetwork":
     """Starts to listen as `me`. A call that comes before its handler is registered ends as Unavailable."""
-    network = TcpNetwork(config, me)
+    network = TcpNetwork(config, me, era)
     try:
         await network.listen()
     except OSError:
@@ -33,7 +33,7 @@ async def open_network(config: NodeConfig, me: Address) -> "TcpNetwork":
 
 
 class TcpNetwork:
-    def __init__(self, config: NodeConfig, me: Address) -> None:
+    def __init__(self, config: NodeConfig, me: Address, era: int = 0) -> None:
         self._config, self._me = config, me
         self._loop = asyncio.get_running_loop()
         self._places = {member.name: (member.host, member.port) for member in (*config.founders, config.me)}
@@ -41,7 +41,7 @@ class TcpNetwork:
         self._identity = Identity(
             config.cluster_id, config.cluster_secret, me.node, config.node_signing_key, config.admissions.get(me.node)
         )
-        self._identity.roll = read_roll(config.data)
+        self._identity.roll, self._identity.era = read_roll(config.data), era
         self._dismissed_by: set[str] = set()
         self.roll_changed = Signal()
         self._listener = Listener(_name(me), self._identity)

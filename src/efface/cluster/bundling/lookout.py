@@ -68,7 +68,7 @@ class Lookout:
 
     def _failed(self, failure: Unavailable) -> None:
         env, state = self._env, self._state
-        if self._site.booted and self._site.generation > state.bundle.generation:
+        if self._site.booted and self._site.generation > state.bundle.generation and not self._log.has_seceded:
             raise Reboot(str(failure))  # and is not admitted again, so that it leaves the snapshots alone too
         if isinstance(failure, Behind) and self._admitted.is_set():  # it only lags, and its last look may run out
             return
@@ -148,6 +148,8 @@ class Lookout:
 
     def _word(self) -> calls.Word:
         self._notice_pause()
+        if self._log.has_seceded:
+            return calls.Word(0.0, False, self._site.generation)
         left_s = max(self._looked_until_s - now_s(), 0.0)
         return calls.Word(left_s, self._stayed_up and not self._contradicted, self._site.generation)
 

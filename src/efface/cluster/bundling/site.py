@@ -28,8 +28,7 @@ class Site:
 
     @property
     def booted(self) -> bool:
-        node = self._state.nodes.get(self._env.node)
-        return node is not None and node.boot == self._env.boot
+        return self._log.booted
 
     @contextlib.asynccontextmanager
     async def within(self, timeout_s: float) -> AsyncIterator[None]:

@@ -266,6 +266,13 @@ class SettleControl(Base):
     position: int
 
 
+class Recovered(Base):
+    """A majority of the voters was lost. The log goes on in a new control store, which this node has founded."""
+
+    era: int
+    founder: str
+
+
 # Keys
 
 
@@ -597,6 +604,7 @@ Command = (
     | Rejoin
     | ChangeControl
     | SettleControl
+    | Recovered
     | RotateKey
     | KeyCommand
     | SeedSettings

@@ -57,6 +57,7 @@ class Log:
         self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
         self._may_have_forked = False
+        self.has_seceded = False  # from its era's control store (cluster/recovery.py)
         while page := self.archive.read(self.state.position):
             for raw in page:
                 self._apply(c.decode(raw))
@@ -77,6 +78,7 @@ class Log:
         env.adopt(self.state.settings.values)
 
     async def run(self, outside: Outside) -> None:
+        self._leave_earlier_era()
         net = self._env.net
         net.handle(calls.GetState, lambda _: self.state.encode())
         net.handle(calls.Follow, self._follow)
@@ -104,6 +106,9 @@ class Log:
                 self._may_have_forked = True
 
     def take(self, entries: Iterable[bytes]) -> bool:
+        return not self.has_seceded and self.extend(entries)
+
+    def extend(self, entries: Iterable[bytes]) -> bool:
         """Adds those entries that continue our log. Returns whether there were any."""
         tip, taken = self.tip, []
         for raw in entries:
@@ -158,12 +163,19 @@ class Log:
     async def fetch(self, position: int) -> None:
         """Gets as near to a position as the control store and the peers can bring it. The position may not exist."""
         tries = 0
-        while self.tip.position < position and tries < len(self.state.control or self._env.config.control):
+        while self.tip.position < position and tries <= len(self._peers()):
             tries = 0 if await self._fetch_some() else tries + 1
+
+    def _peers(self) -> list[str]:
+        """Those to ask for entries. The voters of an earlier era may all be gone."""
+        state, config = self.state, self._env.config
+        voters = state.control or config.control
+        nodes = voters if state.era == self._env.era else state.nodes or [member.name for member in config.founders]
+        return [name for name in nodes if name != self._env.node]
 
     async def _fetch_some(self) -> bool:
         self._turn += 1
-        peers = [name for name in self.state.control or self._env.config.control if name != self._env.node]
+        peers = self._peers()
         sources = [self._read_store(), *([self._read_peer(peers[self._turn % len(peers)])] if peers else [])]
         before = self.tip
         fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
@@ -267,12 +279,15 @@ class Log:
         self._chase(appended.position)
         return appended.position
 
+    def next_entry(self, commands: list[c.Command]) -> bytes:
+        tip, env = self.tip, self._env
+        return c.encode(c.Entry(self._version, tip.position + 1, tip.link, env.wall_ms(), env.boot, commands))
+
     async def _append(self, commands: list[c.Command]) -> int:
         while True:
-            after = self.tip
-            raw = c.encode(
-                c.Entry(self._version, after.position + 1, after.link, self._env.wall_ms(), self._env.boot, commands)
-            )
+            if self.has_seceded:
+                raise Unavailable("this node waits for a new control store")
+            after, raw = self.tip, self.next_entry(commands)
             ours = Tip(after.position + 1, c.link_of(raw))
             tip = await self._store.append(after, raw, ours.link)
             if tip == ours:
@@ -342,10 +357,17 @@ class Log:
 
         await every(1.0, stay_known)
 
+    @property
+    def booted(self) -> bool:
+        node = self.state.nodes.get(self._env.node)
+        return node is not None and node.boot == self._env.boot
+
     # A control store that has gone back, as after a restore of etcd
 
     async def _restore_store(self, tip: Tip) -> None:
         """Appends again, byte for byte, the entries that the store has lost."""
+        if self._env.era.number and not tip.position:
+            return await self._begin_store()
         if self.archive.link(tip.position) != tip.link:
             self._abandon_fork()
         log.error("the control store is behind this node's log; appending the missing entries again")
@@ -353,6 +375,20 @@ class Log:
             ours = Tip(tip.position + 1, c.link_of(raw))
             if (tip := await self._store.append(tip, raw, ours.link)) != ours:
                 break
+        return None
+
+    async def _begin_store(self) -> None:
+        """An era's store begins with its first entry. Copying the years before that would keep the cluster down."""
+        if (era := self._env.era) != self.state.era:
+            raise Unavailable("the new control store has yet to be begun")
+        raw = self.archive.read(era.position - 1)[0]
+        before = Tip(era.position - 1, self.archive.link(era.position - 1))
+        await self._store.append(before, raw, c.link_of(raw), is_first=True)
+
+    def _leave_earlier_era(self) -> None:
+        era, mine = self._env.era, self.state.era.number
+        if mine < era.number and self.tip.position >= (era.position if mine == era.previous else 1):
+            self._abandon_fork()
 
     async def _check_continues(self, tip: Tip) -> None:
         for position, raw in await self._store.read(tip.position):

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from efface.base.era import Era
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node
 
@@ -13,6 +14,8 @@ class Membership(Struct):
     control: tuple[str, ...] = ()
     former_control: tuple[str, ...] = ()  # until a majority of them has heard of the change
     control_changed_at: int = 0
+    era: Era = Era()
+    awaited: tuple[str, ...] = ()  # nodes that have not started since the era began
     version: int = 1  # what all nodes speak. It never falls.
 
     @property
@@ -42,6 +45,10 @@ class Membership(Struct):
         """One node at a time, since each does without its replicas for a while."""
         if not any(self.nodes[name].is_rotating for name in self.members) and command.node in self.members:
             self.nodes[command.node].worn_incarnation = command.incarnation
+
+    def begin_era(self, command: c.Recovered) -> None:
+        self.era, self.awaited = Era(command.era, self.position, self.era.number), tuple(self.nodes)
+        self.control, self.former_control, self.control_changed_at = (command.founder,), (), self.position
 
     def change_control(self, command: c.ChangeControl) -> None:
         if self.control == command.before and not self.former_control and all(n in self.nodes for n in command.after):

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from efface.base.era import Era
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges, refills, revocation
 from efface.cluster.control.admissions import CHANGES, Admissions
@@ -106,6 +107,9 @@ class ClusterState(Keyring, Struct):
                 self.change_control(command)
             case c.SettleControl() if command.position == self.control_changed_at:
                 self.former_control = ()
+            case c.Recovered():
+                self.begin_era(command)
+                self.last_term += TERMS_LOST_AT_MOST
             case c.RotateKey():
                 self.rotate_key(command)
             case _ if isinstance(command, c.KeyCommand):
@@ -149,7 +153,7 @@ class ClusterState(Keyring, Struct):
             self.admissions.apply(command, self.nodes)
         if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:
             self.bundle.irrevocable_at = self.position
-        if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire):
+        if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire | c.Revoke):
             self.count_members()
 
     def _found(self, command: c.Found) -> None:
@@ -168,6 +172,7 @@ class ClusterState(Keyring, Struct):
         self.nodes |= {member.name: Node(member) for member in command.members}
         self.control, self.former_control, self.control_changed_at = tuple(command.control), (), self.position
         self.forget_keys()
+        self.era, self.awaited = Era(), ()
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
         if command.drill:
             self.tokens = {}
@@ -306,6 +311,7 @@ class ClusterState(Keyring, Struct):
         if not node.started and not node.leaving and node.replaces in self.nodes:
             self.nodes[node.replaces].leaving = True
         node.boot, node.started, node.stopping, node.speaks = command.boot, True, False, command.speaks
+        self.awaited = without(self.awaited, command.node)
 
     def _stopping(self, name: str) -> None:
         """What a failover would do after some seconds of silence."""

@@ -16,8 +16,10 @@ class Tip(NamedTuple):
 class ControlStore(Protocol):
     """Every method raises Unavailable when it has no answer. An append may then have happened."""
 
-    async def append(self, after: Tip, entry: bytes, link: bytes) -> Tip:
+    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         """Stores `entry` (at most 1 MiB) at `after.position + 1` if the tip is `after`.
+
+        With `is_first` the store must be empty instead, and what came before the entry counts as trimmed.
 
         Returns the tip afterwards: `(after.position + 1, link)` when the entry is stored.
         """

@@ -3,14 +3,16 @@
 from msgspec import Struct
 
 from efface.base.config.settings import Member
+from efface.base.era import Era
 from efface.base.net.rpc import Call
 
 
 class ControlSet(Struct, array_like=True):
-    """The control nodes that the log wants, as of a position. A later position wins."""
+    """The control nodes that the log wants, as of a position. A later era wins, and then a later position."""
 
     members: list[Member]
     position: int
+    era: Era = Era()
 
 
 class SetControl(Call[bool]):
@@ -26,6 +28,20 @@ class LacksVote(Call[bool]):
     """Whether this node should vote in etcd and does not."""
 
     own_node_only = True
+
+
+class FoundEra(Call[None]):
+    """This node is to found a new etcd, as its only member. It then starts again."""
+
+    own_node_only = True
+
+    control: ControlSet
+
+
+class EnterEra(Call[None]):
+    """Tells a node that may know none of the present voters who they are."""
+
+    control: ControlSet
 
 
 class DiskRecovered(Call[None]):

@@ -55,7 +55,8 @@ class EtcdStore(ControlStore):
         self._config = config
         # A restored cluster has the id of the lost one, whose log the operator's etcd may still hold, but a new token.
         founding = f"-{config.admin_token_hash[:4].hex()}" if config.settings.etcd_endpoints else ""
-        self._keys = Keys(config.cluster_id + founding)
+        notes = read_notes(config)
+        self._keys = Keys(config.cluster_id + founding + notes.control.era.suffix)
         self._loop = asyncio.get_running_loop()
         self._members = [url.rstrip("/") for url in config.settings.etcd_endpoints]
         tls = _operator_tls(config.settings) if self._members else pki.peer_context(config.folder, server=False)
@@ -68,7 +69,6 @@ class EtcdStore(ControlStore):
         self._page_entries = 16
         self._watch: Watch | None = None
         self._poll_at = 0.0
-        notes = read_notes(config)
         self.use(notes.former)
         self.use(notes.control.members)
 
@@ -82,12 +82,13 @@ class EtcdStore(ControlStore):
         self._members = [client_url(member) for member in nearest_first]
         self._former = [url for url in known if url not in self._members]
 
-    async def append(self, after: Tip, entry: bytes, link: bytes) -> Tip:
+    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         if len(entry) > ENTRY_BYTES_MAX:
             raise ValueError(f"an entry of {len(entry)} bytes is over the limit of {ENTRY_BYTES_MAX}")
         tip = Tip(after.position + 1, link)
         key = self._keys.entry(tip.position)
-        unchanged = {"target": "VALUE", "value": pack(after)} if after.position else {"target": "VERSION", "version": 0}
+        is_empty = is_first or not after.position
+        unchanged = {"target": "VERSION", "version": 0} if is_empty else {"target": "VALUE", "value": pack(after)}
         request = {
             "compare": [{"key": self._keys.tip, "result": "EQUAL", **unchanged}],
             "success": [

@@ -15,7 +15,7 @@ from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Network
 from efface.cluster.etcd.binary import Binary
-from efface.cluster.etcd.calls import ControlSet, LacksVote, SetControl
+from efface.cluster.etcd.calls import ControlSet, FoundEra, LacksVote, SetControl
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.notes import Notebook, Seat
 from efface.cluster.etcd.process import Ending, Folder, Running, diagnose, run_etcd
@@ -41,6 +41,10 @@ class DiskWentBack(Exception):
     """The disk of a running node has turned out to be old. That verdict is recorded."""
 
 
+class EraEnded(Exception):
+    """The node has entered another era, and that is recorded."""
+
+
 class EtcdMember:
     """Call `check_disk`, then `run`."""
 
@@ -55,8 +59,11 @@ class EtcdMember:
         self._crashes: collections.deque[float] = collections.deque(maxlen=CRASHES_TO_GIVE_UP)
         self._voters: set[str] = set()  # peer URLs; empty while this node is not sure
         self._remind_at = 0.0
+        self._era = self._notes.control.era  # that the node's other processes run in
+        self._to_found: ControlSet | None = None
         self.pid: int | None = None  # of the etcd process, while one runs
         net.handle(LacksVote, lambda _: self._lacks_vote())
+        net.handle(FoundEra, self._on_found_era)
         net.handle(SetControl, self._on_set_control)
 
     @property
@@ -68,18 +75,18 @@ class EtcdMember:
         if self._is_wanted() and not self._config.settings.etcd_endpoints:
             await self._find_binary()  # a node that cannot run etcd should say so before it waits for anyone
         await self._stamper.check_disk(trust)
+        self._era = self._notes.control.era
         return self.disk_is_current
 
     async def run(self) -> None:
-        """Runs until cancelled, and then stops etcd. After DiskWentBack the node must start again."""
+        """Runs until cancelled, and then stops etcd. After DiskWentBack or EraEnded the node must start again."""
         if self._notes.stamp == 0:
             raise RuntimeError("check_disk must come before run")
         gateway = Gateway(pki.peer_context(self._config.folder, server=False))
-        tasks = [asyncio.create_task(self._stamper.run())]
+        tasks = [asyncio.create_task(self._stamper.run()), asyncio.create_task(self._await_next_era())]
         if not self._config.settings.etcd_endpoints:
-            tasks.append(
-                asyncio.create_task(self._attend(Registrar(gateway), Upkeep(gateway, self._config.cluster_id)))
-            )
+            upkeep = Upkeep(gateway, self._config.cluster_id + self._era.suffix)
+            tasks.append(asyncio.create_task(self._attend(Registrar(gateway), upkeep)))
         try:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
@@ -88,10 +95,34 @@ class EtcdMember:
                 await asyncio.wait([task])
             await gateway.close()
         ended.pop().result()
-        raise DiskWentBack("a peer knows a later state of this node's disk")
+        if not self._is_era_over():
+            raise DiskWentBack("a peer knows a later state of this node's disk")
+        await self._enter_next_era()
+        raise EraEnded
+
+    def _on_found_era(self, call: FoundEra) -> None:
+        self._to_found = call.control if call.control.era.number > self._notes.control.era.number else None
+
+    def _is_era_over(self) -> bool:
+        return self._to_found is not None or self._notes.control.era != self._era
+
+    async def _await_next_era(self) -> None:
+        while not self._is_era_over():
+            await asyncio.sleep(BUSY_STEP_S)
+
+    async def _enter_next_era(self) -> None:
+        """The earlier era's folder is of no more use: a majority of all nodes has left that etcd for good."""
+        log.warning("the control store has been made anew, and this node starts again to follow it")
+        await self._folder.wipe()
+        self._notes.seat = Seat.NONE
+        if self._to_found:
+            self._stamper.adopt(self._to_found)
+            if self._notes.control is self._to_found:
+                self._notes.seat = Seat.FOUNDING
+        await self._notebook.save()
 
     def _on_set_control(self, call: SetControl) -> bool:
-        self._stamper.adopt(ControlSet(call.members, call.position))
+        self._stamper.adopt(ControlSet(call.members, call.position, self._era))
         return bool(self._config.settings.etcd_endpoints) or self._voters == set(map(peer_url, call.members))
 
     async def _attend(self, registrar: Registrar, upkeep: Upkeep) -> None:
@@ -102,8 +133,9 @@ class EtcdMember:
                 if self._notes.seat is Seat.TRUSTED and not self._folder.has_log():
                     await self._give_up_seat("its folder is empty")
                 if self._notes.seat is Seat.FOUNDING:
-                    founders = {one.name: peer_url(one) for one in config.founders if one.name in config.control}
-                    await self._serve(registrar, upkeep, founders)
+                    founders = [one for one in config.founders if one.name in config.control]
+                    founders = [config.me] if self._era.number else founders
+                    await self._serve(registrar, upkeep, {one.name: peer_url(one) for one in founders})
                 elif self._notes.seat is Seat.TRUSTED:
                     await self._serve(registrar, upkeep, {config.me.name: peer_url(config.me)})
                 elif self._is_wanted() or self._folder.path.exists():
@@ -156,7 +188,7 @@ class EtcdMember:
     ) -> None:
         """Runs etcd until it ends, or is found to be a member no longer."""
         founding = self._notes.seat is Seat.FOUNDING
-        async with run_etcd(await self._find_binary(), self._config, peers, founding) as etcd:
+        async with run_etcd(await self._find_binary(), self._config, peers, founding, self._era) as etcd:
             self.pid = etcd.pid
             tending = asyncio.create_task(self._tend(registrar, upkeep, joining_as))
             try:

@@ -18,6 +18,7 @@ from efface.base import prctl, resources
 from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
+from efface.base.era import Era
 from efface.base.net.roll import read_roll
 from efface.cluster.etcd.binary import Binary, plain_environment
 from efface.cluster.etcd.roster import client_url, peer_url
@@ -112,7 +113,7 @@ def _barred_path(config: NodeConfig) -> Path:
 
 @contextlib.asynccontextmanager
 async def run_etcd(
-    binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool
+    binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool, era: Era
 ) -> AsyncIterator[Running]:
     """`peers` maps names to peer URLs. etcd heeds it, and `founding`, only if its folder is empty."""
     try:
@@ -122,7 +123,7 @@ async def run_etcd(
             raise
     process = await asyncio.create_subprocess_exec(
         binary.path,
-        *(f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding).items()),
+        *(f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding, era).items()),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
@@ -143,7 +144,7 @@ async def run_etcd(
         await running.ended
 
 
-def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool) -> dict[str, object]:
+def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], founding: bool, era: Era) -> dict[str, object]:
     me = config.me
     listening = msgspec.structs.replace(me, host=_listening_host(config.listening_host))
     flags: dict[str, object] = {
@@ -155,7 +156,7 @@ def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], foundin
         "initial-advertise-peer-urls": peer_url(me),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
         "initial-cluster-state": "new" if founding else "existing",
-        "initial-cluster-token": config.cluster_id,
+        "initial-cluster-token": config.cluster_id + era.suffix,
         "heartbeat-interval": HEARTBEAT_MS,
         "election-timeout": ELECTION_MS,
         "pre-vote": "true",  # a member that comes back from a partition does not unseat the leader

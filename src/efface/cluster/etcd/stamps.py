@@ -41,6 +41,7 @@ class Stamper:
         self._own_stamp_heard = 0
         self._learn_addresses()
         net.handle(SwapStamps, self._on_swap)
+        net.handle(calls.EnterEra, lambda call: self.adopt(call.control))
         net.handle(Recall, self._on_recall)
         net.handle(DiskRecovered, self._on_recovered)
         net.handle(calls.GetStanding, lambda _: calls.Standing(self._notes.unvouched, self._trusted))
@@ -50,7 +51,10 @@ class Stamper:
     def adopt(self, control: ControlSet) -> None:
         """Takes a newer control set. It is on disk after the next rise."""
         notes = self._notes
-        if control.position > notes.control.position and control.members:
+        if control.era.number > notes.control.era.number:
+            notes.control, notes.former, notes.seat = control, [], Seat.NONE
+            self._learn_addresses()
+        elif control.era == notes.control.era and control.position > notes.control.position and control.members:
             former = [member for member in (*notes.control.members, *notes.former) if member not in control.members]
             notes.control, notes.former = control, former[:FORMER_KEPT]
             self._learn_addresses()
@@ -64,7 +68,8 @@ class Stamper:
         if verdict is Verdict.FIRST_START:
             if highest:
                 log.warning("this node has run before, but no node holds anything of that: starting afresh")
-            notes.seat = Seat.FOUNDING if self._me in self._config.control else Seat.NONE
+            founds = self._me in self._config.control and not notes.control.era.number
+            notes.seat = Seat.FOUNDING if founds else Seat.NONE
             await self._save(highest + LEAP)
             # Peers hear of the node before it acts, or a return with an empty disk could pass for a first start.
             await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))

@@ -1,0 +1,193 @@
+"""Makes a new control store when a majority of the voters is gone, and a majority of all nodes is not.
+
+The voters may only be cut off, and run on (models/restart.py). So the node that is asked:
+
+1. has a majority of all nodes *secede*: they take no more entries, and vouch for nobody;
+2. claims the recovery bundle, and waits until the old side's last look at it has run out;
+3. takes the longest of their logs and the bundle's, which has all that the old side ever acknowledged;
+4. ends it with the entry that begins a new era, and founds a control store as its only voter.
+
+The others then start again in that era, and the overseer adds voters as usual. Nobody is revoked here.
+A node secedes only for a higher era than it has before, so of two attempts at once at most the later succeeds.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from typing import NoReturn
+
+from msgspec import Struct
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt, attempt_all, every, together
+from efface.bundle import succession
+from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Follow
+from efface.cluster.control.log import Log
+from efface.cluster.control.model import majority
+from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra
+
+log = logging.getLogger(__name__)
+
+SECEDED = "control/seceded"  # the number of the era that this node has last left its own for
+NODE_S = 2.0
+APPEND_S = 3.0
+BUNDLE_S = 3.0
+OUTSET_S = APPEND_S + BUNDLE_S + NODE_S + 1
+INVITE_S = 1.0
+NOTICE = "recovering"
+
+
+class Stance(Struct, array_like=True):
+    seceded_for: int
+    era: int  # of its log's last entry
+    position: int
+    counts: bool  # false if its disk is old or empty, and so may have forgotten what it promised
+
+
+class Secede(Call[Stance]):
+    era: int  # 0 only asks
+
+
+class Outset(Struct, array_like=True):
+    """How an attempt begins, or why it does not."""
+
+    refusal: str
+    present: list[str]
+    missing: list[str]
+    has_bundle: bool
+
+
+class Recover(Call[Outset]):
+    """Answered once a majority has seceded. The rest takes longer, and ends with a restart of the node."""
+
+    own_node_only = True
+
+
+class Recovery:
+    def __init__(
+        self, env: Environment, own: Log, disk_is_current: bool, open_store: Callable[[str], ObjectStore]
+    ) -> None:
+        self._env, self._log, self._state, self._open_store = env, own, own.state, open_store
+        self._disk_is_current = disk_is_current
+        self._seceded_for = max(int(env.disk.read_file(SECEDED) or 0), env.era.number)
+        self._attempts: asyncio.Queue[tuple[int, dict[str, Stance]]] = asyncio.Queue()
+        self._stand_still()
+        env.net.handle(Secede, self._secede)
+        env.net.handle(Recover, self._begin)
+
+    async def run(self) -> None:
+        await together(self._finish_attempts(), every(INVITE_S, self._spread_era))
+
+    def _stand_still(self) -> None:
+        if self._seceded_for > self._env.era.number:
+            self._log.has_seceded = True
+            self._env.notices.problem(
+                NOTICE, "it waits for a new control store. If that lasts, run `efface cluster recover` again"
+            )
+
+    def _secede(self, call: Secede) -> Stance:
+        if call.era:
+            if call.era <= self._seceded_for:
+                raise Unavailable("another recovery is under way")
+            self._env.disk.write_file(SECEDED, b"%d" % call.era)
+            self._seceded_for = call.era
+            self._stand_still()
+        counts = self._disk_is_current or self._log.booted
+        return Stance(self._seceded_for, self._state.era.number, self._log.tip.position, counts)
+
+    async def _ask(self, names: Sequence[str], era: int) -> dict[str, Stance]:
+        answers = await attempt_all(self._env.net.call(Address(name, "log"), Secede(era), NODE_S) for name in names)
+        return {name: stance for name, stance in zip(names, answers, strict=True) if stance and stance.counts}
+
+    def _shortfall(self, stances: dict[str, Stance]) -> str:
+        members = self._state.members
+        if (count := len(stances.keys() & set(members))) >= majority(len(members)):
+            return ""
+        missing = ", ".join(name for name in members if name not in stances)
+        return f"only {count} of the {len(members)} nodes are up with their data. Start some of {missing}"
+
+    async def _begin(self, _: Recover) -> Outset:
+        state, me = self._state, self._env.node
+        stances, appended = await asyncio.gather(self._ask(state.members, 0), self._can_append())
+        if me not in stances:
+            raise Unavailable(f"{me} has lost its data, so another node must be asked")
+        unfinished = any(stance.seceded_for > self._env.era.number for stance in stances.values())
+        voters_up = len(stances.keys() & set(state.control)) >= majority(len(state.control))
+        refusal = self._shortfall(stances)
+        if not refusal and not unfinished and appended and voters_up:
+            refusal = "the control store works, so there is nothing to recover"
+        if not refusal:
+            if state.bundle.shared:
+                await self._bundle()
+            era = 1 + max(stance.seceded_for for stance in stances.values())
+            stances = await self._ask(list(stances), era)
+            if self._shortfall(stances) or me not in stances:
+                raise Unavailable("too few nodes agreed, as when another recovery is under way")
+            self._attempts.put_nowait((era, stances))
+        missing = [name for name in state.members if name not in stances]
+        return Outset(refusal, list(stances), missing, state.bundle.shared)
+
+    async def _can_append(self) -> bool:
+        try:
+            async with asyncio.timeout(APPEND_S):
+                return bool(await attempt(self._log.propose([], here=True)))
+        except TimeoutError:
+            return False
+
+    async def _bundle(self) -> Bundle:
+        place = self._env.settings.bundle_path
+        try:
+            async with asyncio.timeout(BUNDLE_S):
+                first = Bundle.of(self._env.config, self._open_store(place))
+                bundle, tail = await succession.follow_moves(first, self._open_store)
+        except TimeoutError:
+            raise Unavailable(f"the recovery bundle at {place} does not answer") from None
+        if tail is None or tail.origin != self._state.bundle.origin:
+            raise Unavailable(f"the recovery bundle is missing from {bundle.store.place}")
+        succession.require_recoverable(bundle, tail, self._state.bundle.generation)
+        return bundle
+
+    async def _finish_attempts(self) -> NoReturn:
+        while True:
+            era, stances = await self._attempts.get()
+            try:
+                await self._finish(era, stances)
+            except Unavailable as failure:
+                self._env.notices.problem(NOTICE, f"the recovery failed, and must be run again: {failure}")
+
+    async def _finish(self, era: int, stances: dict[str, Stance]) -> None:
+        env, own, state = self._env, self._log, self._state
+        longest = max(stances, key=lambda name: (stances[name].era, stances[name].position))
+        while own.tip.position < stances[longest].position:
+            if not own.extend(await env.net.call(Address(longest, "log"), Follow(own.tip.position, 0), NODE_S)):
+                raise Unavailable(f"the log of {longest} does not continue that of {env.node}")
+        commands: list[c.Command] = [c.Recovered(era, env.node)]
+        if state.bundle.shared:
+            bundle = await self._bundle()
+            tail = await succession.claim(bundle, recovers=state.bundle.generation)
+            async for page in bundle.pages(tail, own.tip.position):
+                own.extend(page)
+            if own.archive.link(tail.position) != tail.link:
+                raise Unavailable("the recovery bundle and the nodes hold different logs")
+            commands.append(c.ClaimBundle(tail.origin, tail.generation))
+        if shortfall := self._shortfall(stances):  # by the members that the longer log names
+            raise Unavailable(shortfall)
+        if self._seceded_for == era:
+            log.warning("founding a new control store after entry %d", own.tip.position)
+            own.extend([own.next_entry(commands)])
+            await self._spread_era()
+
+    async def _spread_era(self) -> None:
+        env, state = self._env, self._state
+        control = ControlSet([state.nodes[name].member for name in state.control], state.position, state.era)
+        if state.era.number > env.era.number:  # only the founder has the entry before its era has begun
+            await self._log.keep(state.position)
+            await env.net.call(Address(env.node, "supervisor"), FoundEra(control), NODE_S)
+        elif state.era == env.era and env.node in state.control and self._log.booted:
+            awaited = [name for name in state.awaited if state.nodes[name].state != "removed"]
+            await attempt_all(env.net.call(Address(name, "supervisor"), EnterEra(control), NODE_S) for name in awaited)
