@@ -58,7 +58,7 @@ def accounts(client: Client) -> dict:
             "tenants": {tenant: (info := client.get_tenant(tenant)) and [info.shards, info.dim] for tenant in RECORDS},
             "tokens": client.tokens(),
             "snapshots": client.snapshots(),
-            "audit": list(client.audit()),
+            "audit": [entry for entry in client.audit() if entry.action != "look_up"],  # which reading adds
             "complete": {erasure.id: erasure for erasure in complete},
             "certificates": {erasure.id: client.certificate(erasure.id) for erasure in complete},
         }
