@@ -28,7 +28,9 @@ models/late_writes.py searches every state of each.
 - **A parent and its child in one call.** If the parent is fenced, so is the child, or it would get `stale_parent`.
 - **Tokens from elsewhere.** One from another tenant, or above the primary's last seqno, counts as empty.
 - **A hot record.** A call that is refused whole does not wait for the commit of the write that beat it, and the client's
-  first retry has no pause. In the simulation, 40 writers of one record all get through.
+  first retry has no pause. In the simulation, 40 writers of one record all get through. On real nodes, pauses that grew
+  to 2 s starved the losers, so they now stop at 0.2 s. With 16 clients writing one record without rest for 12 s, the slowest
+  write went from 12.2 to 2.5 s; with 64, from 14.2 to 8.0 s, for 16% fewer writes. One run each.
 - **Restores.** Terms leap, so every later write is above every token of the lost cluster.
 
 End of input drops a connection only if it has a write under way. A client that closes its sending side after a search
@@ -36,8 +38,8 @@ still gets its answer.
 
 ## Evidence
 
-- With the client's `seen` stripped from its requests, tests/client/test_proxies.py fails for both nginx and HAProxy.
-  With `seen` it passes.
+- With the client's `seen` stripped from its requests, the test of real proxies fails for HAProxy, and for nginx with
+  `proxy_ignore_client_abort`. With `seen` it passes.
 - With the fence removed, the simulation's judge of write order failed 6 of the first 12 schedules.
 
 ## The cost

@@ -34,6 +34,7 @@ WRITE_PATIENCE_S = 15.0
 SILENCE_S = 0.4
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
+FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
 PARTIAL_ATTEMPTS = 3
 CROWDED_RETRIES = 10  # a write that a crowd keeps from its turn is tried for up to this many times `retry_s`
 
@@ -154,7 +155,7 @@ class Session:
                     raise Unavailable(f"{len(waiting)} of a batch of {len(batch)} are still unavailable")
                 # An item that was fenced goes again at once, while its `seen` is fresh. A crowd needs pauses too.
                 if rounds and not (is_fresh and rounds % 2):
-                    await self._pause((rounds + 1) // 2)
+                    await self._pause(min((rounds + 1) // 2, FENCED_PAUSES) if is_fresh else rounds)
                 rounds += 1
                 replies = await send_in_parts([[batch[index] for index in waiting]], post)
                 answered = [each for some, _ in replies for each in some]
