@@ -30,7 +30,7 @@ async def nothing(*_: object) -> None:
 
 def replica_of(catalog: Catalog) -> Replica:
     replica = Replica.__new__(Replica)
-    replica.slices = {TENANT: Held(catalog)}
+    replica._slices = {TENANT: Held(catalog)}
     replica.follow = replica.sync = nothing
     replica._check_link = lambda _: None
     return replica

@@ -8,13 +8,13 @@ class Building:
     """A slice whose index has one step to do, which ends when it is told to."""
 
     def __init__(self) -> None:
-        self.index, self.upkeep, self.closed, self.due = self, asyncio.Lock(), False, True
+        self.index, self.upkeep, self.closed, self.index_is_due = self, asyncio.Lock(), False, True
         self.begun, self.may_end = asyncio.Event(), asyncio.Event()
 
-    async def maintain(self) -> None:
+    async def maintain_index(self) -> None:
         self.begun.set()
         await self.may_end.wait()
-        self.due = False
+        self.index_is_due = False
 
 
 async def test_a_long_training_keeps_no_other_slice_waiting(monkeypatch):

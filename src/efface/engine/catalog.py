@@ -60,6 +60,7 @@ class Catalog:
     def __init__(self) -> None:
         self.heads = Table()  # without `sources`, which `ancestry` holds more compactly
         self.hidden: dict[bytes, None] = {}
+        self.naming_stubs: dict[bytes, None] = {}  # purged records that still name the people who were erased
         self.withheld = Withheld()
         self.dead_numbers = DeadNumbers(self.heads)
         self.ancestry = Ancestry()
@@ -179,6 +180,10 @@ class Catalog:
             if key in self.artifact_keys:
                 self._leave_artifact(key)
             self.heads.enter(head)
+            if head.purged and head.subjects:
+                self.naming_stubs[key] = None
+            elif self.naming_stubs:
+                self.naming_stubs.pop(key, None)
             if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
                 self.last_numbers[number >> TERM_SHIFT] = number
                 if self.last_number < number < SUMMARISED:
@@ -246,6 +251,7 @@ class Catalog:
         if key in self.artifact_keys:
             self._leave_artifact(key)
         self.heads.remove(key)
+        self.naming_stubs.pop(key, None)
         self.hidden.pop(key, None)
         self._forget_work(key)
 

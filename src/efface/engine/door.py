@@ -42,6 +42,7 @@ class Door:
 
     def __init__(self, state: ClusterState, tombstones: Tombstones) -> None:
         self._state, self.logged = state, tombstones
+        self.has_old_files = False  # then a record may lack the subject by which it was erased, as after a restore
 
     def tombstones(self, tenant: bytes, heads: Sequence[Head]) -> set[bytes]:
         """The erased ones among these records and their subjects."""
@@ -52,7 +53,7 @@ class Door:
         if known.gone:
             return digests
         erased, links = self.logged.among(list(digests), self._state.position), self._state.links.get(tenant)
-        if self._state.losses.latest_at:
+        if self._state.losses.latest_at or self.has_old_files:
             erased |= self.logged.reached([head.key for head in heads], self._state.position)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 

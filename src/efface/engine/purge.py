@@ -3,7 +3,9 @@
 import asyncio
 from itertools import islice
 
-from efface.engine.slice import STEP_ITEMS, Slice
+from efface.base.tasks import paced
+from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
+from efface.engine.storage.segment_store import SegmentStore
 
 
 async def purge(slice_: Slice) -> None:
@@ -31,8 +33,37 @@ async def _write_stubs(slice_: Slice) -> None:
         due = filter(hidden.__contains__, list(hidden))
         while not slice_.closed and (keys := list(islice(due, STEP_ITEMS // 2))):
             before = sum(map(slice_.segment_store.stored_bytes, keys))
-            slice_.admit(slice_.export(keys))
+            slice_.admit(slice_.copies(keys))
             stubs = sum(map(slice_.segment_store.stored_bytes, keys))
             metrics["efface_purge_bytes_erased_total"] += before
             metrics["efface_purge_bytes_written_total"] += stubs
             await asyncio.sleep(0)
+
+
+def needs_compaction(slice_: Slice) -> bool:
+    return bool(slice_.catalog.hidden or slice_.segment_store.dirty or slice_.segment_store.sparse_keys(1))
+
+
+async def compact(slice_: Slice) -> None:
+    """A purge that first moves what lives out of files that are mostly dead."""
+    with slice_.closing_on_failure():
+        while not slice_.closed and (sparse := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
+            async for keys in paced(sparse, STEP_ITEMS):
+                slice_.admit(slice_.copies([key for key in keys if key in slice_.catalog.heads]))
+            await asyncio.sleep(0)
+    await purge(slice_)
+
+
+async def destroy(slice_: Slice) -> None:
+    """Of a closed slice. The caller holds its upkeep lock."""
+    await slice_.segment_store.destroy()
+    await slice_.wait_closed()
+
+
+async def destroy_files(context: EngineContext, path: str) -> None:
+    """A folder or a file that no slice has."""
+    disk = context.env.disk
+    if disk.is_folder(path):
+        await SegmentStore(disk, path, context.cipher).destroy()
+    else:
+        await disk.run(lambda: disk.shred_file(path))

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import chain
+from typing import TypeVar
 
 import numpy as np
 
@@ -29,6 +30,7 @@ PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds 
 STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
 
+T = TypeVar("T")
 Stored = tuple[Item, Sequence[int]]  # with the locators of its chunks
 
 
@@ -94,6 +96,15 @@ class Slice:
         self.condensing = asyncio.Lock()
         self.closed = self._failed = False
 
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the load met synced bytes that were bad, so that items may be missing."""
+        return self.segment_store.damaged
+
+    def start_empty(self) -> bool:
+        """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""
+        return not list(self.segment_store.load())
+
     async def load(self) -> None:
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
         async for stored in paced(self.segment_store.load(), 4 * STEP_ITEMS):
@@ -114,8 +125,7 @@ class Slice:
 
     def admit(self, items: Sequence[Item]) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
-        if self.closed or self._failed:
-            raise Unavailable("the tenant has just been erased, or its replica is reloading")
+        self._require_open()
         artifacts = [item for item in items if item.head.kind is Kind.ARTIFACT]
         if 0 < len(artifacts) < len(items):  # the door judges an artifact by the records that are inside already
             records = iter(self.admit([item for item in items if item.head.kind is not Kind.ARTIFACT]))
@@ -127,6 +137,10 @@ class Slice:
         except Exception as error:
             raise self._fail(error) from error
         return screened
+
+    def _require_open(self) -> None:
+        if self.closed or self._failed:
+            raise Unavailable("the tenant has just been erased, or its replica is reloading")
 
     def _fail(self, error: Exception) -> Refused | Unavailable:
         """Closes the replica until this slice has been loaded afresh from its files. Its peers take over meanwhile."""
@@ -247,15 +261,35 @@ class Slice:
                 for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
                     self.on_job(self, key)
 
-    def export(self, keys: Sequence[bytes]) -> list[Item]:
-        """The items as they may leave this replica: the dead in their purged form."""
+    def read(self, read: Callable[[bytes], T], key: bytes) -> T:
+        """One of the segment store's reads. A failure of the disk closes the replica."""
+        self._require_open()
+        try:
+            return read(key)
+        except (OSError, Corrupt) as error:
+            raise self._fail(error) from error
+
+    def stored(self, key: bytes) -> Item:
+        """For a writer that makes the next version from it. It may be dead, so readers get a View."""
+        return self.read(self.segment_store.get, key)
+
+    def stored_bytes(self, key: bytes) -> int:
+        self._require_open()
+        return self.segment_store.stored_bytes(key)
+
+    @property
+    def nbytes(self) -> int:
+        return self.segment_store.nbytes
+
+    def copies(self, keys: Sequence[bytes]) -> list[Item]:
+        """The items as they may be admitted again, here or elsewhere: the dead in their purged form."""
         catalog = self.catalog
         hidden = [
             head for key in keys if key in catalog.hidden and (head := catalog.heads[key]).kind is not Kind.ARTIFACT
         ]
         erased = self.context.door.tombstones(self.tenant, hidden) if hidden else set()
         stubs = {head.key: record_stub(head, erased) for head in hidden}
-        read = iter(self.segment_store.get_many([key for key in keys if key not in stubs]))
+        read = (self.stored(key) for key in keys if key not in stubs)
         items = [stubs.get(key) or next(read) for key in keys]
         return [
             artifact_stub(self, item) if item.head.kind is Kind.ARTIFACT and item.head.key in catalog.hidden else item
@@ -276,6 +310,21 @@ class Slice:
                 for item in self.segment_store.get_many([key for key in keys if key in self.catalog.heads]):
                     if not self.catalog.knows_all(decode(item.head.sources)):
                         self._hide([item.head.key], [])
+
+    async def sync(self) -> None:
+        with self.closing_on_failure():
+            await self.segment_store.sync()
+
+    @property
+    def index_is_due(self) -> bool:
+        return self.index.due
+
+    async def maintain_index(self) -> None:
+        async with self.upkeep:
+            await self.index.maintain()
+
+    async def wait_closed(self) -> None:
+        await self.index.wait_closed()
 
     def close(self) -> None:
         if not self.closed:

@@ -27,6 +27,13 @@ class DischargeCache(Discharge):
     pass
 
 
+class ListIncomplete(Call[bytes]):
+    """The concatenated erasures of these tenants that are not complete, of all through the position and maybe more."""
+
+    position: int
+    tenants: list[bytes]
+
+
 class ToLedger(Call[Reply], Generic[Reply]):
     """The steward announces its position before it answers, so no later answer by any node can be older."""
 

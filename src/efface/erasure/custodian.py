@@ -5,6 +5,7 @@ A shard that is slow or stuck is signed for later, and holds up no other.
 """
 
 import asyncio
+from itertools import chain
 from typing import NoReturn
 
 from efface.base.digests import unpack
@@ -45,6 +46,7 @@ class NodeCustodian:
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
         self._last_s = self._looked_s = -RETRY_S
         mirror.on_command.append(self._on_command)
+        self._env.net.handle(calls.ListIncomplete, self._list_incomplete)
 
     async def run(self) -> None:
         await together(self._start_passes(), every(1.0, self._release_former_replicas))
@@ -53,6 +55,12 @@ class NodeCustodian:
         if isinstance(command, c.Erase):
             self._last_s = now_s()
             self._first_s = self._last_s if self._first_s is None else self._first_s
+
+    async def _list_incomplete(self, call: calls.ListIncomplete) -> bytes:
+        await self._mirror.reach(call.position)
+        tally, tenants = self._ledger.tally, set(call.tenants)
+        batches = chain(*tally.open.values(), *(proven.batches for proven in tally.proven))
+        return b"".join(batch.digests for batch in batches if batch.tenant in tenants)
 
     def _due(self) -> bool:
         now = now_s()

@@ -15,6 +15,7 @@ from efface.engine.slice import Slice
 from efface.engine.verify import Mark, find_leftovers, find_remains, mark
 from efface.erasure import calls
 from efface.erasure.driver import Discharged, Removed, discharge, report
+from efface.erasure.forgetting import forget_erased_people
 from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -45,7 +46,7 @@ class ReplicaCustodian:
         ReachedRecords(store)
 
     async def run(self) -> None:
-        await together(self._count(), self._audit_forever())
+        await together(self._count(), self._audit_forever(), forget_erased_people(self._store))
 
     # Counting what each erasure reached, before rebuilds replace it
 
@@ -54,7 +55,7 @@ class ReplicaCustodian:
             self._stages[command.stage] = max(self._stages.get(command.stage, 0), command.position)
         elif isinstance(command, c.Erase):
             for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
-                if slice_ := replica.slices.get(command.tenant) or replica.departed.get(command.tenant):
+                if slice_ := replica.find(command.tenant, departed=True):
                     debt = debt_of(self._state, replica.number, entry.position, {command.tenant: command.digests})
                     self._uncounted += ((slice_, target, debt) for target in unpack(command.digests))
                     self._stirred.notify()
@@ -95,7 +96,7 @@ class ReplicaCustodian:
         self._replica(debt)
         await self._preparation.prepare(debt)
         replica, tenants = self._replica(debt), self._state.tenants
-        slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.slices.get(tenant))}
+        slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
         return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
 
     async def purge(self, debt: Debt) -> Removed:
@@ -105,9 +106,8 @@ class ReplicaCustodian:
             await asyncio.sleep(0)
         removed = await self._reached(replica, debt)
         for tenant in debt.erasures:
-            with replica.guard(tenant):
-                if slice_ := replica.slices.get(tenant) or replica.departed.get(tenant):
-                    await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
+            if slice_ := replica.find(tenant, departed=True):
+                await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
             await replica.context.heap.wipe_closed(debt.shard, tenant)
         return removed
 
@@ -116,7 +116,7 @@ class ReplicaCustodian:
         counted, removed = self._counted[debt.shard], Removed()
         for tenant, targets in debt.erasures.items():
             async for some in paced(unpack(targets), 256):
-                slice_ = replica.slices.get(tenant)
+                slice_ = replica.find(tenant)
                 for target in some:
                     counts = (
                         counted[target][1] if target in counted else _census(slice_, target, debt) if slice_ else []
@@ -132,7 +132,7 @@ class ReplicaCustodian:
             replica, before = self._replica(debt), mark.slices.get(tenant)
             if tenant in mark.gone:
                 found = find_remains(replica.context, debt.shard, tenant)
-            elif self._state.tenants[tenant].gone or replica.slices.get(tenant) is not (before and before.slice):
+            elif self._state.tenants[tenant].gone or replica.find(tenant) is not (before and before.slice):
                 raise Unavailable(f"a slice of shard {debt.shard} has come or gone since its purge began")
             elif before:
                 async with before.slice.upkeep:
@@ -149,7 +149,7 @@ class ReplicaCustodian:
     async def _repair(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> None:
         """The slice is loaded afresh: all that it holds passes the door again, and its peers fill any gap."""
         try:
-            if found.get("row") and (slice_ := replica.slices.get(tenant)):
+            if found.get("row") and (slice_ := replica.find(tenant)):
                 await attempt(slice_.hide_orphans())
                 await attempt(purge(slice_))
         finally:
@@ -176,7 +176,7 @@ class ReplicaCustodian:
         async with slice_.upkeep:
             before = mark(slice_)
             await purge_locked(slice_)
-            pace = max(AUDIT_BYTES_PER_S, slice_.segment_store.nbytes / AUDIT_SLICE_S)
+            pace = max(AUDIT_BYTES_PER_S, slice_.nbytes / AUDIT_SLICE_S)
             found = await find_leftovers(before, b"", pace)
         if found:
             report(self._env, replica.number, Leftovers(found))

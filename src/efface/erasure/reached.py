@@ -47,7 +47,7 @@ class ReachedRecords:
 async def _unlogged(primary: Primary, tenant: bytes, targets: bytes) -> list[bytes]:
     found: dict[bytes, None] = {}
     named, step = set(unpack(targets)), TARGETS_A_STEP * DIGEST_BYTES
-    if slice_ := primary.replica.slices.get(tenant):
+    if slice_ := primary.replica.find(tenant):
         heads, logged = slice_.catalog.heads, slice_.context.door.logged
         for at in range(0, len(targets), step):
             async for keys in paced(heads.covered(targets[at : at + step], True), RECORDS_AN_ENTRY):

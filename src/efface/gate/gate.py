@@ -8,6 +8,7 @@ the position of another process's round.
 from collections.abc import Sequence
 from enum import Enum
 
+from efface.base.read_index import ReadIndex
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 
@@ -19,6 +20,11 @@ class Verdict(Enum):
 
 
 _OPEN = Verdict.OPEN  # looking a member up costs as much as the rest of a check
+
+
+def carried(position: int) -> ReadIndex:
+    """For the callee of a call whose sender had a read index, and has sent a position at least as new."""
+    return ReadIndex(position)
 
 
 class Gate:

@@ -6,55 +6,44 @@ whatever it holds. It answers once they are synced.
 
 import asyncio
 import logging
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Sequence
 from typing import Any
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item
+from efface.base.read_index import ReadIndex
 from efface.base.tasks import Signal, insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
 from efface.engine.catalog import BUCKETS
-from efface.engine.purge import purge
-from efface.engine.slice import STEP_ITEMS, EngineContext, Slice, steps
-from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.purge import destroy, destroy_files, purge
+from efface.engine.slice import EngineContext, Slice, steps
+from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
 from efface.shard.replication.comparison import differing_cells, marks_in
 
 log = logging.getLogger(__name__)
 
-BATCH_BYTES = 1 << 20
 FAILED_DISK_PAUSE_S = 2.0
 
 
-def export_batch(slice_: Slice, keys: list[bytes]) -> tuple[list[Item], int]:
-    """The items of as many of the first keys as make a batch, and how many keys that used."""
-    used = batch_length(slice_, keys)
-    return slice_.export(list(filter(slice_.catalog.heads.__contains__, keys[:used]))), used
-
-
-def batch_length(slice_: Slice, keys: list[bytes]) -> int:
-    size = used = 0
-    for key in keys[: 8 * STEP_ITEMS]:
-        if size >= BATCH_BYTES:  # looked at for each key, since one record may fill half a frame
-            break
-        used += 1
-        if head := slice_.catalog.heads.get(key):
-            size += slice_.segment_store.stored_bytes(key) + len(head.subjects)
-    return used
-
-
 class Replica:
+    """While it is open, it holds nothing that a tombstone which its process has applied covers, except as dead.
+
+    - Content comes in only by `apply`, and leaves only by a view. A `View` needs a read index and an open gate.
+    - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
+      loaded afresh from its files, and after the log has been told that it may have lost items.
+    - It answers readers and signs only while it is open and the log calls it trusted.
+    """
+
     def __init__(self, mirror: StateFollower, context: EngineContext, number: int) -> None:
         self.mirror, self.context, self.number = mirror, context, number
         self.env, self.state = mirror.env, mirror.state
         self.folder = f"{context.folder}/{number}"
-        self.slices: dict[bytes, Slice] = {}
-        self.departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
+        self._slices: dict[bytes, Slice] = {}
+        self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
         self.changed = Signal()  # its members, or whether it is open
         self.heard = 0  # calls from its primary
@@ -79,27 +68,49 @@ class Replica:
         if not self.open:
             raise Unavailable(f"shard {self.number} is loading on {self.env.node}")
 
-    def pass_gate(self, tenant: bytes) -> None:
-        """Before any content leaves for a reader, a job or a snapshot."""
-        if self._gate.check(self.state.tenants[tenant], self.number) is not Verdict.OPEN:
+    def view(self, tenant: bytes, at: ReadIndex) -> View | None:
+        """For a client, a worker or a snapshot. None if the tenant has nothing here."""
+        is_fresh = self.state.position >= at.position
+        if not is_fresh or self._gate.check(self.state.tenants[tenant], self.number) is not Verdict.OPEN:
             raise Unavailable(f"the replica of shard {self.number} on {self.env.node} is not in sync")
+        return View(slice_) if (slice_ := self._slices.get(tenant)) else None
+
+    def peer_view(self, tenant: bytes) -> PeerView:
+        return PeerView(self.slice(tenant))
+
+    def apply(self, tenant: bytes, items: Sequence[Item], drops: Sequence[bytes] = ()) -> list[Item]:
+        """The one way in. Returns the items as the door has let them be stored. They are durable after `sync`."""
+        slice_ = self.slice(tenant)
+        if drops:
+            slice_.drop(drops)
+        return slice_.admit(items) if items else []
+
+    def find(self, tenant: bytes, departed: bool = False) -> Slice | None:
+        """With `departed`, also the closed slice of an erased tenant whose files are still here."""
+        return self._slices.get(tenant) or (self._departed.get(tenant) if departed else None)
+
+    def tenants(self, departed: bool = False) -> list[bytes]:
+        return list(self._departed if departed else self._slices)
+
+    def slices(self) -> list[Slice]:
+        return list(self._slices.values())
 
     def slice(self, tenant: bytes) -> Slice:
         """The tenant's slice, made if this is its first item here."""
         self.require_open()
-        if tenant not in self.slices:
+        if tenant not in self._slices:
             if self.state.tenants[tenant].gone:
                 raise Unavailable("the tenant has just been erased")
-            self.slices[tenant] = fresh = Slice(self.context, self.number, tenant)
-            if list(fresh.segment_store.load()):
+            self._slices[tenant] = fresh = Slice(self.context, self.number, tenant)
+            if not fresh.start_empty():
                 self.condemn(tenant)
                 self.require_open()
-        return self.slices[tenant]
+        return self._slices[tenant]
 
     def depart(self, tenant: bytes) -> None:
-        if slice_ := self.slices.pop(tenant, None):
+        if slice_ := self._slices.pop(tenant, None):
             slice_.close()
-            self.departed[tenant] = slice_
+            self._departed[tenant] = slice_
 
     # Loading, and loading again after damage
 
@@ -117,23 +128,22 @@ class Replica:
         damaged = False
         for tenant in wanted:
             await self.destroy_departed(tenant)
-            if old := self.slices.pop(tenant, None):
+            if old := self._slices.pop(tenant, None):
                 async with old.upkeep:
                     old.close()
-                    await old.index.wait_closed()
+                    await old.wait_closed()
             if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-                if self.env.disk.is_folder(f"{self.folder}/{tenant.hex()}"):
-                    await self._destroy_files(tenant.hex())
+                await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
                 continue
-            self.slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
+            self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
             async with slice_.upkeep:
                 await slice_.load()
                 # A power cut may keep an unsynced artifact and lose its unsynced source. A replica that is not whole
                 # may yet be given the source, and may hold the artifact's last copy.
-                if not slice_.segment_store.damaged and self.env.node in self.shard.trusted:
+                if not slice_.is_damaged and self.env.node in self.shard.trusted:
                     await slice_.hide_orphans()
-                await slice_.segment_store.sync()  # what a killed process left in the page cache now counts as held
-            damaged |= slice_.segment_store.damaged
+                await slice_.sync()  # what a killed process left in the page cache now counts as held
+            damaged |= slice_.is_damaged
         if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
             await self._declare_suspect(synced=True)
@@ -150,52 +160,37 @@ class Replica:
         self.open = False
         self.publish()
 
-    @contextmanager
-    def guard(self, tenant: bytes) -> Iterator[None]:
-        """Around any use of a slice's files: a failure closes the replica, and its peers take over."""
-        try:
-            yield
-        except (OSError, Corrupt) as failure:
-            self.env.metrics[
-                "efface_disk_errors_total" if isinstance(failure, OSError) else "efface_corruption_total"
-            ] += 1
-            self.condemn(tenant, lost=isinstance(failure, Corrupt))
-            raise Unavailable(f"the disk of {self.env.node} failed for shard {self.number}") from failure
-
     async def destroy(self) -> None:
         """Deletes every copy. The replica is then open and empty."""
         self.require_open()
         self.open = False
         self.publish()
         try:
-            for tenant in list(self.slices):
+            for tenant in list(self._slices):
                 self.depart(tenant)
-            for tenant in list(self.departed):
+            for tenant in list(self._departed):
                 await self.destroy_departed(tenant)
             for name in self.env.disk.listdir(self.folder):  # no slice has these
-                await self._destroy_files(name)
+                await destroy_files(self.context, f"{self.folder}/{name}")
             await self.context.heap.wipe_closed(self.number)
         finally:
             # What is left must go before the shard comes back, or its deletion would take the new files with it.
-            self._broken = dict.fromkeys(self.departed, False) | self._broken
+            self._broken = dict.fromkeys(self._departed, False) | self._broken
             self.open = not self._broken
             self.publish()
 
-    async def _destroy_files(self, name: str) -> None:
-        disk, path = self.env.disk, f"{self.folder}/{name}"
-        if disk.is_folder(path):
-            await SegmentStore(disk, path, self.context.cipher).destroy()
-        else:
-            await disk.run(lambda: disk.shred_file(path))
-
     async def destroy_departed(self, tenant: bytes) -> None:
-        if slice_ := self.departed.get(tenant):
+        if slice_ := self._departed.get(tenant):
             async with slice_.upkeep:
-                if self.departed.get(tenant) is not slice_:  # another caller came first, and the folder may be in use
+                if self._departed.get(tenant) is not slice_:  # another caller came first, and the folder may be in use
                     return
-                await slice_.segment_store.destroy()
-                await slice_.index.wait_closed()
-                del self.departed[tenant]
+                try:
+                    await destroy(slice_)
+                except OSError as error:
+                    self.env.metrics["efface_disk_errors_total"] += 1
+                    self.condemn(tenant, lost=False)
+                    raise Unavailable(f"the disk of {self.env.node} failed for shard {self.number}") from error
+                del self._departed[tenant]
 
     # As a backup
 
@@ -234,18 +229,14 @@ class Replica:
     def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes]) -> None:
         latest = {item.head.key: item for item in items}
         fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
-        with self.guard(slice_.tenant):
-            if drops:
-                slice_.drop(drops)
-            slice_.admit(fresh)
+        self.apply(slice_.tenant, fresh, drops)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""
 
         async def sync_one(slice_: Slice, purging: bool) -> None:
-            with self.guard(slice_.tenant):
-                if not slice_.closed:
-                    await (purge(slice_) if purging else slice_.segment_store.sync())
+            if not slice_.closed:
+                await (purge(slice_) if purging else slice_.sync())
 
         if len(touched) == 1:
             await sync_one(*next(iter(touched.items())))
@@ -254,26 +245,25 @@ class Replica:
 
     async def fingerprints(self, call: calls.Fingerprints) -> dict[bytes, int]:
         await self.follow(call)
-        await self.sync(dict.fromkeys(self.slices.values(), False))  # what the primary finds here, it counts as held
+        await self.sync(dict.fromkeys(self._slices.values(), False))  # what the primary finds here, it counts as held
         self._check_link(call)
-        return {tenant: slice_.catalog.fingerprint() for tenant, slice_ in self.slices.items()}
+        return {tenant: slice_.catalog.fingerprint() for tenant, slice_ in self._slices.items()}
 
     async def buckets(self, call: calls.Buckets) -> tuple[list[int], int]:
         await self.follow(call)
-        slice_ = self.slices.get(call.tenant)
+        slice_ = self._slices.get(call.tenant)
         return (slice_.catalog.fingerprints, len(slice_.catalog.heads)) if slice_ else ([0] * BUCKETS, 0)
 
     async def marks(self, call: calls.Marks) -> tuple[bytes, dict[bytes, int]]:
         await self.follow(call)
-        cells = await differing_cells(self.slices.get(call.tenant), call.buckets, call.cell_prints)
-        found = await marks_in(self.slices.get(call.tenant), call.buckets, cells)
+        cells = await differing_cells(self._slices.get(call.tenant), call.buckets, call.cell_prints)
+        found = await marks_in(self._slices.get(call.tenant), call.buckets, cells)
         self._check_link(call)
         return cells, found
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)
-        with self.guard(call.tenant):
-            return export_batch(self.slice(call.tenant), call.keys)[0]
+        return self.peer_view(call.tenant).export(call.keys)[0]
 
 
 def _is_tenant(name: str) -> bool:

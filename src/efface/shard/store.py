@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
@@ -10,18 +11,22 @@ from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, attempt, together
+from efface.base.tasks import Signal, attempt, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
+from efface.cluster.keys.replica_keys import FOLDER
 from efface.engine.door import Door
 from efface.engine.index.writer import IndexHeap
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
+from efface.engine.view import View
+from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads
+from efface.shard.age import FolderAge
 from efface.shard.replica import Replica
 from efface.shard.replication import succession
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -30,6 +35,8 @@ from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
 from efface.shard.writes import artifacts, records, subjects
 from efface.shard.writes.refusals import once_bundled
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
@@ -41,7 +48,7 @@ class Store:
         """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
-        door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
+        self._door = door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
 
         def context(shard: int) -> EngineContext:
             cipher, folder = sealing(shard)
@@ -89,15 +96,22 @@ class Store:
         self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
         self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
-        await together(*map(self._live, self.replicas.values()))
+        age = FolderAge(self.env.disk, f"{FOLDER}/{self.state.nodes[self.env.node].incarnation}", self.env.me.slot)
+        if await age.is_old():
+            await self._distrust_folder()
+        await together(age.run(), *map(self._live, self.replicas.values()))
+
+    async def _distrust_folder(self) -> None:
+        """Before any replica opens. Each then answers and signs only once it has been compared with the others."""
+        log.error("the folder of this node's replicas is older than the rest of its disk, so they will be repaired")
+        self._door.has_old_files = True
+        if doubts := [
+            c.Suspect(n, self.env.node) for n, r in self.replicas.items() if self.env.node in r.shard.holders
+        ]:
+            await insist(lambda: self.mirror.propose(*doubts))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
-        return [
-            (replica, slice_)
-            for replica in self.replicas.values()
-            if replica.open
-            for slice_ in replica.slices.values()
-        ]
+        return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
 
     # The log
 
@@ -107,7 +121,7 @@ class Store:
             for replica in filter(None, map(self.replicas.get, tenant.shards)):
                 if tenant.gone:
                     replica.depart(command.tenant)
-                elif slice_ := replica.slices.get(command.tenant):
+                elif slice_ := replica.find(command.tenant):
                     debt = debt_of(self.state, replica.number, self.state.position, {command.tenant: command.digests})
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
                         slice_.erase(unpack(debt.tombstones(command.tenant)))
@@ -123,7 +137,7 @@ class Store:
         self.env.board.set_applied(self.env.me.slot, self.state.position)
 
     def _slice_changed(self, slice_: Slice) -> None:
-        if slice_ not in self.index_due and slice_.index.due:
+        if slice_ not in self.index_due and slice_.index_is_due:
             self.index_due[slice_] = None
             self.index_stirred.notify()
 
@@ -185,7 +199,7 @@ class Store:
         weights = calls.Weights({}, [])
         for number, replica in self.replicas.items():
             if replica.open and self.env.node in replica.shard.trusted:
-                sizes = [(number, tenant, slice_.catalog.chunks) for tenant, slice_ in replica.slices.items()]
+                sizes = [(number, slice_.tenant, slice_.catalog.chunks) for slice_ in replica.slices()]
                 weights.shards[number] = sum(chunks for _, _, chunks in sizes)
                 weights.large += [size for size in sizes if size[2] >= call.large_chunks]
         return weights
@@ -200,6 +214,7 @@ class Store:
         await self._roles_changed.until(settled, WRITABLE_S, f"the primary of shard {shard} is loading")
         if replica.shard.term != term:
             raise Unavailable(f"shard {shard} has a newer primary")
+        self.primaries[shard].note(carried(position))
         return self.primaries[shard]
 
     def as_primary(self, kind: type[ToPrimary], handler: Callable[[Primary, ToPrimary], Awaitable[Any]]) -> None:
@@ -208,14 +223,12 @@ class Store:
 
         self.env.net.handle(kind, handle)
 
-    def as_reader(self, kind: type[Read], read: Callable[[Slice, Read], Any], empty: Callable[[Read], Any]) -> None:
+    def as_reader(self, kind: type[Read], read: Callable[[View, Read], Any], empty: Callable[[Read], Any]) -> None:
         """A read that need not wait is answered at once, so the network sees its bytes before it takes the next."""
 
         def begin(call: Read) -> Any:
-            replica = self.replicas[call.shard]
-            replica.pass_gate(call.tenant)
-            with replica.guard(call.tenant):
-                return read(slice_, call) if (slice_ := replica.slices.get(call.tenant)) else empty(call)
+            view = self.replicas[call.shard].view(call.tenant, carried(call.position))
+            return read(view, call) if view else empty(call)
 
         def finish(call: Read, answer: Any) -> Any:
             if isinstance(call, calls.ReadRanges) and self.state.tenants[call.tenant].flipped_at > call.position:
@@ -225,8 +238,7 @@ class Store:
         async def later(call: Read) -> Any:
             await self.mirror.reach(call.position)
             answer = begin(call)
-            with self.replicas[call.shard].guard(call.tenant):
-                answer = await answer if inspect.isawaitable(answer) else answer
+            answer = await answer if inspect.isawaitable(answer) else answer
             return finish(call, answer)
 
         def at_once(call: Read) -> Any:

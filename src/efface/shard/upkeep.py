@@ -5,8 +5,7 @@ from typing import NoReturn
 
 from efface.base.tasks import attempt, every
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.purge import purge
-from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.purge import compact, needs_compaction
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
@@ -16,10 +15,6 @@ LONG_STEP_S = 1.0
 async def build_indexes(store: Store) -> NoReturn:
     """One step for each slice in turn. Training a very large one takes a minute, so one long step may go on aside."""
 
-    async def step(slice_: Slice) -> None:
-        async with slice_.upkeep:
-            await slice_.index.maintain()
-
     async with asyncio.TaskGroup() as steps:
         aside: asyncio.Task[None] | None = None
         while True:
@@ -28,10 +23,10 @@ async def build_indexes(store: Store) -> NoReturn:
             for slice_ in list(store.index_due):
                 if not slice_.closed and not slice_.upkeep.locked():
                     if aside and not aside.done():
-                        await step(slice_)
+                        await slice_.maintain_index()
                     else:
-                        await asyncio.wait([aside := steps.create_task(step(slice_))], timeout=LONG_STEP_S)
-                if slice_.closed or not (slice_.upkeep.locked() or slice_.index.due):
+                        await asyncio.wait([aside := steps.create_task(slice_.maintain_index())], timeout=LONG_STEP_S)
+                if slice_.closed or not (slice_.upkeep.locked() or slice_.index_is_due):
                     del store.index_due[slice_]
             await asyncio.sleep(0.01 if all(slice_.upkeep.locked() for slice_ in store.index_due) else 0)
 
@@ -39,27 +34,13 @@ async def build_indexes(store: Store) -> NoReturn:
 async def sweep(store: Store) -> NoReturn:
     """Erasures ask for their own purge. This one takes old versions, and whatever an old disk has brought back."""
 
-    async def sweep_slice(slice_: Slice) -> None:
-        with store.replicas[slice_.shard].guard(slice_.tenant):
-            while not slice_.closed and (keys := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
-                for at in range(0, len(keys), STEP_ITEMS):
-                    slice_.admit(
-                        slice_.export([key for key in keys[at : at + STEP_ITEMS] if key in slice_.catalog.heads])
-                    )
-                    await asyncio.sleep(0)
-            await purge(slice_)
-
     async def step() -> None:
         for replica, slice_ in store.slices():
             erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will ask
-            if (
-                replica.open
-                and not erased_since
-                and (slice_.catalog.hidden or slice_.segment_store.dirty or slice_.segment_store.sparse_keys(1))
-            ):
-                await attempt(store.env.pace.run(sweep_slice(slice_)))
+            if replica.open and not erased_since and needs_compaction(slice_):
+                await attempt(store.env.pace.run(compact(slice_)))
         for replica in store.replicas.values():
-            for tenant in list(replica.departed):
+            for tenant in replica.tenants(departed=True):
                 if store.state.tenants[tenant].erased_at <= positions[0]:
                     await replica.destroy_departed(tenant)
         positions[0] = store.state.position

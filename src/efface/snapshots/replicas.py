@@ -8,7 +8,7 @@ from efface.base.tasks import paced
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import BUCKETS, bucket_of, seqno_in
 from efface.engine.slice import Slice, steps
-from efface.shard.replica import export_batch
+from efface.engine.view import View
 from efface.shard.store import Store
 from efface.snapshots import calls
 
@@ -25,8 +25,8 @@ class SnapshotService:
         store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
         self._env.net.handle(calls.Load, self._load)
 
-    async def _export(self, slice_: Slice, call: calls.Export) -> tuple[list[Item], int]:
-        batch = export_batch(slice_, call.keys)
+    async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
+        batch = view.export(call.keys)
         await self._env.pace.rest()
         return batch
 
@@ -36,14 +36,13 @@ class SnapshotService:
         for step in steps(call.items):
             replica.require_open()
             restoring = self._state.snapshots.is_loading(call.shard)
-            if not self._state.tenants[call.tenant].gone and (restoring or call.tenant in replica.slices):
+            if not self._state.tenants[call.tenant].gone and (restoring or replica.find(call.tenant)):
                 slice_ = replica.slice(call.tenant)
                 touched[slice_] = False
                 items = [item for item in call.items[step] if (_is_lacking if restoring else _is_current)(slice_, item)]
                 if call.shard in self._state.snapshots.refills:
                     items = _as_owned(self._state.tenants[call.tenant], call.shard, items)
-                with replica.guard(call.tenant):
-                    slice_.admit(items)
+                replica.apply(call.tenant, items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
             await self._env.pace.rest()
         await replica.sync(touched)
@@ -79,23 +78,23 @@ def _page_end(first_bucket: int, items: int) -> int:
     return min(BUCKETS, first_bucket + max(1, STAMPS_A_PAGE * BUCKETS // max(items, 1)))
 
 
-async def _list_seqnos(slice_: Slice, call: calls.ListStamps) -> calls.Stamps:
-    size = max(len(slice_.catalog.heads), 1)
+async def _list_seqnos(view: View, call: calls.ListStamps) -> calls.Stamps:
+    size = max(len(view.catalog.heads), 1)
     end, seqnos = _page_end(call.first_bucket, size), dict[bytes, int]()
     async for buckets in paced(range(call.first_bucket, end), max(1, SCAN_HEADS * BUCKETS // size)):
-        seqnos |= {key: seqno_in(mark) for key, mark in slice_.catalog.marks(buckets).items()}
+        seqnos |= {key: seqno_in(mark) for key, mark in view.catalog.marks(buckets).items()}
     return calls.Stamps(seqnos, end % BUCKETS)
 
 
-async def _list_erased(slice_: Slice, call: calls.ListErased) -> list[Head]:
+async def _list_erased(view: View, call: calls.ListErased) -> list[Head]:
     found: dict[bytes, Head] = {}
     async for targets in paced(unpack(call.tombstones), 64):
-        found |= {head.key: head for target in targets for head in slice_.catalog.covered_by(target)}
+        found |= {head.key: head for target in targets for head in view.catalog.covered_by(target)}
     return list(found.values())
 
 
-async def _list_gone_artifacts(slice_: Slice, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
-    catalog, gone = slice_.catalog, list[bytes]()
+async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
+    catalog, gone = view.catalog, list[bytes]()
     end = _page_end(call.first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         heads = (catalog.heads.get(key) for key in keys if call.first_bucket <= bucket_of(key) < end)

@@ -4,7 +4,7 @@ import heapq
 import math
 
 from efface.base.errors import Unavailable
-from efface.base.items import EMBED, Item, Kind, record_detail
+from efface.base.items import EMBED, Item, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move
@@ -18,8 +18,7 @@ PAGE_ARTIFACTS = 500
 
 
 def _slices(primary: Primary, tenant: bytes) -> list[Slice]:
-    slices = primary.replica.slices
-    return [slices[tenant]] if tenant in slices else [] if tenant else list(slices.values())
+    return list(filter(None, [primary.replica.find(tenant)])) if tenant else primary.replica.slices()
 
 
 def _set_aside_in(slice_: Slice) -> list[bytes]:
@@ -34,14 +33,11 @@ async def list_backlog(primary: Primary, call: calls.ListBacklog) -> calls.Backl
     backlog = calls.Backlog(sum(len(slice_.catalog.waiting) for slice_ in slices), len(found), [])
     async for some in paced(heapq.nsmallest(call.limit, (job for job in found if b"".join(job) > call.after)), 16):
         for tenant, key in some:
-            slice_ = primary.slice(tenant)
-            primary.replica.pass_gate(tenant)
-            if recipe := slice_.catalog.set_aside.get(key):
-                with primary.replica.guard(tenant):
-                    item = slice_.segment_store.get(key)
-                body = body_of(item)
-                places = record_detail(body.detail).set_aside if item.head.kind is Kind.RECORD else None
-                backlog.set_aside.append(calls.SetAside(tenant, key, body.id, recipe, places))
+            view = primary.view(tenant)
+            if recipe := view.catalog.set_aside.get(key):
+                record = None if key in view.catalog.artifact_keys else view.get(key)
+                places = record_detail(body_of(record).detail).set_aside if record else None
+                backlog.set_aside.append(calls.SetAside(tenant, key, view.get_id(key), recipe, places))
     return backlog
 
 

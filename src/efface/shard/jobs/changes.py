@@ -10,7 +10,6 @@ from efface.base.errors import Unavailable
 from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.slice import STEP_ITEMS, Slice
-from efface.shard.replica import batch_length
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.updates import body_of, revised, unembedded
 
@@ -87,13 +86,12 @@ async def change_all(
         await primary.writable()
         slice_ = primary.slice(tenant)
         catalog, some = slice_.catalog, keys[at : at + STEP_ITEMS]
-        del some[batch_length(slice_, some) :]
+        del some[primary.replica.peer_view(tenant).batch_length(some) :]
         at += len(some)
         heads = [head for head in map(catalog.heads.get, some) if head and not catalog.is_dead(head)]
         if any(head.kind is not Kind.ARTIFACT and known.writer_of(head.key) != slice_.shard for head in heads):
             raise Unavailable("some of the tenant's records are being moved between its shards")
-        with primary.replica.guard(tenant):
-            changed = list(filter(None, [change(slice_, slice_.segment_store.get(head.key)) for head in heads]))
+        changed = list(filter(None, [change(slice_, slice_.stored(head.key)) for head in heads]))
         store(primary, slice_, changed)
         count += len(changed)
         await primary.committed()

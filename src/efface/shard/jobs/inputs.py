@@ -108,33 +108,33 @@ async def _read_stored(
     read_bytes = 0
     while len(inputs) < len(keys) and read_bytes < REPLY_BYTES:
         await asyncio.sleep(0)
-        slice_ = primary.slice(tenant)
-        primary.replica.pass_gate(tenant)
+        view = primary.view(tenant)
         some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
-        catalog = slice_.catalog
+        catalog = view.catalog
         versions = catalog.living(some)[0].tolist()
         pending: Container[bytes] = catalog.waiting if of_records else {k for k in some if not catalog.readable(k)}
         if (
             of_records and (known := primary.state.tenants[tenant]).flipped_at
         ):  # what has moved may have left a stand-in
-            ours = set(by_shard(known, some).get(slice_.shard, ()))
+            ours = set(by_shard(known, some).get(view.shard, ()))
             versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
         items: list[list[Chunk]] = []
         bodies: dict[bytes, Body] = {}
         chunks = size = 0
-        with primary.replica.guard(tenant):
-            for key, version in zip(some, versions, strict=True):
-                if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
-                    break
-                if not version or key in pending:
-                    items.append([])
-                elif form.text_bytes is None:
-                    items.append(slice_.segment_store.get_chunks(key))
-                else:
-                    bodies[key] = body_of(slice_.segment_store.get(key))
-                    items.append(bodies[key].chunks)
-                chunks += len(items[-1])
-                size += slice_.segment_store.stored_bytes(key) if version else 0
+        for key, version in zip(some, versions, strict=True):
+            if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
+                break
+            if not version or key in pending:
+                items.append([])
+            elif form.text_bytes is None:
+                items.append(view.get_chunks(key))
+            elif item := view.get(key):
+                bodies[key] = body_of(item)
+                items.append(bodies[key].chunks)
+            else:
+                items.append([])
+            chunks += len(items[-1])
+            size += view.stored_bytes(key) if version else 0
         made = recipes.as_inputs(items, versions, form, of_records)
         if bodies:
             made = [_named(one, bodies.get(key)) for key, one in zip(some, made, strict=False)]

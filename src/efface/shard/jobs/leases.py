@@ -18,6 +18,7 @@ from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
+from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft
 from efface.shard.jobs import changes, recipes
 from efface.shard.jobs.blocked import Blocked
@@ -90,7 +91,7 @@ class Jobs:
         self._asked_s: dict[tuple[bytes | None, str], float] = {}  # by the worker's tenant and recipe
         self._count = 0
         primary.on_job = self._changed
-        for slice_ in primary.replica.slices.values():
+        for slice_ in primary.replica.slices():
             slice_.on_job = self._changed
             for key in slice_.catalog.waiting:
                 self._changed(slice_, key)
@@ -138,7 +139,7 @@ class Jobs:
         if slice_.catalog.waiting.get(key) != lease.recipe:
             return False
         if (head := slice_.catalog.heads[key]).seqno != lease.seqno:
-            item = slice_.segment_store.get(key)
+            item = slice_.stored(key)
             if head.kind is Kind.RECORD:
                 is_due = not lease.places or not set(lease.places).isdisjoint(changes.places_to_embed(item))
                 if not is_due or rewritten_in(item) > lease.version:
@@ -204,9 +205,8 @@ class Jobs:
 
     def _hand_out(self, lease: Lease, inputs: Inputs, lease_s: float) -> Work | None:
         slice_ = self.primary.slice(lease.job[0])
-        self.primary.replica.pass_gate(slice_.tenant)
-        with self.primary.replica.guard(slice_.tenant):
-            work = None if lease.outcome or self._is_revoked(lease) else self._work(slice_, lease, inputs)
+        view = self.primary.view(slice_.tenant)
+        work = None if lease.outcome or self._is_revoked(lease) else self._work(slice_, view, lease, inputs)
         if work:
             self._leases[work.ticket.lease] = lease
             self._prolong(lease, lease_s)
@@ -222,15 +222,14 @@ class Jobs:
         for _ in looks:
             if (job := self.queue.take(queues, tenant)) is None:
                 return
-            slice_ = self.primary.replica.slices.get(job[0])
+            slice_ = self.primary.replica.find(job[0])
             if slice_ is None or job[1] not in slice_.catalog.waiting:
                 self._remove(job)
                 continue
             if (lease := self._begin(slice_, job, ask)) is None:
                 continue
             taken.append(lease)
-            with self.primary.replica.guard(job[0]):
-                is_due = self._plan(slice_, lease)
+            is_due = self._plan(slice_, lease)
             if is_due:
                 tenant, dim = job[0], self.primary.state.tenants[job[0]].dim
                 draft = lease.draft
@@ -266,10 +265,10 @@ class Jobs:
         if lease.recipe != EMBED and any(self._awaits(slice_, parent) for parent in catalog.parents.get(key, ())):
             lease.delay_s = PARENT_PENDING_S
             return False
-        item = slice_.segment_store.get(key)
+        item = slice_.stored(key)
         lease.declared = _declared(item)
         if lease.recipe != EMBED and lease.course is not Course.PROBE:
-            lease.draft = draft = draft_of(slice_, item, body_of(item))
+            lease.draft = draft = draft_of(slice_.catalog, item, body_of(item))
             draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
             lease.left_out = {parent for parent, _ in draft.artifacts if _is_left_out(catalog, parent)}
             if unembedded := list(filter(catalog.waiting.__contains__, draft.records)):
@@ -293,7 +292,7 @@ class Jobs:
         return is_record and self.primary.state.tenants[slice_.tenant].writer_of(key) != slice_.shard
 
     def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
-        item, draft = slice_.segment_store.get(lease.job[1]), lease.draft
+        item, draft = slice_.stored(lease.job[1]), lease.draft
         if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
             if not draft.records and not draft.artifacts:
                 return
@@ -307,18 +306,17 @@ class Jobs:
         tenant, key = lease.job[0], b"" if lease.course is Course.PROBE else lease.job[1]
         return Ticket(primary.replica.number, primary.term, self._count, tenant, lease.recipe == EMBED, outputs, key)
 
-    def _work(self, slice_: Slice, lease: Lease, inputs: Inputs) -> Work | None:
+    def _work(self, slice_: Slice, view: View, lease: Lease, inputs: Inputs) -> Work | None:
         if lease.course is Course.PROBE:
             self.failures.probed(lease.job)
             dim = 0 if lease.recipe == EMBED else self.primary.state.tenants[slice_.tenant].dim
             return Work(self._ticket(lease, 1), lease.recipe, [recipes.probe(dim)])
-        return self._build(slice_, lease, lease.draft, inputs) if lease.draft else self._embedding(slice_, lease)
+        return self._build(slice_, lease, lease.draft, inputs) if lease.draft else self._embedding(slice_, view, lease)
 
-    def _embedding(self, slice_: Slice, lease: Lease) -> Work | None:
+    def _embedding(self, slice_: Slice, view: View, lease: Lease) -> Work | None:
         key = lease.job[1]
-        if self._is_moving(slice_, key) or not self._stands(slice_, lease):
+        if self._is_moving(slice_, key) or not self._stands(slice_, lease) or not (item := view.get(key)):
             return None
-        item = slice_.segment_store.get(key)
         body, version, is_record = body_of(item), item.head.version, item.head.kind is Kind.RECORD
         lease.version, lease.places = version, changes.places_to_embed(item)[: self.failures.width(lease.job)]
         inputs = [
@@ -333,7 +331,7 @@ class Jobs:
                 return None
             draft.records = [record for record in draft.records if record not in refusals]
         if not draft.records and not draft.artifacts:
-            headless = Item(slice_.segment_store.get(draft.key).head, None)
+            headless = Item(slice_.stored(draft.key).head, None)
             changes.store(self.primary, slice_, [artifact_stub(slice_, headless)])
             return None
         if unembedded := list(filter(inputs.unembedded.__contains__, draft.records)) if inputs.unembedded else []:
@@ -390,12 +388,11 @@ class Jobs:
         if lease.draft and not lease.outcome and not just_leased:
             await abroad.describe(lease.draft.records)
         slice_ = primary.slice(ticket.tenant)
-        with primary.replica.guard(ticket.tenant):
-            if lease.outcome:
-                return _repeated(slice_, lease) if lease.outcome == "stored" else lease.outcome
-            if abroad.unreachable:
-                raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
-            outcome = self._judge(slice_, lease, abroad)
+        if lease.outcome:
+            return _repeated(slice_, lease) if lease.outcome == "stored" else lease.outcome
+        if abroad.unreachable:
+            raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
+        outcome = self._judge(slice_, lease, abroad)
         if outcome == "stored":
             self._store(slice_, lease, outputs)
         else:
@@ -405,8 +402,7 @@ class Jobs:
     def _store(self, slice_: Slice, lease: Lease, outputs: list[Chunk]) -> None:
         lease.outcome = "stored"
         try:
-            with self.primary.replica.guard(slice_.tenant):
-                items = self._results(slice_, lease, outputs)
+            items = self._results(slice_, lease, outputs)
             changes.store(self.primary, slice_, items)
         except Unavailable:
             lease.outcome = "expired"
@@ -440,7 +436,7 @@ class Jobs:
                 return "expired"
         if (current := versions.tolist()) != lease.versions:
             for key, now, read in zip(records, current, lease.versions, strict=True):
-                if now < read or (now > read and rewritten_in(slice_.segment_store.get(key)) > read):
+                if now < read or (now > read and rewritten_in(slice_.stored(key)) > read):
                     return "expired"
         return "stored"
 
@@ -449,13 +445,13 @@ class Jobs:
         key, catalog = lease.job[1], slice_.catalog
         if lease.draft is None:
             vectors = {at: output.vector for at, output in zip(lease.places, outputs, strict=True)}
-            return [changes.with_vectors(slice_.segment_store.get(key), vectors)]
+            return [changes.with_vectors(slice_.stored(key), vectors)]
         head, [content] = catalog.heads[key], outputs
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.versions)
         children = catalog.children.get(key, ()) if catalog.readable(key) else ()
-        outdated = [slice_.segment_store.get(child) for child in children if changes.can_refresh(catalog, child)]
+        outdated = [slice_.stored(child) for child in children if changes.can_refresh(catalog, child)]
         return [
             *filter(None, [changes.to_refresh(slice_, child) for child in outdated]),
             changes.with_job(built, EMBED if content.text and content.vector is None else ""),
@@ -477,5 +473,5 @@ def _repeated(slice_: Slice, lease: Lease) -> JobStatus:
     if head and slice_.catalog.is_dead(head):
         return "erased"
     if head and head.kind is Kind.RECORD:
-        return "stored" if rewritten_in(slice_.segment_store.get(head.key)) <= lease.version else "expired"
+        return "stored" if rewritten_in(slice_.stored(head.key)) <= lease.version else "expired"
     return "stored" if head and head.chunks and head.version == lease.version else "expired"

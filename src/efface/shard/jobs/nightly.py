@@ -21,7 +21,7 @@ CHECK_S = 20.0
 async def condense(primary: Primary, tenant: bytes) -> int:
     """Returns how many summaries it queued. After a failure, the next run posts the same ids again."""
     await primary.writable()
-    if tenant not in primary.replica.slices:
+    if not primary.replica.find(tenant):
         return 0
     slice_, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
     catalog, seen = slice_.catalog, 0
@@ -64,5 +64,5 @@ async def run_nightly(primary: Primary) -> NoReturn:
         await asyncio.sleep(CHECK_S)
         if night() != done:
             done = night()
-            for tenant in list(primary.replica.slices):
+            for tenant in primary.replica.tenants():
                 await attempt(condense(primary, tenant))

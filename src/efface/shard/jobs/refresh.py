@@ -36,7 +36,7 @@ async def run_refresh(primary: Primary) -> NoReturn:
     while True:
         if (period := env.wall_ms() // max(500 * env.settings.refresh_after_s, 1)) != last_period:
             last_period = period
-            due |= {tenant: None for tenant, slice_ in primary.replica.slices.items() if slice_.catalog.unreported}
+            due |= {slice_.tenant: None for slice_ in primary.replica.slices() if slice_.catalog.unreported}
         async for tenants in paced(list(due), TENANTS_AT_ONCE):
             for tenant, queued in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
                 if queued is not None:
@@ -47,7 +47,7 @@ async def run_refresh(primary: Primary) -> NoReturn:
 async def report(primary: Primary, tenant: bytes) -> int:
     """At the records' shard. Returns how many artifacts it had queued."""
     await primary.writable()
-    slice_, queued = primary.replica.slices.get(tenant), 0
+    slice_, queued = primary.replica.find(tenant), 0
     async for records in paced(list(slice_.catalog.unreported) if slice_ else (), RECORDS_A_CALL):
         versions = dict(zip(records, primary.slice(tenant).catalog.living(records)[0].tolist(), strict=True))
         await primary.committed()
@@ -79,10 +79,9 @@ async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
     in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
         slice_ = primary.slice(call.tenant)
-        with primary.replica.guard(call.tenant):
-            for key in artifacts:
-                if key not in outdated and catalog.readable(key) and _is_outdated(slice_, key):
-                    outdated |= catalog.descendants(key)
+        for key in artifacts:
+            if key not in outdated and catalog.readable(key) and _is_outdated(slice_, key):
+                outdated |= catalog.descendants(key)
     due = [key for key in in_order if key in outdated and changes.can_refresh(catalog, key)]
     queued = await changes.change_all(primary, call.tenant, due, changes.to_refresh)
     await primary.committed()  # what an earlier call has queued, too
@@ -91,9 +90,9 @@ async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
 
 def _is_outdated(slice_: Slice, artifact: bytes) -> bool:
     """Not if it was made from its parents as they are now, which is after the change."""
-    catalog, item = slice_.catalog, slice_.segment_store.get(artifact)
+    catalog, item = slice_.catalog, slice_.stored(artifact)
     body = body_of(item)
-    records, artifacts = parents_of(slice_, item, body)
+    records, artifacts = parents_of(slice_.catalog, item, body)
     return sum_of(catalog.living(records)[0]) != artifact_detail(body.detail).read or any(
         (head := catalog.readable(key)) is None or head.version != version for key, version in artifacts
     )

@@ -75,9 +75,7 @@ class JobService:
             self._post_notice()
 
     def _count_set_aside(self) -> int:
-        return sum(
-            len(slice_.catalog.set_aside) for primary in self._jobs for slice_ in primary.replica.slices.values()
-        )
+        return sum(len(slice_.catalog.set_aside) for primary in self._jobs for slice_ in primary.replica.slices())
 
     def _post_notice(self) -> None:
         if self._count_set_aside():

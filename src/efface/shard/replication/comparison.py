@@ -8,8 +8,7 @@ from collections.abc import AsyncIterator
 import numpy as np
 
 from efface.base.tasks import paced
-from efface.engine.catalog import BUCKETS
-from efface.engine.native.columns.table import Table
+from efface.engine.catalog import BUCKETS, Catalog
 from efface.engine.slice import Slice
 
 KEYS_A_CELL = 16  # to twice as many
@@ -23,7 +22,7 @@ def cells_a_bucket(items: int) -> int:
 
 async def cell_prints(slice_: Slice | None, buckets: list[int], cells: int) -> bytes:
     """A fingerprint for each cell of each bucket."""
-    return b"".join([heads.cell_prints(some, cells) async for heads, some in _in_steps(slice_, buckets)])
+    return b"".join([catalog.heads.cell_prints(some, cells) async for catalog, some in _in_steps(slice_, buckets)])
 
 
 async def differing_cells(slice_: Slice | None, buckets: list[int], their_prints: bytes) -> bytes:
@@ -36,13 +35,13 @@ async def differing_cells(slice_: Slice | None, buckets: list[int], their_prints
 async def marks_in(slice_: Slice | None, buckets: list[int], wanted_cells: bytes) -> dict[bytes, int]:
     found: dict[bytes, int] = {}
     cells, end = len(wanted_cells) // len(buckets), 0
-    async for heads, some in _in_steps(slice_, buckets):
+    async for catalog, some in _in_steps(slice_, buckets):
         start, end = end, end + cells * len(some)
-        found |= heads.marks(some, wanted_cells[start:end])
+        found |= catalog.heads.marks(some, wanted_cells[start:end])
     return found
 
 
-async def _in_steps(slice_: Slice | None, buckets: list[int]) -> AsyncIterator[tuple[Table, bytes]]:
-    heads = slice_.catalog.heads if slice_ else Table()
-    async for some in paced(buckets, max(1, ROWS_A_STEP * BUCKETS // max(len(heads), 1))):
-        yield heads, bytes(some)
+async def _in_steps(slice_: Slice | None, buckets: list[int]) -> AsyncIterator[tuple[Catalog, bytes]]:
+    catalog = slice_.catalog if slice_ else Catalog()
+    async for some in paced(buckets, max(1, ROWS_A_STEP * BUCKETS // max(len(catalog.heads), 1))):
+        yield catalog, bytes(some)

@@ -17,8 +17,9 @@ from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import BUCKETS, seqno_in
 from efface.engine.slice import size_of
+from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
-from efface.shard.replica import BATCH_BYTES, Replica, export_batch
+from efface.shard.replica import Replica
 from efface.shard.replication.comparison import cell_prints, cells_a_bucket, marks_in
 from efface.shard.replication.crowding import copies_a_turn
 
@@ -106,21 +107,21 @@ class Follower:
         """For parts of tenants that differ: the tenant, our marks and the member's."""
         replica = self._replica
         theirs = await self._call(calls.Fingerprints)
-        for tenant in sorted({*theirs, *replica.slices}):
-            slice_ = replica.slices.get(tenant)
+        for tenant in sorted({*theirs, *replica.tenants()}):
+            slice_ = replica.find(tenant)
             if (slice_.catalog.fingerprint() if slice_ else 0) == theirs.get(tenant, 0):
                 continue
             their_buckets, their_count = await self._call(calls.Buckets, tenant)
-            slice_ = replica.slices.get(tenant)
+            slice_ = replica.find(tenant)
             our_buckets = slice_.catalog.fingerprints if slice_ else [0] * BUCKETS
             differing = [bucket for bucket in range(BUCKETS) if our_buckets[bucket] != their_buckets[bucket]]
             items = max(their_count, len(slice_.catalog.heads) if slice_ else 0, 1)
             step = max(1, MARKS_A_CALL * BUCKETS // items)
             for at in range(0, len(differing), step):
                 buckets = differing[at : at + step]
-                prints = await cell_prints(replica.slices.get(tenant), buckets, cells_a_bucket(items))
+                prints = await cell_prints(replica.find(tenant), buckets, cells_a_bucket(items))
                 cells, their_marks = await self._call(calls.Marks, tenant, buckets, prints)
-                yield tenant, await marks_in(replica.slices.get(tenant), buckets, cells), their_marks
+                yield tenant, await marks_in(replica.find(tenant), buckets, cells), their_marks
 
     async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
         """Takes every item of which the member has a later seqno. Any of them may have been acknowledged."""
@@ -160,8 +161,7 @@ class Follower:
         replica, at = self._replica, 0
         while at < len(keys) and not replica.state.tenants[tenant].gone:
             began_s = now_s()
-            with replica.guard(tenant):
-                items, used = export_batch(replica.slice(tenant), keys[at : at + 512])
+            items, used = replica.peer_view(tenant).export(keys[at : at + 512])
             self.push(calls.Change(tenant, items, []), sum(map(size_of, items)))
             at += used
             await self.drain(but=0 if self._crowd > 1 else 1)  # alone, it reads the next batch while this one is stored

@@ -8,11 +8,12 @@ import asyncio
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NoReturn
+from typing import NoReturn, cast
 
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.probation import Probation
+from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
 from efface.cluster.control import commands as c
@@ -21,6 +22,8 @@ from efface.cluster.control.placement import ranked, spare_order
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.lineage.encoding import decode
 from efface.engine.slice import Slice, size_of, steps
+from efface.engine.view import View
+from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replica import Replica
@@ -38,6 +41,15 @@ VERSIONS_A_TERM = 10**9
 
 
 class Primary:
+    """It lives for one term, and does nothing once that has ended or its replica has closed.
+
+    - It takes a write only while it has every write that was ever acknowledged, and each trusted member has just that.
+    - Seqnos, record numbers and versions start from its term, so none that an earlier primary gave out comes again.
+    - `committed` returns only when every member has synced all that was put before it, and every later round will
+      learn who those members are.
+    - Each member gets its changes in the order in which they were put.
+    """
+
     def __init__(self, replica: Replica, announcer: Announcer, probations: dict[str, Probation]) -> None:
         self.replica, self.env, self.state, self.mirror = replica, replica.env, replica.state, replica.mirror
         self.term = replica.shard.term
@@ -47,6 +59,7 @@ class Primary:
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._link_count = 0
         self._epoch, self._configured_at = -1, 0
+        self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
         self._whole = False  # it has every write that was ever acknowledged
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
@@ -104,9 +117,8 @@ class Primary:
         if not self.replica.shard.trusted:
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
-            for slice_ in list(self.replica.slices.values()):
-                with self.replica.guard(slice_.tenant):
-                    await slice_.hide_orphans()
+            for slice_ in self.replica.slices():
+                await slice_.hide_orphans()
             while self._synced < self._ticket:
                 await self._progress.wait(1.0)
         self._whole = True
@@ -140,8 +152,7 @@ class Primary:
         if self._whole:
             self.put(slice_, newer)
         else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
-            with self.replica.guard(tenant):
-                slice_.admit(newer)
+            self.replica.apply(tenant, newer)
             self._send(slice_, calls.Change(tenant, [], []), 0)
 
     def _unmerged(self) -> list[str]:
@@ -269,6 +280,16 @@ class Primary:
         slice_.on_job = self.on_job
         return slice_
 
+    def note(self, at: ReadIndex) -> None:
+        """Of each call to this primary, before it is handled."""
+        if at.position > self._read_index.position:
+            self._read_index = at
+
+    def view(self, tenant: bytes) -> View:
+        """At least as fresh as every call so far."""
+        self.slice(tenant)
+        return cast(View, self.replica.view(tenant, self._read_index))
+
     def next_version(self, tenant: bytes, version: int) -> int:
         """Each term has its own range, so a version that an earlier primary gave out and lost is never given again."""
         return max(version, max(self.term, self.state.tenants[tenant].least_term) * VERSIONS_A_TERM) + 1
@@ -282,8 +303,7 @@ class Primary:
     def put(self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
         """Stores stamped items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
-        with self.replica.guard(slice_.tenant):
-            sent = [*again, *(slice_.admit(items) if items else ())]
+        sent = [*again, *self.replica.apply(slice_.tenant, items)]
         for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
             self._send(slice_, calls.Change(slice_.tenant, sent[step], []), sum(map(size_of, sent[step])))
 

@@ -1,4 +1,4 @@
-"""What a shard's primary tells the tenant's first shard of its records (abroad.py asks). All of it is committed."""
+"""What a primary tells the tenant's first shard of its records (remote_parents.py asks). All of it is committed."""
 
 import asyncio
 
@@ -9,7 +9,6 @@ from efface.base.items import Body, Head, Item, Kind, SourceDetail, encode_detai
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.slice import STEP_BYTES, Slice
 from efface.shard import calls
-from efface.shard.replica import batch_length
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import by_shard, moved
 from efface.shard.writes.updates import body_of, rewritten_in
@@ -18,10 +17,9 @@ SOURCE_BYTES = 512  # what reading one record counts as, at least
 READ_SHARE = 16  # a record's content is only read, which costs this much less than sending it
 
 
-def as_source(slice_: Slice, record: Head) -> Item:
+def as_source(item: Item) -> Item:
     """What the shard with a tenant's artifacts keeps of another shard's living record: all but its content."""
-    item = slice_.segment_store.get(record.key)
-    rewritten = rewritten_in(item)
+    record, rewritten = item.head, rewritten_in(item)
     body = Body(body_of(item).id, "", [], encode_detail(SourceDetail(rewritten)) if rewritten else b"")
     return Item(Head(record.key, Kind.SOURCE, 0, record.version, 0, record.subjects), body)
 
@@ -31,7 +29,7 @@ async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
     await asyncio.sleep(0)  # a crowd of these calls takes one turn each, or the heartbeats would wait for them all
     if call.settling:
         async with primary.slice(call.tenant).writing:  # a linked write has changed its record by now, or never will
-            count = batch_length(primary.slice(call.tenant), call.keys)  # each may have to be stored again
+            count = primary.replica.peer_view(call.tenant).batch_length(call.keys)  # each may have to be stored again
             described = differences(primary, call.tenant, call.keys[:count], [0] * count)
             _overtake(primary, primary.slice(call.tenant), [source.head.key for source in described.changed])
     else:
@@ -45,29 +43,27 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
     slice_, known = primary.slice(tenant), primary.state.tenants[tenant]
     if known.flipped_at and by_shard(known, keys).keys() != {slice_.shard}:
         raise moved()
-    primary.replica.pass_gate(tenant)
+    view = primary.view(tenant)
     ours, numbers = slice_.catalog.living(keys)
     places = np.flatnonzero((ours != np.array(versions, np.uint64)) | (numbers == 0)).tolist()
     described, size = calls.Described(len(keys), [], [], []), 0
-    with primary.replica.guard(tenant):
-        for at in places:
-            if size >= STEP_BYTES:  # a record may have most of a megabyte of subjects
-                described.used = at
-                break
-            if (head := slice_.catalog.heads.get(keys[at])) is None:
-                described.unknown.append(keys[at])
-            elif slice_.catalog.is_dead(head):
-                described.erased.append(head.key)
-            else:
-                described.changed.append(as_source(slice_, head))
-                read_bytes = slice_.segment_store.stored_bytes(head.key)
-                size += max(SOURCE_BYTES, read_bytes // READ_SHARE) + len(head.subjects)
+    for at in places:
+        if size >= STEP_BYTES:  # a record may have most of a megabyte of subjects
+            described.used = at
+            break
+        if (head := slice_.catalog.heads.get(keys[at])) is None:
+            described.unknown.append(keys[at])
+        elif (item := view.get(head.key)) is None:
+            described.erased.append(head.key)
+        else:
+            described.changed.append(as_source(item))
+            read_bytes = slice_.stored_bytes(head.key)
+            size += max(SOURCE_BYTES, read_bytes // READ_SHARE) + len(head.subjects)
     return described
 
 
 def _overtake(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
     """A write of an earlier term that lies on one former member must never be merged in, once its link has gone."""
-    with primary.replica.guard(slice_.tenant):
-        old = slice_.export([key for key in keys if slice_.catalog.heads[key].seqno >> TERM_SHIFT < primary.term])
+    old = slice_.copies([key for key in keys if slice_.catalog.heads[key].seqno >> TERM_SHIFT < primary.term])
     stamped = enumerate(old, primary.last_seqno(slice_) + 1)
     primary.put(slice_, [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in stamped])

@@ -22,7 +22,6 @@ from efface.engine.catalog import MARK_KEY, SUMMARISED
 from efface.engine.slice import STEP_ITEMS, Slice, steps
 from efface.gate.witness import Announcer
 from efface.shard import calls
-from efface.shard.replica import export_batch
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.describing import as_source
@@ -101,8 +100,7 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
     summarised_through, at = mark.version if mark else 0, 0
     while at < len(keys):
         primary.check()
-        with primary.replica.guard(slice_.tenant):
-            items, used = export_batch(primary.slice(slice_.tenant), keys[at : at + BATCH_KEYS])
+        items, used = primary.replica.peer_view(slice_.tenant).export(keys[at : at + BATCH_KEYS])
         summarised = [not summarised_through < item.head.number < SUMMARISED for item in items]
         await ask_primary(primary.mirror, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
         at += used
@@ -131,8 +129,7 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
                 seqno += 1
                 numbers[summarised] += 1
                 fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
-        with primary.replica.guard(call.tenant):
-            primary.put(slice_, fresh, slice_.export(repeated))
+        primary.put(slice_, fresh, slice_.copies(repeated))
         await asyncio.sleep(0)
     await primary.committed()
 
@@ -142,11 +139,10 @@ async def _leave_stand_ins(primary: Primary, slice_: Slice, move: Move) -> None:
     with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
     async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
         await primary.writable()
-        with primary.replica.guard(slice_.tenant):
-            if with_lineage:
-                stand_ins = [_stand_in(primary.slice(slice_.tenant), key) for key in keys]
-            else:
-                stand_ins = [(Item(Head(key, Kind.SOURCE), None), 0) for key in keys]
+        if with_lineage:
+            stand_ins = [_stand_in(primary.slice(slice_.tenant), key) for key in keys]
+        else:
+            stand_ins = [(Item(Head(key, Kind.SOURCE), None), 0) for key in keys]
         stamped = enumerate(stand_ins, primary.last_seqno(slice_) + 1)
         primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in stamped])
         primary.env.metrics["efface_records_moved_total"] += len(keys)
@@ -156,5 +152,5 @@ async def _leave_stand_ins(primary: Primary, slice_: Slice, move: Move) -> None:
 def _stand_in(slice_: Slice, key: bytes) -> tuple[Item, int]:
     head = slice_.catalog.heads[key]
     if slice_.catalog.is_dead(head):
-        return Item(replace(slice_.export([key])[0].head, kind=Kind.SOURCE, chunks=0), None), head.number
-    return as_source(slice_, head), head.number
+        return Item(replace(slice_.copies([key])[0].head, kind=Kind.SOURCE, chunks=0), None), head.number
+    return as_source(slice_.stored(key)), head.number

@@ -15,6 +15,7 @@ from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
 from efface.base.items import SET_ASIDE, ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
+from efface.engine.catalog import Catalog
 from efface.engine.lineage.encoding import Numbers, decode, encode, union
 from efface.engine.slice import Slice
 from efface.shard import calls
@@ -65,8 +66,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             fenced.add(draft.key)  # its children in this call must be judged after it
             outcomes.append(calls.FENCED)
             continue
-        with primary.replica.guard(call.tenant):
-            outcomes.append(_publish(primary, slice_, draft, abroad, fence))
+        outcomes.append(_publish(primary, slice_, draft, abroad, fence))
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         if unpaused >= STEP_PARENTS:
             unpaused = 0
@@ -85,12 +85,11 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
         heads = slice_.catalog.heads
         if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
             continue
-        with primary.replica.guard(call.tenant):
-            inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
-            stored = _sources_of(slice_, {key for key, _ in draft.artifacts if key in heads})
-            sources = union(
-                chain([encode([heads[key].number for key in draft.records if key in heads])], inherited, stored)
-            )
+        inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
+        stored = _sources_of(slice_, {key for key, _ in draft.artifacts if key in heads})
+        sources = union(
+            chain([encode([heads[key].number for key in draft.records if key in heads])], inherited, stored)
+        )
         if len(decode(sources)) > SOURCES:
             raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
         if draft.key in parents:
@@ -100,7 +99,7 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
 
 def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
     """One at a time: there may be thousands, each with megabytes."""
-    return (slice_.segment_store.get(key).head.sources for key in artifacts)
+    return (slice_.stored(key).head.sources for key in artifacts)
 
 
 def _refusal(slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -> WriteStatus | None:
@@ -134,7 +133,7 @@ def _publish(
     catalog = slice_.catalog
     item = derive(primary, slice_, draft)
     known = catalog.heads.get(draft.key)
-    if known and not catalog.is_dead(known) and _repeats(old := slice_.segment_store.get(draft.key), item):
+    if known and not catalog.is_dead(known) and _repeats(old := slice_.stored(draft.key), item):
         item = Item(replace(old.head, seqno=item.head.seqno), old.body)
     primary.put(slice_, [item])
     fence.passed([item])
@@ -195,15 +194,15 @@ def _order(draft: calls.ArtifactDraft, numbers: Numbers, artifacts: list[bytes])
     return places.astype("<u2").tobytes()
 
 
-def parents_of(slice_: Slice, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
+def parents_of(catalog: Catalog, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
     """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
-    draft = draft_of(slice_, item, body)
+    draft = draft_of(catalog, item, body)
     return draft.records, draft.artifacts
 
 
-def draft_of(slice_: Slice, item: Item, body: Body) -> calls.ArtifactDraft:
+def draft_of(catalog: Catalog, item: Item, body: Body) -> calls.ArtifactDraft:
     """The artifact as it would be declared with the parents that it has left, and without its content."""
-    detail, catalog = artifact_detail(body.detail), slice_.catalog
+    detail = artifact_detail(body.detail)
     numbers = decode(item.head.sources if detail.records is None else detail.records)
     artifacts = [
         (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)

@@ -34,5 +34,5 @@ class Fence:
         return calls.Written(list(outcomes), self._last_seqno())
 
     def _last_seqno(self) -> int:
-        slice_ = self._primary.replica.slices.get(self._tenant)
+        slice_ = self._primary.replica.find(self._tenant)
         return self._primary.last_seqno(slice_) if slice_ and self._primary.current else 0

@@ -92,8 +92,7 @@ def _purge_if_struck(primary: Primary, tenant: bytes, draft: Head, planned: call
     is_ours = key in slice_.catalog.heads and state.tenants[tenant].writer_of(key) == slice_.shard
     if not is_ours or slice_.context.door.tombstones(tenant, [draft]) != {key, *causes}:  # another may have come first
         return "unavailable", None
-    with primary.replica.guard(tenant):
-        [stub] = slice_.export([key])
+    [stub] = slice_.copies([key])
     version = max(stub.head.version, planned[1] or 0)
     primary.put(slice_, [Item(replace(stub.head, seqno=primary.last_seqno(slice_) + 1, version=version), None)])
     return planned
@@ -128,8 +127,7 @@ class _Plan:
         door, heads = self.held.context.door, [draft.head for draft, _ in drafts]
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.held, heads)
         self._forgotten = door.forgotten_subjects(heads)
-        with primary.replica.guard(tenant):
-            self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
+        self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
@@ -153,7 +151,7 @@ class _Plan:
             return "unavailable", None
         if self._fence.refuses(known):
             return calls.FENCED
-        old = self.changed.get(head.key) or (known and self.held.segment_store.get(head.key))
+        old = self.changed.get(head.key) or (known and self.held.stored(head.key))
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
         version = old.head.version if old else 0

@@ -1,0 +1,80 @@
+"""The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
+
+from collections import Counter
+
+from efface.base.items import Chunk, Item
+from efface.base.text import caseless
+from efface.engine.slice import STEP_ITEMS, Slice
+
+BATCH_BYTES = 1 << 20
+
+
+class PeerView:
+    """For another replica of the tenant. It needs no gate, since all that it gives meets that replica's door."""
+
+    def __init__(self, slice_: Slice) -> None:
+        self._slice = slice_
+        self.context, self.shard, self.tenant = slice_.context, slice_.shard, slice_.tenant
+        self.catalog = slice_.catalog  # heads and lineage, which hold no content
+
+    def export(self, keys: list[bytes]) -> tuple[list[Item], int]:
+        """The items of as many of the first keys as make a batch, the dead as stubs, and how many keys that used."""
+        used = self.batch_length(keys)
+        return self._slice.copies(list(filter(self.catalog.heads.__contains__, keys[:used]))), used
+
+    def batch_length(self, keys: list[bytes]) -> int:
+        size = used = 0
+        for key in keys[: 8 * STEP_ITEMS]:
+            if size >= BATCH_BYTES:  # looked at for each key, since one record may fill half a frame
+                break
+            used += 1
+            if head := self.catalog.heads.get(key):
+                size += self._slice.stored_bytes(key) + len(head.subjects)
+        return used
+
+
+class View(PeerView):
+    """For a client, a worker or a snapshot, once the gate is open.
+
+    It may be kept across turns of the loop: its process applies later tombstones to the same slice, and it raises
+    Unavailable once that has closed.
+    """
+
+    def get(self, key: bytes) -> Item | None:
+        return self._slice.stored(key) if self.catalog.readable(key) else None
+
+    def get_chunks(self, key: bytes) -> list[Chunk]:
+        """Cheaper than `get`. There are none for what may not be shown."""
+        slice_ = self._slice
+        return slice_.read(slice_.segment_store.get_chunks, key) if self.catalog.readable(key) else []
+
+    def get_id(self, key: bytes) -> str:
+        """Of an item that is alive or will be rebuilt."""
+        if key in self.catalog.hidden and key not in self.catalog.recipes:
+            raise KeyError("the item is dead")
+        return self._slice.read(self._slice.segment_store.get_id, key)
+
+    def stored_bytes(self, key: bytes) -> int:
+        return self._slice.stored_bytes(key)
+
+    def guests(self) -> set[bytes]:
+        return self._slice.guests()
+
+    def tagged(self, tag: bytes) -> list[bytes]:
+        """The keys of the living items that carry one of the tags of traces.py."""
+        return self._slice.index.tagged(tag)
+
+    def suggest(self, prefix: str, count: int) -> list[tuple[str, int]]:
+        phrases = self._slice.phrases
+        if not (theirs := self._guest_phrases()):
+            return phrases.top(prefix, count)
+        deeper = sum(caseless(phrase).startswith(caseless(prefix)) for phrase in theirs)
+        ours = [(phrase, times - theirs[phrase]) for phrase, times in phrases.top(prefix, count + deeper)]
+        return sorted((each for each in ours if each[1]), key=lambda each: (-each[1], caseless(each[0])))[:count]
+
+    def count_phrases(self, phrases: list[str]) -> list[int]:
+        theirs = self._guest_phrases()
+        return [self._slice.phrases.counts.get(phrase, 0) - theirs[phrase] for phrase in phrases]
+
+    def _guest_phrases(self) -> Counter[str]:
+        return Counter(phrase for key in self.guests() for phrase in self._slice.phrases.by_record.get(key, ()))
