@@ -45,8 +45,13 @@ def test_a_node_with_a_stuck_process_is_named_and_loses_its_roles(tmp_path, proc
         name, others = cluster.configs[sick].me.name, [url for url in cluster.urls if url != cluster.urls[sick]]
         with Client(cluster.client_toml, urls=others) as client:
             os.kill(pid := pid_of(cluster, sick, process), signal.SIGSTOP)
-            wait_for(lambda: f"{name}: its {named} process is stuck" in client.cluster().problems, "the reason")
-            assert [node.name for node in client.cluster().nodes if node.state != "active"] == [name]
+
+            def is_named():
+                now = client.cluster()
+                states = {node.name: node.state for node in now.nodes if node.state != "active"}
+                return f"{name}: its {named} process is stuck" in now.problems and states == {name: "sick"}
+
+            wait_for(is_named, "the node to be named, and no other")
             wait_for(lambda: leader_of_etcd(cluster) not in (None, sick), "another leader of etcd")
             for tenant in "abc":
                 assert client.put_records(tenant, [Record("r", ["u"], [Chunk("word")])])[0].status == "stored"

@@ -12,6 +12,7 @@ from msgspec import Struct
 from efface.base.config.settings import load
 from efface.base.net.rpc import Call
 from efface.base.net.tcp import open_network
+from efface.node import watchdog
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.supervisor import run_node
 
@@ -60,4 +61,5 @@ async def run(context: Context) -> None:
 
 
 if __name__ == "__main__":
+    watchdog.LOOK_S, watchdog.STUCK_LOOKS = 0.1, 6
     run_node(load(Path(sys.argv[1])), run)

@@ -150,3 +150,12 @@ async def test_a_data_folder_has_one_node(node):
 def test_a_taken_port_is_named(place):
     with socket.create_server(("127.0.0.1", place.me.port)):
         assert f"cannot listen on 127.0.0.1:{place.me.port}" in refusal(place)
+
+
+async def test_a_child_that_is_stuck_is_started_again_and_one_that_is_busy_is_not(node):
+    before = await node.look()
+    await node.ask(("store", 0), Burn(5.0))
+    assert await node.look() == before
+    os.kill(before["log", 0].pid, signal.SIGSTOP)
+    assert (await node.replacement(("store", 0), before["store", 0].pid)).boot != before["store", 0].boot
+    assert "log is stuck, and is killed" in node.log.read_text()

@@ -1,4 +1,4 @@
-"""A node's first process: it forks all the others and starts them again when they die.
+"""A node's first process: it forks all the others and starts them again when they die or are stuck.
 
 It has one thread and no event loop, so forking is always safe, and it has imported everything, so a child starts in
 milliseconds. A serving process only reads shared memory and is replaced alone. Any other may have died in the middle of
@@ -29,6 +29,7 @@ from efface.base.net.rpc import Address
 from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, warden
 from efface.node.context import BOARD_BYTES, Context
+from efface.node.watchdog import Pulse
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 STOP_GRACE_S = 8.0  # for each of the three stages of a shutdown
@@ -105,6 +106,7 @@ class _Supervisor:
         self._writing = [Address(name, "log"), Address(name, "steward"), *stores]
         self._neighbours = max(1, sum(member.machine == config.me.machine for member in config.founders))
         self._pids: dict[Address, int] = {}
+        self._pulses: dict[Address, Pulse] = {}
         self._started: dict[Address, tuple[float, float]] = {}  # when, and the pause that its early death costs
 
     def run(self) -> None:
@@ -168,7 +170,13 @@ class _Supervisor:
         now = time.monotonic()
         before, pause_s = self._started.get(address, (now - SETTLED_S, 0.0))
         self._started[address] = (now, 0.05 if now - before >= SETTLED_S else min(2 * pause_s, MAX_PAUSE_S))
-        self._pids[address] = child.fork(address.node, _label(address), main)
+        self._pulses[address] = pulse = Pulse()
+
+        async def beating() -> None:
+            pulse.keep_beating()
+            await main()
+
+        self._pids[address] = child.fork(address.node, _label(address), beating)
 
     def _restart_at(self, address: Address) -> float:
         return sum(self._started[address])
@@ -184,6 +192,10 @@ class _Supervisor:
             raise _Stop
         for address, status in self._reap():
             logger.warning("%s ended with status %d, and will be started again", _label(address), status)
+        for address in [address for address, pid in self._pids.items() if self._pulses[address].has_stopped(pid)]:
+            logger.error("%s is stuck, and is killed", _label(address))
+            self._pulses[address] = Pulse()
+            self._signal([address], signal.SIGKILL)
 
     def _reap(self) -> list[tuple[Address, int]]:
         ended, addresses = [], {pid: address for address, pid in self._pids.items()}
