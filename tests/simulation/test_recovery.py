@@ -1,6 +1,7 @@
 """A majority of all nodes makes the control store anew, when the voters are gone or only cut off."""
 
 import asyncio
+import contextlib
 from functools import partial
 
 import pytest
@@ -33,8 +34,11 @@ async def history(clients):
 
 async def recover(clients, node="n7"):
     begun = await insist(partial(clients.world.ask, "recover", node=node))
-    await insist(partial(clients.world.ask, "get_settings", node=node))
-    return begun
+    while True:  # a call that meets the node's restart gets no answer
+        with contextlib.suppress(Unavailable, TimeoutError):
+            await asyncio.wait_for(clients.world.ask("get_settings", node=node), 1)
+            return begun
+        await asyncio.sleep(0.1)
 
 
 def apart(names):

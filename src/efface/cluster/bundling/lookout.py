@@ -80,7 +80,11 @@ class Lookout:
             self._go_on_without(now_s())
         # A node that starts is behind the bundle until its etcd member has a leader.
         lasts = now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
-        if lasts and (self._contradicted or (state.bundle.shared and env.node in state.control)):
+        if (
+            lasts
+            and not self._log.has_seceded
+            and (self._contradicted or (state.bundle.shared and env.node in state.control))
+        ):
             if isinstance(failure, Contradicted):
                 env.notices.problem(CONTRADICTED, self.trouble)
             else:

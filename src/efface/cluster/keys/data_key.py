@@ -12,7 +12,7 @@ from functools import partial
 from efface.base.environment import Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt, together
+from efface.base.tasks import attempt, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS
@@ -43,6 +43,8 @@ class DataKeyHolder:
             if node.stray_key:
                 await attempt(self._give_up_key())
             if node.revoked_at:
+                # Voters that are cut off may log a revocation which a new control store then lacks.
+                await insist(partial(mirror.published, node.revoked_at))
                 await disk.run(lambda: disk.remove_tree(FOLDER))
                 if node.leaving:
                     await mirror.wait_until(

@@ -100,8 +100,8 @@ class Keeper:
         unwanted = [
             share_hash for share_hash, secret in self._secrets.items() if not self._is_wanted(share_hash, secret)
         ]
-        if any(state.living(self._secrets[share_hash]) for share_hash in unwanted):
-            # The control store may have to be made again from the nodes' logs, which must then name the later dealing.
+        if unwanted:
+            # The control store may have to be made again from the nodes' logs, which must then say why they went.
             await env.net.call(Address(env.node, "log"), Keep(position), SYNC_S)
         for share_hash in unwanted:
             env.disk.shred_file(f"{FOLDER}/{share_hash.hex()}")
