@@ -11,6 +11,7 @@ from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
+from efface.cluster.etcd.calls import Standing
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log, copy_of_bundle
 from tests.simulation.faults import Faults
@@ -223,6 +224,11 @@ async def test_a_node_that_starts_while_the_bundle_is_away_serves_on_the_word_of
         await restart_all(clients)
         await asyncio.sleep(20)
         assert not await serving(clients)
+        for machine in world.machines.values():
+            machine.standing = Standing(trusted=True)
+        await restart_all(clients)
+        await asyncio.sleep(5)
+        assert await serving(clients) == list(world.machines)
 
 
 @scenario()
@@ -287,6 +293,18 @@ async def test_nodes_that_share_no_bundle_say_so_and_do_without_until_they_do(cl
         await clients.erase(await write(clients))
     for machine in local:
         machine.mounts.clear()
+
+
+@scenario(shares_bundle=False)
+async def test_nothing_is_written_into_another_cluster_s_bundle_of_an_older_format(clients):
+    store = bundle_store(clients.world)
+    store.objects["head"] = b"efface-bundle-2\n and the name of another cluster"
+    for machine in clients.world.machines.values():
+        machine.mounts.clear()
+    await asyncio.sleep(25)
+    assert list(store.objects) == ["head"]
+    assert "another cluster" in " ".join((await clients.world.ask("cluster")).problems)
+    store.objects.clear()
 
 
 @scenario(nodes=1)

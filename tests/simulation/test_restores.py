@@ -6,10 +6,11 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.config.settings import ConfigError
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
-from tests.simulation.bundling import bundle_away, bundle_store
+from tests.simulation.bundling import bundle_away, bundle_store, copy_of_bundle
 from tests.simulation.restoring import destroy, restore, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario, summarise, write
 
@@ -33,11 +34,17 @@ async def test_every_erasure_that_was_acknowledged_is_kept_and_no_status_goes_ba
             await clients.follow(erasure)
             await asyncio.sleep(0.005)
 
+    async def begin(some: list[str]) -> None:
+        for record in some:
+            following.append(world.spawn(attempt(erase_and_follow(record))))
+            await asyncio.sleep(0.02)
+
     following = []
-    for record in records:
-        following.append(world.spawn(attempt(erase_and_follow(record))))
-        await asyncio.sleep(0.02)
-    destroy(world)
+    await begin(records[:35])
+    with bundle_away(world):
+        await begin(records[35:])
+        await asyncio.sleep(1)
+        destroy(world)
     await asyncio.gather(*following)
     acknowledged = {name: erasure for name, erasure in clients.history.erasures.items() if erasure.id}
     assert len(acknowledged) > 30
@@ -81,6 +88,22 @@ async def test_a_living_cluster_that_is_taken_over_acknowledges_nothing_that_the
     assert 0 < sum(bool(erasure.id) for erasure in clients.history.erasures.values()) < len(records)
     for record in records:
         await insist(lambda record=record: clients.get_record(record))
+
+
+@scenario()
+async def test_a_new_cluster_acknowledges_no_erasure_while_the_old_one_s_last_look_lasts(clients):
+    world, erased = clients.world, await write(clients)
+    snapshot, logs = await take_snapshot(clients), [m.ends[Address(m.name, "log")] for m in world.machines.values()]
+
+    async def look_no_more() -> None:
+        while not (await copy_of_bundle(world).require()).generation:
+            await asyncio.sleep(0.005)
+        for end in logs:
+            end.process.pauses += 1
+
+    old = await restore(clients, snapshot, meanwhile=world.spawn(look_no_more()))
+    await insist(lambda: clients.erase(erased))
+    assert not any([await attempt(old.search(TENANT, node)) for node in old.world.machines])
 
 
 @scenario(shards=2, purge_interval_s=60.0)

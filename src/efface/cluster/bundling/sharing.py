@@ -74,6 +74,8 @@ class Sharing:
         bundle, tail = await self._site.find()
         if tail is None and marker and not await bundle.store.get(marker):  # a mount point with nothing mounted
             raise ArchiveError(f"the snapshots' keys are missing from {bundle.store.place}")
+        if tail is None and (head := await bundle.store.get("head")) and bundle.cluster.encode() not in head.data:
+            raise ArchiveError(f"{bundle.store.place} is the recovery bundle of another cluster")  # in an older format
         return bundle, tail or await bundle.swap(Tail(new_origin(), self._state.bundle.generation))
 
     def _may_be_local(self) -> bool:
