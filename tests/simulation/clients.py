@@ -1,12 +1,14 @@
 """The calls that simulated clients make. Each notes what it sends in the history, and has its reply judged."""
 
 import asyncio
+import itertools
 import zlib
 from collections import Counter
 from collections.abc import Container, Sequence
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.base.config.trust import Trust
@@ -25,6 +27,8 @@ from tests.simulation.world import CLIENT_S, World
 
 DIM = 8
 COMMON = "common"  # a word in every text, so that one search finds them all
+DOMAIN = "@example.org"
+SPELLINGS = ("{}" + DOMAIN, "{}@Example.ORG ", "A Name <{}" + DOMAIN + ">", "\u200b{}\uff20example.org")
 
 
 def vector_of(text: str) -> list[float]:
@@ -41,6 +45,8 @@ class Clients:
         self.seen: dict[str, str] = {}  # by tenant
         self.counts: Counter[str] = Counter()
         self.damaged: dict[str, None] = {}  # machines that have lost something, and are not yet known to be repaired
+        self.addressed: set[str] = set()  # subjects that go by an e-mail address, spelt in another way each time
+        self._spellings = itertools.cycle(SPELLINGS)
         self._looked_for: set[str] = set()
         self._cluster_key = Trust(world.signing_key.public_key().public_bytes_raw())
 
@@ -86,6 +92,9 @@ class Clients:
 
     # Records
 
+    def spelt(self, subject: str) -> str:
+        return next(self._spellings).format(subject) if subject in self.addressed else subject
+
     def draft(self, name: str, subjects: Sequence[str], embedded: bool = True, **fields: Any) -> s.Record:
         history = self.history
         word = history.word("c", history.tenants[name], [name, *subjects])
@@ -101,8 +110,9 @@ class Clients:
             history.records[record.id].perhaps_subjects |= dict.fromkeys(record.subjects)
         disks, machines = self.world.etcd.state.min_disks, list(self.world.machines.values())
         removals = [machine.disk.slices_destroyed for machine in machines]
+        sent = [replace(record, subjects=list(map(self.spelt, record.subjects))) for record in records]
         with self.order.calling([(record.id, record.chunks[0].text) for record in records]) as call:
-            reply = await self._write("write_records", tenant, s.WriteRecords(list(records)), call, node, held_s)
+            reply = await self._write("write_records", tenant, s.WriteRecords(sent), call, node, held_s)
         # While the reply travels, a replica that two others make needless may be emptied on purpose.
         emptied = sum(
             machine.disk.slices_destroyed != before for machine, before in zip(machines, removals, strict=True)
@@ -120,6 +130,8 @@ class Clients:
     async def get_record(self, name: str, node: str = "") -> s.StoredRecord | None:
         began = self.history.tick()
         found = await self.read("get_record", self.history.tenants[name], id=name, node=node)
+        if found:
+            found.subjects = [subject.removesuffix(DOMAIN) for subject in found.subjects]
         self.history.saw_record(name, found, began)
         if found:
             self.order.saw(name, found.chunks[0].text, began)
@@ -197,7 +209,8 @@ class Clients:
         kind = "everything" if name == tenant else "record" if name in history.records else "subject"
         target = s.Target(**{kind: name == tenant or name})
         erasure, began = history.erasures.setdefault(name, Erasure(tenant, target)), history.tick()
-        [accepted] = (await self._ask("erase", tenant, s.Erase([target]), node=node)).erasures
+        sent = s.Target(subject=self.spelt(name)) if kind == "subject" else target
+        [accepted] = (await self._ask("erase", tenant, s.Erase([sent]), node=node)).erasures
         erasure.id = accepted.id
         await self._saw_state(erasure, accepted.state, began)
         return erasure
@@ -209,10 +222,18 @@ class Clients:
             raise Violation(f"status: the erasure of {erasure.target.name or erasure.tenant} is unknown again")
         await self._saw_state(erasure, found.state, began)
         if found.state == "complete":
+            self._check_count(erasure, found)
             await self._check_certificate(erasure, node)
         elif not found.waiting_on:
             raise Violation(f"status: an erasure is {found.state}, and waits on nothing")
         return found
+
+    def _check_count(self, erasure: Erasure, found: s.Erasure) -> None:
+        """Only for a subject that the history knows all about: scripts write other records past it."""
+        if (who := erasure.target.subject) in self.addressed:
+            most = sum(who in record.perhaps_subjects for record in self.history.records.values())
+            if found.records is None or found.records > most:
+                raise Violation(f"count: {who} had at most {most} records, and the erasure says {found.records}")
 
     async def wait_complete(self, erasure: Erasure, node: str = "") -> None:
         while (await self.follow(erasure, node)).state != "complete":
@@ -262,7 +283,11 @@ class Clients:
             try:
                 check.check(certificate, self._cluster_key)
                 check.check_target(
-                    certificate, self.world.digests, erasure.tenant, erasure.target.kind, erasure.target.name
+                    certificate,
+                    self.world.digests,
+                    erasure.tenant,
+                    erasure.target.kind,
+                    self.spelt(erasure.target.name),
                 )
             except check.Invalid as invalid:
                 raise Violation(f"certificate: {invalid}") from invalid

@@ -66,6 +66,8 @@ class Workload:
     def _add_ids(self, tenant: Tenant) -> None:
         tenant.records += [self._history.word("r", tenant.name) for _ in range(2)]
         tenant.subjects.append(self._history.word("u", tenant.name))
+        if len(tenant.subjects) % 2:
+            self._clients.addressed.add(tenant.subjects[-1])
         tenant.artifacts.append(self._history.word("a", tenant.name))
 
     async def run(self, duration_s: float) -> None:
@@ -160,7 +162,7 @@ class Workload:
             case "suggest":
                 await clients.read("suggest", tenant.name, s.Suggest("qz", 20), node=node)
             case "lineage":
-                query = s.LineageQuery(subject=self._some(tenant.subjects, 5)[0])
+                query = s.LineageQuery(subject=self._clients.spelt(self._some(tenant.subjects, 5)[0]))
                 await clients.read("lineage", tenant.name, query, node=node)
 
     async def _erase(self, tenant: Tenant) -> None:
