@@ -11,6 +11,9 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
 from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt
+from tests.simulation import archive_faults
+from tests.simulation.archive import places_of
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
 from tests.simulation.storage import Databases, Drive
@@ -24,7 +27,9 @@ STEPS = (
 
 
 class Faults:
-    def __init__(self, clients: Clients) -> None:
+    def __init__(self, clients: Clients, upsets_archive: bool = False) -> None:
+        """`upsets_archive` is not for a cluster that will be restored from a given snapshot."""
+        self._upsets = ("flaky", "rot", "rot", "move", "impaired") if upsets_archive else ()
         self._world, self._damaged, self._counts = clients.world, clients.damaged, clients.counts
         self._wires, self._random = self._world.wires, random.Random(self._world.random.random())
         self._images: dict[str, list[tuple[Drive, Databases]]] = {}
@@ -206,11 +211,24 @@ class Faults:
         await asyncio.sleep(6)
         self._world.etcd.trouble = 0.0
 
-    async def flaky_archive(self, _: Machine) -> None:
-        store = self._random.choice(list(self._world.stores.values()))
-        store.trouble = self._random.choice((0.03, 0.3))
-        await asyncio.sleep(6)
-        store.trouble = 0.0
+    async def flaky_archive(self, machine: Machine) -> None:
+        """Or it rots, is moved, or one machine cannot write to it."""
+        world, rng = self._world, self._random
+        if (kind := rng.choice(("flaky", *self._upsets))) != "flaky":
+            await attempt(world.ask("create_snapshot"))
+            await asyncio.sleep(rng.uniform(0, 3))
+        if kind == "rot":
+            archive_faults.rot(world, rng)
+        elif kind == "move":
+            await archive_faults.move(world, *rng.choice(((True, True), (True, False), (False, True))))
+        elif kind == "impaired":
+            with archive_faults.impaired(machine, places_of(world)[0], hangs=rng.random() < 0.5):
+                await asyncio.sleep(12)
+        else:
+            store = rng.choice(list(world.stores.values()))
+            store.trouble = rng.choice((0.03, 0.3))
+            await asyncio.sleep(6)
+            store.trouble = 0.0
 
     async def strike_at_a_step(self, _: Machine) -> None:
         steps, struck = self._random.sample(STEPS, 3), self._world.loop.create_future()

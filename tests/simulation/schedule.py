@@ -19,6 +19,7 @@ from Crypto.Protocol import SecretSharing
 
 from efface.base.tasks import insist
 from efface.cluster.control import commands
+from tests.simulation.archive_faults import adopt_places
 from tests.simulation.clients import Clients
 from tests.simulation.disasters import Disasters
 from tests.simulation.faults import Faults
@@ -66,7 +67,7 @@ def shape_of(seed: int) -> Shape:
 
 
 async def faults_then_calm(clients: Clients) -> None:
-    workload, faults = Workload(clients), Faults(clients)
+    workload, faults = Workload(clients), Faults(clients, upsets_archive=True)
     for _ in range(2):
         await insist(workload.add_tenant)
     for _ in range(clients.world.random.choice((1, 1, 2))):
@@ -74,6 +75,7 @@ async def faults_then_calm(clients: Clients) -> None:
         await workload.finish()
         await settle(clients, workload.recipes)
     if clients.world.random.random() < DISASTERS:
+        adopt_places(clients.world)
         await Disasters(clients, workload).run()
         await settle(clients, workload.recipes)
 

@@ -5,6 +5,7 @@ import asyncio
 from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind
 from efface.cluster.control.placement import REPLICAS
+from efface.snapshots.schedule import needs_repair
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
 from tests.simulation.history import NEVER
@@ -63,7 +64,8 @@ def unwhole(world: World) -> str | None:
         return f"the control nodes are {state.control}, after {state.former_control}, with {state.obsolete} to destroy"
     if pending := [links.pending for links in state.links.values() if links.pending]:
         return f"links are pending: {pending}"
-    if state.snapshots.taking or state.snapshots.rebuilding or state.snapshots.trouble:
+    snapshots = state.snapshots
+    if snapshots.taking or snapshots.rebuilding or snapshots.moving or snapshots.trouble or needs_repair(snapshots):
         return f"the snapshots are {state.snapshots}"
     held = {share.hash for name in present for share in inspection.shares_on(world.machines[name].disk)}
     keepers = set(state.shareholders).intersection(present)

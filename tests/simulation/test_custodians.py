@@ -5,13 +5,17 @@ Each case first completes an erasure, so that a verifier which goes on from an e
 
 import ast
 import asyncio
+from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 import efface
 from efface.api import schemas as s
-from efface.base.tasks import insist
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, insist
 from efface.engine import purge
 from efface.engine.index.part import Part
 from efface.engine.index.reader import IndexReader
@@ -24,10 +28,18 @@ from efface.erasure.custody import ReplicaCustodian
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.shard.replica import Replica
+from efface.snapshots import purge as archive_purge
+from efface.snapshots import worker
+from efface.snapshots.archive import Archive
+from efface.snapshots.custody import ArchiveCustodian
+from efface.snapshots.format.keytree import KeyTree
+from efface.snapshots.section import Section
 from tests.simulation import inspection
+from tests.simulation.archive import SlowStore, words_in_snapshots
 from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults
 from tests.simulation.sabotage import KEPT, SECRET, SHAPE, counted, erase, record, run, sabotage, state_of
+from tests.simulation.test_snapshots import take
 from tests.simulation.world import Shape, World
 
 
@@ -169,6 +181,77 @@ def test_a_former_replica_is_not_released_without(step):
     run(script, Shape(nodes=5, shards=1, audit_pause_s=3600))
 
 
+async def only_zero(*_):
+    return 0
+
+
+async def no_change(*_):
+    return Counter()
+
+
+async def same_file(_, file, *__):
+    return file
+
+
+async def no_overwrite(store, name, data, tag, replace=SlowStore.replace):
+    return tag if name.startswith("content-") and tag else await replace(store, name, data, tag)
+
+
+async def without_deleting(archive, shard, change, apply=Archive.apply):
+    await apply(archive, shard, replace(change, dropped_content=[]))
+
+
+# For each step: what is erased (nothing: the last snapshot is deleted), whether files are sealed, and what stands in.
+SAVED = "qzt99999x"
+ONE_PERSON, ONE_TENANT = s.Target(subject="person-gone"), s.Target(everything=True)
+SNAPSHOTS = {
+    "the whole purge": (ONE_PERSON, True, (ArchiveCustodian, "purge", no_work)),
+    "the loop over tenants": (ONE_PERSON, True, (worker, "for_each", no_work)),
+    "purging a slice": (ONE_PERSON, True, (worker, "purge", no_change)),
+    "purging a file": (ONE_PERSON, True, (archive_purge, "_purge_file", same_file)),
+    "finding the rows": (ONE_PERSON, True, (archive_purge._Search, "condemned", lambda *_: [])),
+    "taking the keys out": (ONE_PERSON, True, (KeyTree, "without", lambda tree, _: tree)),
+    "writing the key file": (ONE_PERSON, True, (Section, "stage", no_work)),
+    "taking the worker's change": (ONE_PERSON, True, (Archive, "apply", no_work)),
+    "zeroing plain frames": (ONE_PERSON, False, (SlowStore, "replace", no_overwrite)),
+    "dropping a tenant's slice": (ONE_TENANT, True, (Section, "drop_slice", only_zero)),
+    "deleting a tenant's files": (ONE_TENANT, False, (Archive, "apply", without_deleting)),
+    "sweeping the emptied archive": (None, False, (Archive, "sweep", no_work)),
+}
+
+
+@pytest.mark.parametrize("step", SNAPSHOTS)
+def test_the_snapshots_are_not_signed_for_without(step):
+    target, encrypt, (owner, method, broken) = SNAPSHOTS[step]
+
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await fill(world)
+        await world.ask("write_records", "t", s.WriteRecords([record("second", "c4x"), record("gone", SAVED)]))
+        snapshot, earlier = await take(clients), await erase(world, s.Target(subject="person-second"))
+        while await state_of(world, earlier) != "complete":
+            await asyncio.sleep(0.2)
+        assert SAVED in await words_in_snapshots(world)
+        with mock.patch.object(owner, method, broken):
+            erasure = await erase(world, target) if target else await world.ask("delete_snapshot", id=snapshot)
+
+            async def is_signed_for() -> bool:
+                return await state_of(world, erasure) == "complete" if target else not world.etcd.state.snapshots.marker
+
+            await asyncio.sleep(6)
+            assert await counted(world, "n1", 'efface_leftovers_found_total{kind="snapshot"}')
+            assert not await is_signed_for()
+        world.machines["n1"].kill_process(Address("n1", "steward"))  # what it took for done is done again
+        for _ in range(100):
+            if await attempt(is_signed_for()):
+                break
+            await asyncio.sleep(0.3)
+        assert await is_signed_for()
+        assert SAVED not in await words_in_snapshots(world)
+
+    run(script, Shape(shards=1, encrypt=encrypt, audit_pause_s=3600))
+
+
 def callers_of(name: str) -> set[str]:
     """Each function of the product that calls this name, as `module:function`."""
     root = Path(efface.__file__).parent
@@ -185,6 +268,6 @@ def callers_of(name: str) -> set[str]:
 
 def test_only_a_verifier_leads_to_a_receipt():
     assert callers_of("Clean") == {"proof/custody.py:verdict"}
-    assert {caller.partition(":")[2] for caller in callers_of("verdict")} <= {"verify", "_receipt"}
+    assert {caller.partition(":")[2] for caller in callers_of("verdict")} == {"verify"}
     assert callers_of("receipt") == {"erasure/driver.py:sign"}
     assert callers_of("Receipt") == {"proof/receipt.py:receipt"}

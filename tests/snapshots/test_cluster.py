@@ -13,11 +13,22 @@ from efface.base.errors import Refused
 from efface.node.local import LocalCluster
 from tests.snapshots.living import QUICK, erase, files_with, summary, ticket, until
 from tests.snapshots.servers import SERVERS
+from tests.snapshots.test_restore import efface
 
 
 def metric(cluster, name):
     pages = [cluster._get(node, "/metrics").decode() for node in range(len(cluster.configs))]
     return sum(float(re.search(rf"^{name} (\S+)", page, re.M)[1]) for page in pages)
+
+
+def mount_snapshots(cluster, nodes):
+    """Every node looks for the snapshots in its own folder, and only the first few find the shared ones there."""
+    (cluster.folder / "snapshots").mkdir()
+    for config in cluster.configs:
+        node_file = config.folder / settings.NODE_FILE
+        node_file.write_text(node_file.read_text().replace("../snapshots", "mount"))
+    for config in cluster.configs[:nodes]:
+        (config.folder / "mount").symlink_to(cluster.folder / "snapshots")
 
 
 def test_an_erasure_takes_the_bytes_out_of_every_snapshot_and_a_rebuild_brings_none_back(tmp_path):
@@ -72,12 +83,13 @@ def test_another_node_takes_the_archive_over_and_an_unreachable_one_is_named(tmp
             assert client.create_snapshot().state == "ready"
             assert not files_with(tmp_path, "wordsaend")
 
-            (tmp_path / "recovery").rename(tmp_path / "unmounted")
-            (tmp_path / "recovery").touch()
+            (tmp_path / "snapshots").rename(tmp_path / "unmounted")
+            (tmp_path / "snapshots").touch()
             erasing = client.erase("acme", "a")
-            until(lambda: any("recovery" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
-            (tmp_path / "recovery").unlink()
-            (tmp_path / "unmounted").rename(tmp_path / "recovery")
+            until(lambda: any("snapshots" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
+            assert until(lambda: [problem for problem in client.cluster().problems if "snapshots" in problem])
+            (tmp_path / "snapshots").unlink()
+            (tmp_path / "unmounted").rename(tmp_path / "snapshots")
             erasing.wait(90)
 
             cluster.signal(0, signal.SIGSTOP)
@@ -91,14 +103,14 @@ def test_another_node_takes_the_archive_over_and_an_unreachable_one_is_named(tmp
 
 def test_a_folder_that_the_nodes_do_not_share_fails_the_snapshot_and_no_erasure(tmp_path):
     cluster = LocalCluster(tmp_path, encrypt=False, **QUICK)
-    node_file = cluster.configs[2].folder / settings.NODE_FILE
-    node_file.write_text(node_file.read_text().replace("../snapshots", "../elsewhere"))
+    mount_snapshots(cluster, nodes=2)
     with cluster, Client(cluster.client_toml) as client:
         client.put_records("acme", [ticket("a", "a")])
         snapshot = client.create_snapshot()
         assert snapshot.state == "failed"
         assert re.match("n3 cannot see .* must share both", snapshot.detail)
         assert not files_with(tmp_path / "snapshots", "words")
+        assert until(lambda: [text for text in client.cluster().warnings if "n3 cannot see" in text])
         assert erase(client, tmp_path, "acme", "a")[1].keys() == {"n1", "n2", "n3"}
         with pytest.raises(Refused, match="is failed"):
             client.rebuild(snapshot.id)
@@ -109,18 +121,17 @@ def test_the_age_of_snapshots_grows_while_none_can_be_taken(tmp_path):
         until(lambda: metric(cluster, "efface_snapshot_age_seconds") > 1)
 
 
-def test_the_archivist_stands_in_for_a_node_that_does_not_share_the_folder(tmp_path):
+def test_the_leader_stands_in_for_a_node_that_does_not_share_the_folder(tmp_path):
     cluster = LocalCluster(tmp_path, nodes=4, **QUICK | {"shards": 4})
     assert "n4" not in cluster.configs[0].control
-    node_file = cluster.configs[3].folder / settings.NODE_FILE
-    node_file.write_text(node_file.read_text().replace("../snapshots", "../elsewhere"))
+    mount_snapshots(cluster, nodes=3)
     with cluster, Client(cluster.client_toml) as client:
         client.put_tenant("acme", shards=4)
         client.put_records("acme", [ticket(f"r{n}", f"u{n % 2}") for n in range(100)])
         assert client.rebuild(client.create_snapshot().id).state == "done"
         assert metric(cluster, "efface_snapshot_items_loaded_total") == 3 * 100
         assert erase(client, tmp_path, "acme", "u0")[0]["removed"]["snapshot_items"] == 50
-        assert not (tmp_path / "elsewhere").exists()
+        assert not (cluster.configs[3].folder / "mount").exists()
 
 
 @pytest.mark.parametrize("server", SERVERS)
@@ -141,30 +152,34 @@ def test_the_schedule_and_its_retention_in_a_bucket(tmp_path, server, request, m
             client.rebuild(asked.id)
 
 
-def test_a_lost_file_holds_up_only_its_shard_and_a_new_snapshot_replaces_it(tmp_path):
+def test_a_lost_file_is_replaced_unasked_and_holds_up_no_erasure(tmp_path):
     with LocalCluster(tmp_path, nodes=1, **QUICK) as cluster, Client(cluster.client_toml) as client:
-        client.put_records("damaged", [ticket("a", "a"), ticket("b", "b")])
-        first = client.create_snapshot()
+        client.put_records("acme", [ticket("a", "a"), ticket("b", "b")])
+        client.create_snapshot()
         for path in tmp_path.glob("snapshots/content-*/*/*"):
             path.unlink()
-        client.put_records("other", [ticket("a", "a")])
-        erasing = client.erase("damaged", "a")
-        until(lambda: any("take a new snapshot" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
-        assert client.create_snapshot().state == "ready"
-        assert erase(client, tmp_path, "other", "a")[0]["removed"]["snapshot_items"] == 1
-        client.delete_snapshot(first.id)
-        erasing.wait(90)
+        assert erase(client, tmp_path, "acme", "a")[1]["snapshots"].outcome == "verified"
+        repaired, damaged = client.snapshots()
+        assert (repaired.state, damaged.state) == ("ready", "failed") and "2 items of acme" in damaged.detail
+        assert erase(client, tmp_path, "acme", "b")[0]["removed"]["snapshot_items"] == 1
 
 
-def test_deleting_every_snapshot_frees_erasures_from_an_archive_that_is_destroyed(tmp_path):
+def test_deleting_every_snapshot_abandons_an_archive_that_is_destroyed(tmp_path):
     with LocalCluster(tmp_path, nodes=1, **QUICK) as cluster, Client(cluster.client_toml) as client:
         client.put_records("acme", [ticket("a", "a")])
         snapshot = client.create_snapshot()
         cluster.stop()
-        shutil.rmtree(tmp_path / "recovery")
+        shutil.rmtree(tmp_path / "snapshots")
         cluster.start(0)
         erasing = client.erase("acme", "a")
         until(lambda: any("delete every" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
         client.delete_snapshot(snapshot.id)
-        erasing.wait(90)
+        assert erase(client, tmp_path, "acme", "a")[1]["snapshots"].outcome == "abandoned"
         assert client.create_snapshot().state == "ready"
+
+
+def test_init_says_when_separate_machines_are_given_no_place_for_backups(tmp_path):
+    nodes = [f"--node=192.0.2.{number}:7700" for number in (1, 2, 3)]
+    assert "there are no backups" in efface("init", tmp_path / "a", *nodes).output
+    places = ["--set=snapshot_dir=s3://backups/snapshots", "--set=bundle_path=/mnt/bundle"]
+    assert "backups" not in efface("init", tmp_path / "b", *nodes, *places).output

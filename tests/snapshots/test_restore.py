@@ -3,10 +3,12 @@
 import contextlib
 import json
 import shutil
+from unittest import mock
 
 from click.testing import CliRunner
 
 from efface import Client
+from efface.bundle import succession
 from efface.cli.main import main
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster, NodeGroup
@@ -19,16 +21,16 @@ def efface(*arguments):
 
 
 @contextlib.contextmanager
-def restored(folder, *arguments):
+def restored(folder, *arguments, says=""):
     with contextlib.ExitStack() as stack:
         blocks = [reserve_block() for _ in range(3)]
         nodes = [f"--node=127.0.0.1:{port}" for port, marker in blocks if stack.enter_context(marker)]
         settings = ["--set=workers=1", "--set=stores=2", "--set=purge_interval_s=0.2"]
-        result = efface("restore", folder, *nodes, *settings, *arguments)
-        assert ("This is a drill" if "--drill" in arguments else "What cannot be brought back") in result.output, (
-            result.output,
-            result.exception,
-        )
+        short_waits = mock.patch.multiple(succession, WATCH_S=0.5, LOOK_LASTS_S=0.5)  # for one that is surely gone
+        with contextlib.nullcontext() if "--take-over" in arguments else short_waits:
+            result = efface("restore", folder, *nodes, *settings, *arguments)
+        says = says or ("This is a drill" if "--drill" in arguments else "What cannot be brought back")
+        assert says in result.output, (result.output, result.exception)
         group = NodeGroup(folder)
         for node, config in enumerate(group.configs):
             stack.callback(memory_path(config.cluster_id, config.me.name).unlink, missing_ok=True)

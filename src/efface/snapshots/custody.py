@@ -27,7 +27,7 @@ from efface.snapshots import calls, pulse, verify
 from efface.snapshots.dispatch import Dispatcher, Waiting
 from efface.snapshots.sites import for_each
 
-ASK_S = 20.0
+ASK_S = 10.0
 RECKON_S = 0.1  # at least, between two looks through all open erasures
 
 Targets = dict[bytes, calls.Targets | None]
@@ -97,6 +97,8 @@ class ArchiveCustodian:
         if manifest is None and not site.plain:  # whatever files there are have no keys
             await site.require_no_history()
             return verdict(debt, {})
+        if site.plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
+            await self._archive.beat(self._state.snapshots.marker)
         replica = self._signed_replica(shard, debt.position)
         found = await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, mark)
         return verdict(debt, {"snapshot": found.leftovers})

@@ -59,7 +59,8 @@ class SnapshotLeader:
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
         self._progress_s = now_s()
-        self._failure, self._failing_s = "", 0.0  # of its own use of the stores, and since when
+        self._failed: tuple[str, object] = "", None  # why its own use of the stores fails, and in which situation
+        self._failing_s = 0.0
         self._reported_s = self._searched_s = float("-inf")
 
     async def run(self) -> None:
@@ -98,10 +99,14 @@ class SnapshotLeader:
 
     # Its own health
 
+    @property
+    def _failure(self) -> str:
+        return self._failed[0] if self._failed[0] and self._failed[1] == self._mover.situation() else ""
+
     async def _judge_itself(self) -> None:
         election, leadership, now = self._election, self._leadership, now_s()
         if not (election.leads and self._has_duties):
-            self._failure, self._progress_s = "", now
+            self._failed, self._progress_s = ("", None), now
         elif election.unseen:
             self._progress_s = now
         elif (
@@ -122,7 +127,8 @@ class SnapshotLeader:
 
     def _note(self, failure: Unavailable) -> None:
         if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
-            self._failure, self._failing_s = str(failure), self._failing_s if self._failure else now_s()
+            self._failing_s = self._failing_s if self._failure else now_s()
+            self._failed = str(failure), self._mover.situation()
 
     async def _report(self) -> None:
         """Puts the reason where every node can show it to whoever waits. Changing reasons do not flood the log."""
@@ -173,7 +179,7 @@ class SnapshotLeader:
     async def _step(self) -> NoReturn:
         snapshots = self._snapshots
         move = snapshots.moves[snapshots.moving] if snapshots.moving else None
-        if move and (move.abandon or not snapshots.marker):
+        if move and (move.abandon or move.stage == "switching" or not snapshots.marker):
             await together(self._beat(None), self._mover.run(None))
         elif not snapshots.marker:
             await self._register()
@@ -203,7 +209,7 @@ class SnapshotLeader:
                 await self._mirror.propose()
                 if archive:
                     await archive.beat(self._snapshots.marker)
-                self._failure, self._progress_s = "", now_s()
+                self._failed, self._progress_s = ("", None), now_s()
             except TakenOver:
                 raise
             except Unavailable as failure:

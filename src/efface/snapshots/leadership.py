@@ -120,6 +120,7 @@ class Leadership:
             await asyncio.sleep(RETRY_S)
 
     async def _try(self, shard: int, kind: str, work: Coroutine[Any, Any, None]) -> bool:
+        began_s = now_s()
         try:
             await work
         except TakenOver:
@@ -128,7 +129,7 @@ class Leadership:
         except Unavailable as failure:
             self.archive.has_litter, is_stuck = True, False
             if kind == "purge" and not isinstance(failure, Waiting):
-                is_stuck = now_s() > self._failing_s.setdefault(shard, now_s()) + STUCK_S
+                is_stuck = now_s() > self._failing_s.setdefault(shard, began_s) + STUCK_S
             elif kind == "purge":
                 self._failing_s.pop(shard, None)
             if is_stuck or isinstance(failure, ArchiveError | AwaitsRepair):

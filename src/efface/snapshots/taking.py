@@ -90,6 +90,8 @@ class Taking:
         tenants = list(islice((tenant for tenant in due if not known[tenant].move), TENANTS_A_STEP))
         if not tenants:
             raise Unavailable("some records are being moved between shards")
+        if not self._saved:  # so that no worker writes to a copy of the places that was made before it began
+            await self._dispatcher.archive.beat(self._state.snapshots.marker)
         saved = await self._dispatcher.send(shard, node, calls.SaveSlices, self.snapshot, tenants)
         await self._dispatcher.archive.apply(shard, saved.change)
         for tenant in saved.tenants:

@@ -142,7 +142,8 @@ class Snapshots(Struct):
             case c.ArchiveOutdated():
                 self.outdated_through = max(self.outdated_through, command.through)
                 self._mark([c.Loss(OUTDATED, b"", 0, 0, command.through)])
-            case c.ArchiveCommitted() if self.marker and command.version > self.version:
+            # Not during a move, whose copy of the head is as good as any later one in the place that it leaves.
+            case c.ArchiveCommitted() if self.marker and command.version > self.version and not self.is_frozen:
                 self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not self.in_use(command.id):
                 self.by_id.pop(command.id, None)
