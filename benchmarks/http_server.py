@@ -50,7 +50,7 @@ class SearchOnly:
     def grant(self, token):
         return self._grants.get(token)
 
-    def search(self, tenant, request):
+    def search(self, tenant, request, at):
         vectors.unit(request.vector)
         return REPLY
 
@@ -68,7 +68,7 @@ async def start_aiohttp():
         await fresh
         if not service.grant(request.headers["Authorization"][7:].encode()):
             raise web.HTTPUnauthorized
-        reply = service.search(request.match_info["tenant"], decoder.decode(body))
+        reply = service.search(request.match_info["tenant"], decoder.decode(body), fresh.result())
         return web.Response(body=reply, content_type="application/json")
 
     app = web.Application()

@@ -53,7 +53,7 @@ class Model:
             results.append(s.WriteResult(record.id, "stored" if stored else "erased", 1))
         return s.WriteResults(results)
 
-    def get_record(self, tenant, name):
+    def get_record(self, tenant, name, at):
         if (record := self.records[tenant].get(name)) is None or not self.alive(tenant, record):
             raise MISSING
         return s.StoredRecord(name, 1, record.subjects, [s.ChunkText(chunk.text) for chunk in record.chunks], {})
@@ -73,12 +73,12 @@ class Model:
             elif self.alive(tenant, self.records[tenant][parent.record]):
                 yield parent.record
 
-    def get_artifact(self, tenant, name):
+    def get_artifact(self, tenant, name, at):
         if not (words := dict.fromkeys(self.words(tenant, name))):
             raise MISSING
         return s.StoredArtifact(name, 1, "summary", [], " ".join(words)[:8000], None)
 
-    def search(self, tenant, request):
+    def search(self, tenant, request, at):
         rows, lag_s = self.rows[tenant], 0.3 * ("gate lags" in self.flaws)
         if request.vector is None:
             scores = np.array(

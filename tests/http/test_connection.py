@@ -27,7 +27,7 @@ def padded_write(size, **options):
 
 
 def echo(site):
-    site.service.search = lambda tenant, query: json.dumps([tenant, query.text]).encode()
+    site.service.search = lambda tenant, query, at: json.dumps([tenant, query.text]).encode()
 
 
 async def test_a_connection_serves_many_requests_and_counts_them(site):
@@ -318,7 +318,7 @@ async def test_unread_replies_are_bounded_in_bytes_and_crowd_out_no_small_one(si
     await site.start(public_context(config.folder) if tls else None, reply_bytes=128 * limits.MIB)
     context = ssl.create_default_context(cafile=config.folder / "ca.pem") if tls else None
     sizes, counts = {"large": 30 * limits.MIB, "ordinary": 100_000}, site.server.reply_counts
-    site.service.search = lambda _, query: b"x" * sizes[query.text]
+    site.service.search = lambda _, query, at: b"x" * sizes[query.text]
     readers = [await site.connect(context) for _ in range(6)]
     for wire in readers:
         wire.send(search("large"))

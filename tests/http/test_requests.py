@@ -99,7 +99,7 @@ async def test_ids_arrive_byte_for_byte(site, name):
     await site.ask(request("GET", f"/v1/tenants/{escaped}/records/{escaped}"))
     await site.ask(request("GET", f"/v1/tenants/t/lineage?subject={escaped}"))
     got, lineage = site.service.calls
-    assert (got, lineage[2].subject) == (("get_record", name, name), name)
+    assert (got[:3], lineage[2].subject) == (("get_record", name, name), name)
 
 
 async def test_a_query_reads_like_a_form(site):

@@ -1,13 +1,13 @@
-from efface.cluster.control.model import Tenant
-from efface.server.cache import MOST_CREDIT, SAMPLED_ONE_IN, Entry, ResultCache
+from efface.engine.search import SearchView
+from efface.server.cache import MOST_CREDIT, SAMPLED_ONE_IN, ResultCache
 
-TENANT = Tenant(b"")
+VIEW = SearchView(b"t", (0,), 1, 0)
 
 
 def ask(cache, query):
-    hits = cache.get(b"t", TENANT, query, 1)
+    hits = cache.get(VIEW, query)
     if not hits and cache.has_appetite():
-        cache.put(b"t", query, Entry(0, 1, 0, 0.0, b"[]"))
+        cache.put(VIEW, query, 0, b"[]")
     return bool(hits)
 
 

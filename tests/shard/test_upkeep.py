@@ -8,12 +8,13 @@ class Building:
     """A slice whose index has one step to do, which ends when it is told to."""
 
     def __init__(self) -> None:
-        self.index, self.upkeep, self.closed, self.index_is_due = self, asyncio.Lock(), False, True
+        self.upkeep, self.closed, self.index_is_due = asyncio.Lock(), False, True
         self.begun, self.may_end = asyncio.Event(), asyncio.Event()
 
     async def maintain_index(self) -> None:
         self.begun.set()
-        await self.may_end.wait()
+        async with self.upkeep:
+            await self.may_end.wait()
         self.index_is_due = False
 
 

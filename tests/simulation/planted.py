@@ -6,9 +6,11 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from efface.base.read_index import ReadIndex
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.keeper import Keeper
 from efface.engine.door import Door
+from efface.engine.search import SearchView
 from efface.engine.storage.segment import Segment
 from efface.erasure import custody
 from efface.erasure.queries import StatusQueries
@@ -34,17 +36,17 @@ def _replace(owner: object, name: str, broken: object) -> None:
 def _stale_gate() -> None:
     when_fresh = Rounds.when_fresh
 
-    def at_once(self: Rounds, callback: Callable[[bool], None], urgent: bool = False) -> None:
+    def at_once(self: Rounds, callback: Callable[[ReadIndex | None], None], urgent: bool = False) -> None:
         when_fresh(self, callback if self.succeeded_s is None else lambda _: None, urgent)
         if self.succeeded_s is not None:
-            callback(True)
+            callback(ReadIndex(0))
 
     _replace(Rounds, "when_fresh", at_once)
 
 
 def _ungated_cache() -> None:
-    def get(self: ResultCache, key: bytes, _: object, query: bytes, *rest: object) -> bytes | None:
-        entry = self._young.get(key, {}).get(query)
+    def get(self: ResultCache, view: SearchView, query: bytes) -> bytes | None:
+        entry = self._young.get(view.key, {}).get(query)
         return entry.hits if entry and self._now_s() - entry.made_s < 2 else None
 
     _replace(ResultCache, "get", get)

@@ -7,6 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.base.read_index import ReadIndex
 from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.clients import COMMON, Clients
@@ -167,7 +168,7 @@ def test_a_search_that_sleeps_through_a_move_misses_nothing(remote):
         await world.until(lambda: world.etcd.state.spreading, 60)
 
         async def search_as_if_its_round_had_just_ended() -> bytes:
-            answer = service.search(TENANT, s.Search(text=COMMON, k=500))
+            answer = service.search(TENANT, s.Search(text=COMMON, k=500), ReadIndex(service.state.position))
             return answer if isinstance(answer, bytes) else await answer
 
         searching = world.loop.start(process, search_as_if_its_round_had_just_ended())

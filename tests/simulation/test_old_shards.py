@@ -91,6 +91,8 @@ def test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she
         NodeCustodian._due = due
         await asyncio.sleep(130)
         assert await state_of(world, erasure) == "complete" and stored() == {b""}
+        repeat = await world.ask("erase", "t", s.Erase([s.Target(subject="ada"), s.Target(subject="nobody")]))
+        assert [each.found for each in repeat.erasures] == [True, False]
         again = s.WriteRecords([s.Record("ticket", ["bob"], [s.Chunk(KEPT)])])
         assert (await insist(lambda: world.ask("write_records", "t", again))).results[0].status == "erased"
 

@@ -7,6 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
+from efface.base.read_index import ReadIndex
 from efface.server import scatter, search
 from efface.server.scatter import Gather
 from tests.simulation.clients import Clients, vector_of
@@ -109,7 +110,7 @@ def test_a_crowd_of_large_searches_is_answered_over_several_turns(monkeypatch):
         world = clients.world
         await fill(world, 1)
         _, service = world.machines["n1"].services[0]
-        replies = [service.search("t", request) for _ in range(5)]
+        replies = [service.search("t", request, ReadIndex(service.state.position)) for _ in range(5)]
         for reply in replies:
             reply.add_done_callback(lambda _: turns.append(sum(reply.done() for reply in replies)))
         assert len(set(await asyncio.gather(*replies))) <= 2  # some come from the cache

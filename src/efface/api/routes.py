@@ -11,6 +11,7 @@ from efface.api import limits
 from efface.api import schemas as s
 from efface.api.service import Grant, Service
 from efface.base.errors import Refused, Unavailable
+from efface.base.read_index import ReadIndex
 
 JSON = "application/json"
 HTML = "text/html; charset=utf-8"
@@ -28,6 +29,14 @@ class Call(Struct, gc=False):
     tenant: str  # from the path
     id: str  # from the path
     request: Any  # the decoded body or query
+    fresh: ReadIndex | None  # of its round; a route that is not `fresh` runs without one too
+
+    @property
+    def at(self) -> ReadIndex:
+        """What an action needs to read content."""
+        if self.fresh is None:
+            raise Unavailable("no freshness round has succeeded")
+        return self.fresh
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -129,18 +138,19 @@ SECTIONS: dict[str, list[Route]] = {
               ("write",), lambda v, c: v.write_records(c.grant, c.tenant, c.request), s.WriteResults,
               s.WriteRecords, body_bytes=_BATCH, overwrites=True),
         Route("get_record", "GET /v1/tenants/{tenant}/records/{id}", "A record; unknown and erased look alike",
-              ("read",), lambda v, c: v.get_record(c.tenant, c.id), s.StoredRecord),
+              ("read",), lambda v, c: v.get_record(c.tenant, c.id, c.at), s.StoredRecord),
         Route("look_up_record", "POST /v1/tenants/{tenant}/lookup/record", "A record, with its id in the body",
-              ("read",), lambda v, c: v.get_record(c.tenant, c.request.id), s.StoredRecord, s.Lookup, reads_only=True),
+              ("read",), lambda v, c: v.get_record(c.tenant, c.request.id, c.at), s.StoredRecord, s.Lookup,
+              reads_only=True),
     ],
     "Artifacts and jobs": [
         Route("write_artifacts", "POST /v1/tenants/{tenant}/artifacts", "Store artifacts, or queue their builds",
               ("write",), lambda v, c: v.write_artifacts(c.tenant, c.request), s.WriteResults, s.WriteArtifacts,
               body_bytes=_BATCH, overwrites=True),
         Route("get_artifact", "GET /v1/tenants/{tenant}/artifacts/{id}", "An artifact that is built and not erased",
-              ("read",), lambda v, c: v.get_artifact(c.tenant, c.id), s.StoredArtifact),
+              ("read",), lambda v, c: v.get_artifact(c.tenant, c.id, c.at), s.StoredArtifact),
         Route("look_up_artifact", "POST /v1/tenants/{tenant}/lookup/artifact", "An artifact, with its id in the body",
-              ("read",), lambda v, c: v.get_artifact(c.tenant, c.request.id), s.StoredArtifact, s.Lookup,
+              ("read",), lambda v, c: v.get_artifact(c.tenant, c.request.id, c.at), s.StoredArtifact, s.Lookup,
               reads_only=True),
         Route("condense", "POST /v1/tenants/{tenant}/condense", "Queue summaries of new and edited records now",
               ("write",), lambda v, c: v.condense(c.tenant), s.Queued, s.Empty),
@@ -162,21 +172,21 @@ SECTIONS: dict[str, list[Route]] = {
     ],
     "Search": [
         Route("search", "POST /v1/tenants/{tenant}/search", "Search by vector, words or both",
-              ("read",), lambda v, c: v.search(c.tenant, c.request), s.Hits, s.Search, reads_only=True),
+              ("read",), lambda v, c: v.search(c.tenant, c.request, c.at), s.Hits, s.Search, reads_only=True),
         Route("suggest", "GET /v1/tenants/{tenant}/suggest", "Phrases that begin with a prefix",
-              ("read",), lambda v, c: v.suggest(c.tenant, c.request), s.Suggestions, query=s.Suggest),
+              ("read",), lambda v, c: v.suggest(c.tenant, c.request, c.at), s.Suggestions, query=s.Suggest),
         Route("look_up_phrases", "POST /v1/tenants/{tenant}/suggest", "The same, with the prefix in the body",
-              ("read",), lambda v, c: v.suggest(c.tenant, c.request), s.Suggestions, s.Suggest, reads_only=True),
+              ("read",), lambda v, c: v.suggest(c.tenant, c.request, c.at), s.Suggestions, s.Suggest, reads_only=True),
     ],
     "Erasures": [
         Route("lineage", "GET /v1/tenants/{tenant}/lineage", "The ids that erasing one target would reach",
-              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, query=s.LineageQuery,
+              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request, c.at), s.Lineage, query=s.LineageQuery,
               looks_up=True),
         Route("look_up_lineage", "POST /v1/tenants/{tenant}/lookup/lineage", "The same, with the target in the body",
-              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request), s.Lineage, s.LineageQuery, reads_only=True,
+              _OFFICERS, lambda v, c: v.lineage(c.tenant, c.request, c.at), s.Lineage, s.LineageQuery, reads_only=True,
               looks_up=True),
         Route("preview", "POST /v1/tenants/{tenant}/lineage", "What erasing each target would reach, and leave",
-              _OFFICERS, lambda v, c: v.preview(c.grant, c.tenant, c.request), s.Reaches, s.Preview,
+              _OFFICERS, lambda v, c: v.preview(c.grant, c.tenant, c.request, c.at), s.Reaches, s.Preview,
               body_bytes=_BATCH, reads_only=True, looks_up=True),
         Route("erase", "POST /v1/tenants/{tenant}/erasures", "Erase targets; a 200 means that all are blocked",
               ("erase",), _erase, s.Blocked, s.Erase, body_bytes=_BATCH, urgent=True),
@@ -187,9 +197,9 @@ SECTIONS: dict[str, list[Route]] = {
         Route("certificate", "GET /v1/erasures/{id}/certificate", "The signed proof; 409 until it is complete",
               _OFFICERS, lambda v, c: v.certificate(c.grant, c.id), dict[str, Any]),
         Route("report", "GET /v1/erasures/{id}/report", "The certificate as a page for people",
-              _OFFICERS, lambda v, c: v.report(c.grant, c.id), str, media=HTML),
+              _OFFICERS, lambda v, c: v.report(c.grant, c.id, c.at), str, media=HTML),
         Route("remains", "GET /v1/erasures/{id}/remains", "Other records and artifacts that hold the person's address",
-              _OFFICERS, lambda v, c: v.remains(c.grant, c.id), s.Remains),
+              _OFFICERS, lambda v, c: v.remains(c.grant, c.id, c.at), s.Remains),
     ],
     "Audit": [
         Route("events", "GET /v1/events", "A resumable feed of erasure state changes",

@@ -11,6 +11,7 @@ from typing import Any, Protocol, TypeAlias, TypeVar
 
 from efface.api import schemas as s
 from efface.api.schemas import Grant
+from efface.base.read_index import ReadIndex
 
 __all__ = ["Answer", "Grant", "Service"]
 
@@ -21,8 +22,8 @@ Answer: TypeAlias = T | bytes | Coroutine[Any, Any, T | bytes] | Future[bytes]
 
 
 class Service(Protocol):
-    def when_fresh(self, callback: Callable[[bool], None], urgent: bool) -> None:
-        """Calls back once, after a freshness round that begins after this call, with whether it succeeded.
+    def when_fresh(self, callback: Callable[[ReadIndex | None], None], urgent: bool) -> None:
+        """Calls back once, after a freshness round that begins after this call, with its read index or None.
 
         Raises Overloaded, and never calls back, if too many wait already. Erasures are urgent.
         """
@@ -43,13 +44,13 @@ class Service(Protocol):
 
     def write_records(self, grant: Grant, tenant: str, request: s.WriteRecords) -> Answer[s.WriteResults]: ...
 
-    def get_record(self, tenant: str, record: str) -> Answer[s.StoredRecord]: ...
+    def get_record(self, tenant: str, record: str, at: ReadIndex) -> Answer[s.StoredRecord]: ...
 
     # Artifacts and jobs
 
     def write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> Answer[s.WriteResults]: ...
 
-    def get_artifact(self, tenant: str, artifact: str) -> Answer[s.StoredArtifact]: ...
+    def get_artifact(self, tenant: str, artifact: str, at: ReadIndex) -> Answer[s.StoredArtifact]: ...
 
     def condense(self, tenant: str) -> Answer[s.Queued]: ...
 
@@ -69,13 +70,13 @@ class Service(Protocol):
 
     # Reads
 
-    def search(self, tenant: str, request: s.Search) -> Answer[s.Hits]: ...
+    def search(self, tenant: str, request: s.Search, at: ReadIndex) -> Answer[s.Hits]: ...
 
-    def suggest(self, tenant: str, request: s.Suggest) -> Answer[s.Suggestions]: ...
+    def suggest(self, tenant: str, request: s.Suggest, at: ReadIndex) -> Answer[s.Suggestions]: ...
 
-    def lineage(self, tenant: str, request: s.LineageQuery) -> Answer[s.Lineage]: ...
+    def lineage(self, tenant: str, request: s.LineageQuery, at: ReadIndex) -> Answer[s.Lineage]: ...
 
-    def preview(self, grant: Grant, tenant: str, request: s.Preview) -> Answer[s.Reaches]: ...
+    def preview(self, grant: Grant, tenant: str, request: s.Preview, at: ReadIndex) -> Answer[s.Reaches]: ...
 
     # Erasures and their proof
 
@@ -87,10 +88,10 @@ class Service(Protocol):
 
     def certificate(self, grant: Grant, erasure: str) -> Answer[dict[str, Any]]: ...
 
-    def report(self, grant: Grant, erasure: str) -> Answer[str]:
+    def report(self, grant: Grant, erasure: str, at: ReadIndex) -> Answer[str]:
         """The certificate as an HTML page for people."""
 
-    def remains(self, grant: Grant, erasure: str) -> Answer[s.Remains]: ...
+    def remains(self, grant: Grant, erasure: str, at: ReadIndex) -> Answer[s.Remains]: ...
 
     def events(self, grant: Grant, request: s.Page) -> Answer[s.Events]: ...
 

@@ -45,6 +45,12 @@ class GetStates(ToLedger[list[s.State]]):
     erasures: list[bytes]
 
 
+class ListWithRecords(ToLedger[set[bytes]]):
+    """Those of the erasures that are complete, and removed a record."""
+
+    erasures: list[bytes]
+
+
 class GetErasure(ToLedger[s.Erasure]):
     erasure: bytes
 

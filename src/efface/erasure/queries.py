@@ -1,6 +1,7 @@
 """Answers about erasures, from the book."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from inspect import isawaitable
 from typing import Any, NamedTuple, TypeVar
 
@@ -75,6 +76,7 @@ class StatusQueries:
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
         self._answer(calls.GetStates, lambda call: [STATES[self._find(e, None).state] for e in call.erasures])
+        self._answer(calls.ListWithRecords, lambda call: set(filter(self._took_records, call.erasures)))
         self._answer(calls.GetErasure, lambda call: self._describe(self._find(call.erasure, call.tenant)))
         self._answer(calls.GetCertificate, self._certificate)
         self._answer(calls.ListErasures, self._list)
@@ -123,6 +125,11 @@ class StatusQueries:
         if found is None or tenant not in (None, Row(*found).tenant):
             raise Refused(404, "unknown_erasure", "there is no erasure with this id")
         return Row(*found)
+
+    def _took_records(self, erasure: bytes) -> bool:
+        with suppress(Refused):  # a canary's has no status
+            return self._find(erasure, None).counts["records"] > 0
+        return False
 
     def _tenant_name(self, tenant: bytes) -> str:
         return self._env.sealer.open_name(self._state.tenants[tenant].sealed_name)

@@ -1,8 +1,7 @@
 """The one gate. Every search, read, job input and snapshot asks it first. What goes to a replica meets its door.
 
 A tombstone becomes dead bits in each replica's index and rows (engine/slice.py), which every read tests. The gate
-decides whether those bits are new enough to trust. The caller's state must be fresh: by a round, or by having reached
-the position of another process's round.
+decides whether those bits are new enough to trust. It asks for a read index, so no caller can have skipped the round.
 """
 
 from collections.abc import Sequence
@@ -15,7 +14,7 @@ from efface.cluster.control.model import Tenant
 
 class Verdict(Enum):
     OPEN = "open"
-    LAGGING = "lagging"  # the replica has yet to apply one of the tenant's tombstones
+    LAGGING = "lagging"  # the replica has yet to apply one of the tenant's tombstones, or the reader the log
     CLOSED = "closed"  # this node has no replica that may answer
 
 
@@ -28,25 +27,33 @@ def carried(position: int) -> ReadIndex:
 
 
 class Gate:
+    """It is open only if every erasure that was acknowledged before the read index was made is dead in the replica.
+
+    - This process has applied the log through the read index, so it knows the tenant's latest tombstone.
+    - The replica's store process has applied that tombstone too.
+    - The replica is loaded, and the log calls it trusted, so it knows every subject of every record.
+    - It reads no clock, and where it cannot tell it is not open.
+    """
+
     def __init__(self, mirror: StateFollower) -> None:
         env = mirror.env
         self._state, self._board, self._node, self._stores = mirror.state, env.board, env.node, env.settings.stores
 
-    def check(self, tenant: Tenant, shard: int) -> Verdict:
+    def check(self, at: ReadIndex, tenant: Tenant, shard: int) -> Verdict:
         # A replica that has left the in-sync set may not know that a subject was added to a record. Leaving is in the
         # same log as erasures, so a state that holds the erasure also shows the leaving.
         if not self._board.serving(shard) & 1 or self._node not in self._state.shards[shard].trusted:
             return Verdict.CLOSED
-        if self._board.applied(shard % self._stores) < tenant.erased_at:
+        if self._board.applied(shard % self._stores) < tenant.erased_at or self._state.position < at.position:
             return Verdict.LAGGING
         return _OPEN
 
-    def opened(self, tenant: Tenant, shards: Sequence[int]) -> int:
+    def opened(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> int:
         """0 unless it is open for all these shards; else a number that changes if one of them ever closes."""
         seen = 0
         for shard in shards:
             seen += self._board.serving(shard)
-            if self.check(tenant, shard) is not _OPEN:
+            if self.check(at, tenant, shard) is not _OPEN:
                 return 0
         return seen
 

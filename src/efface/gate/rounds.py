@@ -10,9 +10,11 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from itertools import repeat
 
 from efface.base.errors import Overloaded
 from efface.base.net.rpc import ANY, Address
+from efface.base.read_index import ReadIndex
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.marks import Marks, position_of
@@ -33,7 +35,7 @@ CATCH_UP_S = 1.0
 
 _ASK = Witness(0)
 
-Callback = Callable[[bool], None]
+Callback = Callable[[ReadIndex | None], None]
 
 
 class _Round:
@@ -60,7 +62,7 @@ class Rounds:
         self._next_s = 0.0
         self._spaced_s = 0.0  # when the next round would be due if all had been spaced out
         self._spacer: asyncio.TimerHandle | None = None
-        self._cleared: deque[Callback] = deque()  # their round has succeeded
+        self._cleared: deque[tuple[Callback, ReadIndex]] = deque()  # their round has succeeded
         self._round: _Round | None = None
         self._control: tuple[str, ...] = ()
         self._peers: list[str] = []  # those that answered promptly come first
@@ -70,7 +72,7 @@ class Rounds:
         mirror.on_entry.append(self._entry_applied)
 
     def when_fresh(self, callback: Callback, urgent: bool = False) -> None:
-        """Calls back, with whether it succeeded, after a round that begins after this call."""
+        """Calls back, after a round that begins after this call: with its read index, or None if it failed."""
         queue, limit = (self._urgent, WAITING_URGENT) if urgent else (self._waiting, WAITING)
         if len(queue) + (0 if urgent else len(self._cleared)) >= limit:
             raise Overloaded("too many requests wait for a freshness round")
@@ -202,16 +204,16 @@ class Rounds:
             self.succeeded_s = self._loop.time()
             if not self._cleared:
                 self._loop.call_soon(self._release)
-            self._cleared += callbacks
+            self._cleared += zip(callbacks, repeat(ReadIndex(this.head)))
         else:
             self._env.metrics["efface_freshness_failures_total"] += 1
             for callback in callbacks:
-                self._loop.call_soon(callback, False)
+                self._loop.call_soon(callback, None)
 
     def _release(self) -> None:
         cleared = self._cleared
         released = [cleared.popleft() for _ in range(min(len(cleared), RELEASED_A_TURN))]
         if cleared:
             self._loop.call_soon(self._release)
-        for callback in released:
-            callback(True)
+        for callback, at in released:
+            callback(at)

@@ -27,6 +27,7 @@ from efface.cluster.keys.vault import Vault
 from efface.cluster.recovery import Recovery
 from efface.engine.index.reader import Chunks, IndexReader
 from efface.engine.index.writer import IndexHeap
+from efface.engine.search import LocalIndex
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.reader import ChunkReader, StoredChunk
 from efface.erasure import ledger_store as book
@@ -36,6 +37,7 @@ from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.queries import StatusQueries
 from efface.erasure.showing import note_bundled
 from efface.erasure.signing import signer_of
+from efface.gate.gate import Gate
 from efface.gate.witness import serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
@@ -184,7 +186,7 @@ async def run_serve(
     """`listen` offers the service to clients while it is entered, and gives its own metrics."""
     serve_witness(env)
     mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed(env)
-    service = NodeService(mirror, open_index(chunks))
+    service = NodeService(mirror, LocalIndex(Gate(mirror), open_index(chunks)))
     service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
     probing = [Probe(service).run()] if env.me.slot == 0 else []

@@ -10,7 +10,7 @@ of it. So an entry is made only from this node's replicas, and is void once the 
 from collections.abc import Callable
 from typing import NamedTuple
 
-from efface.cluster.control.model import Tenant
+from efface.engine.search import SearchView
 
 GENERATION_BYTES = 8 << 20
 MOST_CREDIT = 4096  # entries that are stored before any is asked for again
@@ -30,18 +30,21 @@ class Entry(NamedTuple):
 class ResultCache:
     """Two generations bound its size: when the young one is full, the old one is dropped."""
 
-    def __init__(self, writes: Callable[[bytes, Tenant], int], now_s: Callable[[], float]) -> None:
+    def __init__(self, writes: Callable[[SearchView], int], now_s: Callable[[], float]) -> None:
         self._writes, self._now_s, self._credit = writes, now_s, MOST_CREDIT
         self._young: dict[bytes, dict[bytes, Entry]] = {}
         self._old: dict[bytes, dict[bytes, Entry]] = {}
         self._young_bytes = 0
 
-    def get(self, key: bytes, tenant: Tenant, query: bytes, opened: int) -> bytes | None:
+    def get(self, view: SearchView, query: bytes) -> bytes | None:
+        key = view.key
         for generation in self._young, self._old:
             if key in generation and (entry := generation[key].get(query)):
                 self._credit = min(MOST_CREDIT, self._credit + FILLS_A_REPEAT)
-                recent = self._now_s() - entry.made_s < STALE_S or entry.writes == self._writes(key, tenant)
-                return entry.hits if recent and entry.erased_at == tenant.erased_at and entry.opened == opened else None
+                recent = self._now_s() - entry.made_s < STALE_S or entry.writes == self._writes(view)
+                return (
+                    entry.hits if recent and entry.erased_at == view.erased_at and entry.opened == view.opened else None
+                )
         return None
 
     def has_appetite(self) -> bool:
@@ -51,7 +54,9 @@ class ResultCache:
         self._credit -= 1
         return self._credit >= -1
 
-    def put(self, key: bytes, query: bytes, entry: Entry) -> None:
+    def put(self, view: SearchView, query: bytes, writes: int, hits: bytes) -> None:
+        """`writes` is from before the search."""
+        key, entry = view.key, Entry(view.erased_at, view.opened, writes, self._now_s(), hits)
         if key not in self._young:
             self._young[key] = {}
         self._young[key][query] = entry

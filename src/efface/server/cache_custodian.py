@@ -4,7 +4,7 @@ No step waits, so no search runs between the purge and the verification, and the
 """
 
 from efface.cluster.control.follower import StateFollower
-from efface.engine.index.reader import IndexReader
+from efface.engine.search import LocalIndex
 from efface.erasure.calls import DischargeCache
 from efface.erasure.driver import Discharged, Removed, discharge
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -12,7 +12,7 @@ from efface.server.cache import ResultCache
 
 
 class CacheCustodian:
-    def __init__(self, mirror: StateFollower, cache: ResultCache, index: IndexReader) -> None:
+    def __init__(self, mirror: StateFollower, cache: ResultCache, index: LocalIndex) -> None:
         self._mirror, self._cache, self._index = mirror, cache, index
         mirror.env.net.handle(DischargeCache, self._discharge)
 

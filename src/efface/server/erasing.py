@@ -8,6 +8,7 @@ import msgspec
 from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
+from efface.base.read_index import ReadIndex
 from efface.base.spellings import names_several
 from efface.base.tasks import attempt, paced
 from efface.cluster.control import commands as c
@@ -91,14 +92,16 @@ class Erasing(Previewing, Noting):
     async def certificate(self, grant: s.Grant, erasure: str) -> dict[str, Any]:
         return await self.ask_steward(calls.GetCertificate(*self._asker(grant), _digest_in(erasure)))
 
-    async def report(self, grant: s.Grant, erasure: str) -> str:
-        return render(await self.certificate(grant, erasure), await attempt(self.remains(grant, erasure)))
+    async def report(self, grant: s.Grant, erasure: str, at: ReadIndex) -> str:
+        return render(await self.certificate(grant, erasure), await attempt(self.remains(grant, erasure, at)))
 
-    async def remains(self, grant: s.Grant, erasure: str) -> s.Remains:
+    async def remains(self, grant: s.Grant, erasure: str, at: ReadIndex) -> s.Remains:
         """An erasure's id is the digest of its target, which is all that the index needs to find an address."""
         found, digest = await self.get_erasure(grant, erasure), _digest_in(erasure)
         question = Question(digest, address=digest)
-        [reach] = (await self.survey(self.tenant_key(found.tenant), [question], lists=grant.role != "audit")).results
+        [reach] = (
+            await self.survey(at, self.tenant_key(found.tenant), [question], lists=grant.role != "audit")
+        ).results
         return s.Remains(reach.mentions_count, reach.named_artifacts_count, reach.mentions, reach.named_artifacts)
 
     async def events(self, grant: s.Grant, request: s.Page) -> s.Events:

@@ -7,6 +7,7 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
+from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all
 from efface.server.front import Front, group
 from efface.shard import calls
@@ -15,7 +16,7 @@ from efface.shard.routing import across_moves
 RECORDS_A_CALL = 32  # a store reads each whole, in one step
 
 
-async def add_meta(front: Front, tenant: bytes, reply: bytes | asyncio.Future[bytes]) -> bytes:
+async def add_meta(front: Front, at: ReadIndex, tenant: bytes, reply: bytes | asyncio.Future[bytes]) -> bytes:
     found = msgspec.json.decode(reply if isinstance(reply, bytes) else await reply, type=s.Hits)
     keys = {hit.record: front.names.digest(tenant, "record", hit.record) for hit in found.hits if hit.record}
     known, records = front.state.tenants[tenant], list(keys.values())
@@ -24,7 +25,7 @@ async def add_meta(front: Front, tenant: bytes, reply: bytes | asyncio.Future[by
     async def read(shard: int, places: list[int]) -> None:
         for start in range(0, len(places), RECORDS_A_CALL):
             some = [records[at] for at in places[start : start + RECORDS_A_CALL]]
-            metas.update(zip(some, await front.readers.read(shard, calls.GetMetas, tenant, some), strict=True))
+            metas.update(zip(some, await front.readers.read(at, shard, calls.GetMetas, tenant, some), strict=True))
 
     def read_all() -> Awaitable[object]:
         metas.clear()

@@ -10,9 +10,11 @@ from efface.api.limits import LEFT_LISTED
 from efface.base.digests import DIGEST_BYTES, Named
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
+from efface.base.read_index import ReadIndex
 from efface.base.spellings import address_of, near_forms
-from efface.base.tasks import attempt_all, paced
+from efface.base.tasks import attempt, attempt_all, paced
 from efface.cluster.control.model import Tenant
+from efface.erasure.calls import ListWithRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
 from efface.server.front import Front
 from efface.shard import calls
@@ -27,14 +29,14 @@ _MARK_BYTES = 4  # of the target's digest, which differs between clusters
 
 
 class Previewing(Front):
-    async def preview(self, grant: s.Grant, tenant: str, request: s.Preview) -> s.Reaches:
+    async def preview(self, grant: s.Grant, tenant: str, request: s.Preview, at: ReadIndex) -> s.Reaches:
         key = self.tenant_key(tenant)
         questions: list[calls.Question] = []
         async for targets in paced(request.targets, TARGETS_A_STEP):
             for target in targets:
                 self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
                 questions.append(self._question(key, target))
-        return await self.survey(key, questions, lists=grant.role != "audit")
+        return await self.survey(at, key, questions, lists=grant.role != "audit")
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
         question = calls.Question(self.names.digest(tenant, target.kind, target.name))
@@ -44,14 +46,14 @@ class Previewing(Front):
                 question.address = self.names.digest(tenant, "subject", address)
         return question
 
-    async def survey(self, key: bytes, questions: list[calls.Question], lists: bool) -> s.Reaches:
+    async def survey(self, at: ReadIndex, key: bytes, questions: list[calls.Question], lists: bool) -> s.Reaches:
         known, tenant = self.living(key), self.state.tenants.get(key)
-        by_shard = await self._ask_all(known, calls.Preview, key, questions, LEFT_LISTED * lists) if known else []
+        by_shard = await self._ask_all(at, known, calls.Preview, key, questions, LEFT_LISTED * lists) if known else []
         targets = [question.target for question in questions]
         erased = set(targets) if tenant and tenant.gone else self.tombstones.among(targets, self.state.position)
         results = []
         async for some in paced(list(enumerate(targets)), TARGETS_A_STEP):
-            results += [_sum([part.each[at] for part in by_shard], target in erased, lists) for at, target in some]
+            results += [_sum([part.each[n] for part in by_shard], target in erased, lists) for n, target in some]
         whole = _sum([part.together for part in by_shard], False, False)
         total = s.ReachTotals(
             len(set(targets)), whole.records, whole.chunks, whole.artifacts, whole.other_subjects, whole.mentions_count
@@ -63,7 +65,7 @@ class Previewing(Front):
 
         One replica of each shard is asked, once: an erasure asks this, and must cost a busy store no second try.
         """
-        tenant = self.state.tenants.get(key)
+        tenant, before = self.state.tenants.get(key), self.state.position
         if tenant is None or not tenant.shards:
             return [False] * len(targets)
 
@@ -76,12 +78,19 @@ class Previewing(Front):
 
         by_shard = await asyncio.gather(*map(ask, tenant.shards))
         whole = self.names.digest(key, "everything")
-        return [
+        found = [
             True if target == whole or True in answers else None if tenant.gone or None in answers else False
             for target, *answers in zip(targets, *by_shard, strict=True)
         ]
+        # Stubs forget a person once her erasure is complete, and the ledger then knows what it took.
+        unmatched = [target for target, each in zip(targets, found, strict=True) if each is False]
+        if erased := self.tombstones.among(unmatched, before):
+            took = await attempt(self.ask_steward(ListWithRecords(self.state.position, None, sorted(erased))))
+            known = {target: None if took is None else target in took for target in erased}
+            return [known.get(target, each) for target, each in zip(targets, found, strict=True)]
+        return found
 
-    async def lineage(self, tenant: str, request: s.LineageQuery) -> s.Lineage:
+    async def lineage(self, tenant: str, request: s.LineageQuery, at: ReadIndex) -> s.Lineage:
         key = self.tenant_key(tenant)
         self.names.check_asked(key, request.subject, "`subject`")
         kind: Named = "subject" if request.subject else "record" if request.record else "artifact"
@@ -90,8 +99,8 @@ class Previewing(Front):
         if (known := self.living(key)) is None:
             return s.Lineage([], [], 0, s.LineageTotals(0, 0, 0, 0), None)
         surveyed, pages = await asyncio.gather(
-            self.survey(key, [calls.Question(target)], lists=False),
-            self._ask_all(known, calls.ListReached, key, target, after, request.limit + 1),
+            self.survey(at, key, [calls.Question(target)], lists=False),
+            self._ask_all(at, known, calls.ListReached, key, target, after, request.limit + 1),
         )
         [reach], rows = surveyed.results, sorted({row for page in pages for row in page})
         shown = rows[: request.limit]
@@ -106,9 +115,11 @@ class Previewing(Front):
             next=(target[:_MARK_BYTES] + shown[-1][0]).hex() if len(rows) > len(shown) else None,
         )
 
-    async def _ask_all(self, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
+    async def _ask_all(self, at: ReadIndex, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
         def ask() -> Awaitable[list[T | None]]:
-            return attempt_all(self.readers.read(shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards)
+            return attempt_all(
+                self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards
+            )
 
         answers = await across_moves(self.mirror, tenant, ask)
         if None in answers:

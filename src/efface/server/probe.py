@@ -14,6 +14,7 @@ import msgspec
 from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
+from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.server.service import NodeService
@@ -59,12 +60,12 @@ class Probe:
         service, metrics = self._service, self._env.metrics
         if service.living(self._tenant) is None:
             return []
-        fresh: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        service.when_fresh(lambda ok: None if fresh.done() else fresh.set_result(ok))
-        if not await fresh:
+        fresh: asyncio.Future[ReadIndex | None] = asyncio.get_running_loop().create_future()
+        service.when_fresh(lambda at: None if fresh.done() else fresh.set_result(at))
+        if (at := await fresh) is None:
             raise Unavailable("the freshness round failed")
         position = service.state.position
-        found = await self._read()
+        found = await self._read(at)
         subjects = {service.digests.of(self._tenant, "subject", name): name for name in found}
         leaked = {subjects[digest] for digest in service.tombstones.among(list(subjects), position)}
         if leaked:
@@ -74,16 +75,16 @@ class Probe:
         metrics["efface_probe_leaks_total"] += len(leaked)
         return [name for name in found if name not in leaked]
 
-    async def _read(self) -> list[str]:
+    async def _read(self, at: ReadIndex) -> list[str]:
         """Every canary that any kind of read shows, the ones seen last time being asked for by id."""
         service, found = self._service, []
         for request in s.Search(text=WORD, k=100), s.Search(VECTOR, k=100):
-            reply = service.search(TENANT, request)
+            reply = service.search(TENANT, request, at)
             hits = msgspec.json.decode(reply if isinstance(reply, bytes) else await reply, type=s.Hits).hits
             found += [hit.record for hit in hits if hit.record]
-        found += [each.text for each in (await service.suggest(TENANT, s.Suggest(WORD, 100))).suggestions]
+        found += [each.text for each in (await service.suggest(TENANT, s.Suggest(WORD, 100), at)).suggestions]
         for name in self._seen:
             with contextlib.suppress(Refused):
-                found.append((await service.get_record(TENANT, name)).id)
+                found.append((await service.get_record(TENANT, name, at)).id)
         self._seen = list(dict.fromkeys([*self._seen, *found]))[-8:]
         return list(dict.fromkeys(found))

@@ -9,6 +9,7 @@ import msgspec
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.items import record_detail
+from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all
 from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
@@ -21,13 +22,13 @@ SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
 
 
 class Reading(Front):
-    async def get_record(self, tenant: str, record: str) -> s.StoredRecord:
+    async def get_record(self, tenant: str, record: str, at: ReadIndex) -> s.StoredRecord:
         key = self.tenant_key(tenant)
         known, digest = self.living(key), self.names.digest(key, "record", record)
         if known is None:
             raise not_found("record")
         item = await across_moves(
-            self.mirror, known, lambda: self.readers.read(known.shard_of(digest), calls.GetRecord, key, digest)
+            self.mirror, known, lambda: self.readers.read(at, known.shard_of(digest), calls.GetRecord, key, digest)
         )
         if not item:
             raise not_found("record")
@@ -36,10 +37,10 @@ class Reading(Front):
         meta = msgspec.json.decode(detail.meta)
         return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest)
 
-    async def get_artifact(self, tenant: str, artifact: str) -> s.StoredArtifact:
+    async def get_artifact(self, tenant: str, artifact: str, at: ReadIndex) -> s.StoredArtifact:
         key = self.tenant_key(tenant)
         known, digest = self.living(key), self.names.digest(key, "artifact", artifact)
-        found = await self.readers.read(known.shards[0], calls.GetArtifact, key, digest) if known else None
+        found = await self.readers.read(at, known.shards[0], calls.GetArtifact, key, digest) if known else None
         if not found:
             raise not_found("artifact")
         body = body_of(found.item)
@@ -50,20 +51,22 @@ class Reading(Front):
             body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector)
         )
 
-    async def suggest(self, tenant: str, request: s.Suggest) -> s.Suggestions:
+    async def suggest(self, tenant: str, request: s.Suggest, at: ReadIndex) -> s.Suggestions:
         key = self.tenant_key(tenant)
         if (known := self.living(key)) is None:
             return s.Suggestions([], False)
-        return await across_moves(self.mirror, known, lambda: self._suggest(key, known, request))
+        return await across_moves(self.mirror, known, lambda: self._suggest(key, known, request, at))
 
-    async def _suggest(self, key: bytes, known: Tenant, request: s.Suggest) -> s.Suggestions:
+    async def _suggest(self, key: bytes, known: Tenant, request: s.Suggest, at: ReadIndex) -> s.Suggestions:
         """Across shards, asks each for more until no phrase that none has named could be among the best."""
         shards = list(known.shards)
         depth, asked = request.k if len(shards) == 1 else 2 * request.k, len(shards)
         while True:
-            tops = await attempt_all(self.readers.read(n, calls.TopPhrases, key, request.prefix, depth) for n in shards)
+            tops = await attempt_all(
+                self.readers.read(at, n, calls.TopPhrases, key, request.prefix, depth) for n in shards
+            )
             answered = {shard: top for shard, top in zip(shards, tops, strict=True) if top is not None}
-            totals = await self._totals(key, answered, depth)
+            totals = await self._totals(key, answered, depth, at)
             best = heapq.nsmallest(request.k, totals.items(), key=lambda pair: (-pair[1], caseless(pair[0]), pair[0]))
             shards, unseen = list(answered), sum(top[-1][1] for top in answered.values() if len(top) == depth)
             if not shards:
@@ -73,11 +76,13 @@ class Reading(Front):
                 return s.Suggestions([s.Suggestion(*pair) for pair in best], len(shards) < asked or not proven)
             depth = min(16 * depth, SUGGEST_DEPTH)
 
-    async def _totals(self, key: bytes, tops: dict[int, list[tuple[str, int]]], depth: int) -> Counter[str]:
+    async def _totals(
+        self, key: bytes, tops: dict[int, list[tuple[str, int]]], depth: int, at: ReadIndex
+    ) -> Counter[str]:
         """Exact counts of the phrases that any shard has named. A shard that fails is taken out of `tops`."""
         phrases = list(dict.fromkeys(phrase for top in tops.values() for phrase, _ in top))
         cut = [shard for shard, top in tops.items() if len(top) == depth and len(tops) > 1]
-        recounts = await attempt_all(self.readers.read(shard, calls.CountPhrases, key, phrases) for shard in cut)
+        recounts = await attempt_all(self.readers.read(at, shard, calls.CountPhrases, key, phrases) for shard in cut)
         totals: Counter[str] = Counter()
         for shard, top in tops.items():
             if shard not in cut:

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from efface.base.errors import Internal, Overloaded, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
-from efface.engine.index.query import Gathered, Query
+from efface.engine.query import Gathered, Query
 from efface.server.front import Front
 from efface.shard.routing import HEDGE_S
 

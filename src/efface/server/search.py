@@ -14,13 +14,14 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.base.errors import Overloaded, Unavailable
+from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
-from efface.engine.index.query import Gathered, Query
-from efface.engine.index.reader import IndexReader, merge
-from efface.gate.gate import Gate, Verdict
+from efface.engine.query import Gathered, Query
+from efface.engine.search import LocalIndex, SearchView, merged
+from efface.gate.gate import Verdict, carried
 from efface.placement.load import CountSearches, SliceId
-from efface.server.cache import Entry, ResultCache
+from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
 from efface.server.hit_meta import add_meta
@@ -44,13 +45,12 @@ class _Search(msgspec.Struct, gc=False):
     key: bytes
     tenant: Tenant
     query: Query
+    at: ReadIndex
     reply: asyncio.Future[bytes]
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
     # As they were when it passed the gate:
     shards: tuple[int, ...] = ()
-    opened: int = 0
-    erased_at: int = 0
     flipped_at: int = 0
     # If the cache wants its result:
     asked: bytes = b""
@@ -58,20 +58,22 @@ class _Search(msgspec.Struct, gc=False):
 
 
 class Searcher:
-    def __init__(self, front: Front, index: IndexReader) -> None:
+    def __init__(self, front: Front, index: LocalIndex) -> None:
         self._front, self._index, self._env, self._state = front, index, front.env, front.state
-        self._gate, self._metrics, self._loop = Gate(front.mirror), front.env.metrics, asyncio.get_running_loop()
-        self._passed: list[_Search] = []
+        self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
+        self._passed: list[tuple[_Search, SearchView]] = []
         self._lagging: list[_Search] = []
         self._holding = Holding()
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
-        self.cache = ResultCache(self._writes, self._loop.time)
+        self.cache = ResultCache(index.writes, self._loop.time)
         front.mirror.on_command.append(self._on_command)
         self._env.net.handle(Gather, self._gather)
         self._env.net.handle(CountSearches, self._count_searches)
         CacheCustodian(front.mirror, self.cache, index)
 
-    def search(self, tenant: str, request: s.Search) -> bytes | asyncio.Future[bytes] | Coroutine[Any, Any, bytes]:
+    def search(
+        self, tenant: str, request: s.Search, at: ReadIndex
+    ) -> bytes | asyncio.Future[bytes] | Coroutine[Any, Any, bytes]:
         front = self._front
         key = front.tenant_key(tenant)
         known = front.living(key)
@@ -83,44 +85,40 @@ class Searcher:
             front.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
             query.subject = front.names.digest(key, "subject", narrowing.subject) if narrowing.subject else None
             query.meta = narrowing.meta or None
-        search = _Search(key, known, query, self._loop.create_future())
+        search = _Search(key, known, query, at, self._loop.create_future())
         reply = self._begin(search) or search.reply
-        return add_meta(front, key, reply) if request.with_meta else reply
+        return add_meta(front, at, key, reply) if request.with_meta else reply
 
     def _begin(self, search: _Search) -> bytes | None:
         """The reply, if it is known at once."""
         tenant = search.tenant
         if tenant.gone:
             return _NOTHING
-        search.shards, search.erased_at, search.flipped_at = tenant.shards, tenant.erased_at, tenant.flipped_at
+        search.shards, search.flipped_at = tenant.shards, tenant.flipped_at
         if search.awaited > search.flipped_at:
             if search.polls > MOVE_POLLS:
                 raise Unavailable("this node lags the control log")
             self._front.mirror.chase(search.awaited)
             self._retry_soon(search)
-        elif opened := self._gate.opened(tenant, tenant.shards):
+        elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
             asked = _encode(search.query)
-            if hits := self.cache.get(search.key, tenant, asked, opened):
+            if hits := self.cache.get(view, asked):
                 self._metrics["efface_cache_hits_total"] += 1
                 return _CACHED % hits
             if self.cache.has_appetite():
-                search.asked, search.writes = asked, self._writes(search.key, tenant)
-            search.opened = opened
+                search.asked, search.writes = asked, self._index.writes(view)
             if not self._passed:
                 self._loop.call_soon(self._search_passed)
-            self._passed.append(search)
-        elif search.polls < LAG_POLLS and self._lags(tenant, tenant.shards):
+            self._passed.append((search, view))
+        elif search.polls < LAG_POLLS and self._lags(search.at, tenant, tenant.shards):
             self._metrics["efface_gate_waits_total"] += not search.polls
             self._retry_soon(search)
         else:
             self._search_widely(search)
         return None
 
-    def _lags(self, tenant: Tenant, shards: Sequence[int]) -> bool:
-        return any(self._gate.check(tenant, shard) is Verdict.LAGGING for shard in shards)
-
-    def _writes(self, key: bytes, tenant: Tenant) -> int:
-        return sum([self._index.generation(shard, key) for shard in tenant.shards])
+    def _lags(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> bool:
+        return any(self._gate.check(at, tenant, shard) is Verdict.LAGGING for shard in shards)
 
     def _retry_soon(self, search: _Search) -> None:
         search.polls += 1
@@ -139,28 +137,25 @@ class Searcher:
 
     def _search_passed(self) -> None:
         searches, self._passed = self._passed, []
-        found = self._index.search_plain([(search.shards, search.key, search.query) for search in searches])
+        found = self._index.search_plain([(view, search.query) for search, view in searches])
         made = 0
-        for search, hits in zip(searches, found, strict=True):
+        for (search, view), hits in zip(searches, found, strict=True):
             if hits or made < TURN_BYTES:
-                made += _settle(search, self._conclude, hits)
+                made += _settle(search, self._conclude, view, hits)
             else:
                 self._retry_soon(search)
 
-    def _conclude(self, search: _Search, hits: bytes) -> bytes | None:
-        tenant, is_partial = search.tenant, False
+    def _conclude(self, search: _Search, view: SearchView, hits: bytes) -> bytes | None:
+        tenant = search.tenant
         if tenant.flipped_at != search.flipped_at:
             return self._begin(search)
-        if not hits:
-            hits, is_partial = self._index.search([(shard, search.key) for shard in search.shards], search.query)
-        if is_partial or not self._gate.stayed(search.shards, search.opened):
+        if not (hits := hits or self._index.search(view, search.query)):
             self._search_widely(search)
             return None
         for shard in search.shards:
             self._searches[shard, search.key] += 1
-        if search.asked and search.erased_at == tenant.erased_at:
-            entry = Entry(search.erased_at, search.opened, search.writes, self._loop.time(), hits)
-            self.cache.put(search.key, search.asked, entry)
+        if search.asked and view.erased_at == tenant.erased_at:
+            self.cache.put(view, search.asked, search.writes, hits)
         return _REPLY % hits
 
     def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
@@ -172,7 +167,7 @@ class Searcher:
     def _search_widely(self, search: _Search) -> None:
         if self._holding.is_full():
             raise Overloaded(NO_ROOM)
-        own = self._share(search.key, search.tenant, search.shards, search.query, whole=False)
+        own = self._share(search.at, search.key, search.tenant, search.shards, search.query, whole=False)
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
         Scatter(self._front, search.key, elsewhere, search.query, own, self._holding, done)
@@ -187,34 +182,33 @@ class Searcher:
         self._metrics["efface_omitted_shards_total"] += omitted
         if omitted == len(search.shards):
             raise Unavailable("no replica of this tenant may answer now")
-        hits = shares[-1].hits or merge([share.found for share in shares if share.found], search.query)[0]
+        hits = shares[-1].hits or merged([share.found for share in shares if share.found], search.query)
         return (_PARTIAL if omitted else _REPLY) % hits
 
-    def _share(self, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool) -> Share:
-        here = [shard for shard in shards if self._gate.check(tenant, shard) is Verdict.OPEN]
-        if not (opened := self._gate.opened(tenant, here)):
+    def _share(
+        self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
+    ) -> Share:
+        here = [shard for shard in shards if self._gate.check(at, tenant, shard) is Verdict.OPEN]
+        if not (view := self._index.view(at, key, tenant, here)):
             return Share([])
-        slices = [(shard, key) for shard in here]
-        for name in slices:
-            self._searches[name] += 1
+        for shard in here:
+            self._searches[shard, key] += 1
         if whole and len(here) == len(shards):
-            hits, is_partial = self._index.search(slices, query)
-            share = Share(here, hits=hits)
-        else:
-            found = self._index.gather(slices, query)
-            share, is_partial = Share(here, found), found.partial
-        return share if self._gate.stayed(here, opened) and not is_partial else Share([])
+            return Share(here, hits=hits) if (hits := self._index.search(view, query)) else Share([])
+        return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
 
     def _gather(self, call: Gather) -> Share | Coroutine[Any, Any, Share]:
         needed = max(call.position, *map(self._env.board.flipped, call.shards))
-        if self._state.position < needed or self._lags(self._state.tenants[call.tenant], call.shards):
+        if self._state.position < needed or self._lags(
+            carried(call.position), self._state.tenants[call.tenant], call.shards
+        ):
             return self._gather_later(call, needed)
         return self._gather_now(call)
 
     async def _gather_later(self, call: Gather, position: int) -> Share:
         await self._front.mirror.reach(position)
         for polls in range(GATHER_LAG_POLLS):
-            if not self._lags(self._state.tenants[call.tenant], call.shards):
+            if not self._lags(carried(call.position), self._state.tenants[call.tenant], call.shards):
                 break
             self._metrics["efface_gate_waits_total"] += not polls
             await asyncio.sleep(LAG_POLL_S)
@@ -226,7 +220,7 @@ class Searcher:
             return Share(call.shards, Gathered([], [], False))
         if tenant.flipped_at > call.position:
             return Share([], flipped_at=tenant.flipped_at)
-        share = self._share(call.tenant, tenant, call.shards, call.query, call.whole)
+        share = self._share(carried(call.position), call.tenant, tenant, call.shards, call.query, call.whole)
         if not share.shards:
             raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
         return share

@@ -8,7 +8,7 @@ from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import LacksVote
-from efface.engine.index.reader import IndexReader
+from efface.engine.search import LocalIndex
 from efface.gate.rounds import Rounds
 from efface.server import metrics
 from efface.server.access import Access
@@ -27,7 +27,7 @@ HAND_OVER_S = 2.0
 
 
 class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating, Configuring, Snapshotting):
-    def __init__(self, mirror: StateFollower, index: IndexReader) -> None:
+    def __init__(self, mirror: StateFollower, index: LocalIndex) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search

@@ -11,10 +11,9 @@ from numpy.typing import NDArray
 
 from efface.api.schemas import Vector
 from efface.base.errors import Refused
-from efface.engine.index.kernel import lib
+from efface.engine.search import squared_length
 
 _FLOAT32 = np.dtype("<f4")
-_squared_length = lib.ix_squared_length  # a quarter of what numpy takes to get started
 _UNIT_TOLERANCE = 1e-5  # of the squared length; above what rounding to float32 leaves at any allowed size
 
 
@@ -29,7 +28,7 @@ def dimensions(vector: Vector) -> int:
 def unit(vector: Vector, dim: int | None = None) -> bytes:
     """One vector, which must have `dim` dimensions if that is given."""
     if isinstance(vector, bytes) and len(vector) == 4 * (dim or len(vector) // 4):
-        squared = _squared_length(vector, len(vector))
+        squared = squared_length(vector, len(vector))
         if abs(squared - 1) < _UNIT_TOLERANCE:
             return vector
         if 1e-20 < squared < 1e20:

@@ -70,8 +70,7 @@ class Replica:
 
     def view(self, tenant: bytes, at: ReadIndex) -> View | None:
         """For a client, a worker or a snapshot. None if the tenant has nothing here."""
-        is_fresh = self.state.position >= at.position
-        if not is_fresh or self._gate.check(self.state.tenants[tenant], self.number) is not Verdict.OPEN:
+        if self._gate.check(at, self.state.tenants[tenant], self.number) is not Verdict.OPEN:
             raise Unavailable(f"the replica of shard {self.number} on {self.env.node} is not in sync")
         return View(slice_) if (slice_ := self._slices.get(tenant)) else None
 

@@ -10,6 +10,7 @@ import numpy as np
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
+from efface.base.read_index import ReadIndex
 from efface.base.tasks import now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
@@ -178,6 +179,8 @@ class Readers:
                 if not reply.cancel() and not reply.cancelled():
                     reply.exception()
 
-    async def read(self, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0) -> T:
-        env, call = self._env, kind(shard, self._state.position, *fields)
+    async def read(
+        self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0
+    ) -> T:
+        env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
         return await self.ask(shard, lambda node: env.net.call(env.store_of(node, shard), call, timeout_s))

@@ -7,7 +7,7 @@ import numpy as np
 
 from efface.engine.index.hits import encode_reply
 from efface.engine.index.kernel import lib
-from efface.engine.index.query import Gathered, Matches, Query
+from efface.engine.query import Gathered, Matches, Query
 
 Ranking = list[tuple[float, bytes]]
 

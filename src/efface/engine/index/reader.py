@@ -17,9 +17,9 @@ from efface.engine.index.arena import map_arena
 from efface.engine.index.hits import RECORD_LABEL, encode_hit, make_hit
 from efface.engine.index.kernel import Pointer, ffi, lib
 from efface.engine.index.merging import Ranking, best_first, depth, final_reply, merge
-from efface.engine.index.query import Gathered, Matches, Query
 from efface.engine.index.tags import filter_tags, label_tag
 from efface.engine.index.terms import words
+from efface.engine.query import Gathered, Matches, Query
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 

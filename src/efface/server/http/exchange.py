@@ -18,6 +18,7 @@ from efface.api.routes import HTML, JSON, PROMETHEUS, Call
 from efface.api.service import Grant, Service
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.failures import failure_of
+from efface.base.read_index import ReadIndex
 from efface.server.http.capacity import Allowance, Capacity
 from efface.server.http.pacing import Pacer
 from efface.server.http.responses import Response, failure, head
@@ -112,12 +113,12 @@ class Exchange(msgspec.Struct, eq=False):
         if not isinstance(match, Match):
             self._finish(match)
         elif match.route.roles is None:
-            self._run(True)
+            self._run(None)
         elif not match.route.fresh:
             try:  # for the token's sake: a node that can learn of a revocation does so first
-                self.desk.service.when_fresh(lambda _: self._run(True), False)
+                self.desk.service.when_fresh(self._run, False)
             except Overloaded:
-                self._run(True)
+                self._run(None)
         elif allowance.requests < 0:
             self._finish(OVERLOADED)
         elif self.desk.pacer.beats_left and allowance is self.desk.ordinary:
@@ -136,9 +137,10 @@ class Exchange(msgspec.Struct, eq=False):
         self._allowance = self.desk.urgent if urgent else self.desk.ordinary
         return self._allowance
 
-    def _run(self, fresh: bool) -> None:
+    def _run(self, at: ReadIndex | None) -> None:
         match: Match = self.match  # type: ignore[assignment]  # start() has checked, and cast() costs a call
         route, service = match.route, self.desk.service
+        fresh = at or not route.fresh
         if not fresh or (self._abandoned and (route.overwrites or route.reads_only)):
             self._finish(_DROPPED if fresh else _NOT_FRESH)
             return
@@ -148,7 +150,7 @@ class Exchange(msgspec.Struct, eq=False):
                 response = _NEW_TOKEN
             else:
                 body, self.body = self.body, b""
-                answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body)))
+                answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body), at))
                 if type(answer) is CoroutineType:
                     answer = asyncio.create_task(answer)
                     self._write = answer if route.overwrites else None

@@ -1,0 +1,62 @@
+"""A serving process's way to its node's replicas: it searches them in shared memory, and only through a view.
+
+The gate is asked before the index is read, and again after, since the store process may close a replica at any moment.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from efface.base.read_index import ReadIndex
+from efface.cluster.control.model import Tenant
+from efface.engine.index.kernel import lib
+from efface.engine.index.merging import merge
+from efface.engine.index.reader import IndexReader
+from efface.engine.query import Gathered, Query
+from efface.gate.gate import Gate
+
+squared_length = lib.ix_squared_length  # of packed float32s; a quarter of what numpy takes to get started
+
+
+class SearchView(Struct, gc=False):
+    """Some of a tenant's shards, as they were when the gate was open for all of them. Only `LocalIndex` makes one."""
+
+    key: bytes
+    shards: Sequence[int]
+    opened: int  # changes if one of them ever closes
+    erased_at: int
+
+
+class LocalIndex:
+    def __init__(self, gate: Gate, reader: IndexReader) -> None:
+        self.gate, self._reader = gate, reader
+        self.wipe, self.unwiped_buffers = reader.wipe, reader.unwiped_buffers
+
+    def view(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
+        opened = self.gate.opened(at, tenant, shards)
+        return SearchView(key, shards, opened, tenant.erased_at) if opened else None
+
+    def search_plain(self, searches: Sequence[tuple[SearchView, Query]]) -> list[bytes]:
+        """The hits of many searches in one call. Empty for each that needs `search` after all."""
+        found = self._reader.search_plain([(view.shards, view.key, query) for view, query in searches])
+        stayed = self.gate.stayed
+        return [hits if stayed(v.shards, v.opened) else b"" for hits, (v, _) in zip(found, searches, strict=True)]
+
+    def search(self, view: SearchView, query: Query) -> bytes:
+        """The JSON array of hits. Empty if a shard has closed meanwhile, or a row could not be read."""
+        hits, is_partial = self._reader.search([(shard, view.key) for shard in view.shards], query)
+        return hits if not is_partial and self.gate.stayed(view.shards, view.opened) else b""
+
+    def gather(self, view: SearchView, query: Query) -> Gathered | None:
+        """This node's part of a search of several. None where `search` would be empty."""
+        found = self._reader.gather([(shard, view.key) for shard in view.shards], query)
+        return found if not found.partial and self.gate.stayed(view.shards, view.opened) else None
+
+    def writes(self, view: SearchView) -> int:
+        """A number that changes with any write to these slices."""
+        return sum([self._reader.generation(shard, view.key) for shard in view.shards])
+
+
+def merged(parts: Sequence[Gathered], query: Query) -> bytes:
+    """The JSON array of hits."""
+    return merge(parts, query)[0]
