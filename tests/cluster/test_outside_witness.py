@@ -1,6 +1,7 @@
 """The recovery bundle as the witness of real nodes whose power, volumes or folders all fail at once."""
 
 import shutil
+import signal
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from efface.base.errors import Unavailable
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster
 from tests.snapshots.living import QUICK, erase, ticket, until
+from tests.snapshots.test_restore import restored
 
 NODES = range(3)
 
@@ -73,3 +75,36 @@ def test_empty_and_old_folders_are_refused_and_a_bare_majority_starts(tmp_path):
         cluster.start(2)
         cluster.wait_healthy()
         assert blocked.wait(60)[0].state == "complete"
+
+
+def test_a_restore_keeps_every_acknowledged_erasure_and_shuts_out_a_cluster_that_thaws(tmp_path):
+    old, bundle, names = tmp_path / "old", tmp_path / "old/recovery/bundle", [f"p{number}" for number in range(60)]
+    with LocalCluster(old, **QUICK) as cluster, Client(cluster.client_toml, retry_s=1) as client:
+        cluster.wait_healthy()
+        client.put_records("acme", [ticket(name, name) for name in (*names, "unlucky", "kept")])
+        client.create_snapshot()
+        bundle.rename(tmp_path / "away")
+        with pytest.raises(Unavailable, match="recovery bundle"):
+            client.erase("acme", "unlucky")
+        assert not client.get_record("acme", "id-unlucky-end") and client.get_record("acme", "id-kept-end")
+        until(lambda: not client.cluster().healthy)
+        (tmp_path / "away").rename(bundle)
+        erasures = [client.erase("acme", name).ids[0] for name in names]
+        for node in NODES:
+            cluster.signal(node, signal.SIGSTOP)
+        places = "--snapshots", old / "snapshots", "--bundle", bundle, "--key", old / "recovery.key"
+        with restored(tmp_path / "new", *places) as group, Client(group.client_toml) as heir:
+            assert all(heir.erasure(erasure) for erasure in erasures)
+            assert [name for name in (*names, "kept") if heir.get_record("acme", f"id-{name}-end")] == ["kept"]
+            heir.erase("acme", "kept")
+            for node in NODES:
+                cluster.signal(node, signal.SIGCONT)
+            for call in (
+                lambda: client.get_record("acme", "id-kept-end"),
+                lambda: client.put_records("acme", [ticket("new", "new")]),
+                lambda: client.erase("acme", "new"),
+            ) * 2:
+                with pytest.raises(Unavailable):
+                    call()
+            assert b"has taken over the recovery bundle" in cluster.log_path(0).read_bytes()
+            assert heir.erase("acme", "kept").wait(60)[0].state == "complete"
