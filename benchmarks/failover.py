@@ -1,11 +1,13 @@
-"""How long the other two nodes of three are disturbed when one is killed or frozen under load.
+"""How long the other nodes are disturbed when a minority is killed, frozen, cut off or destroyed at once, under load.
 
-Every 20 ms, each of the others gets one search, one erasure and one write, all for a tenant that spans every shard. A
-probe is disturbed if it fails, comes back partial, or takes over 250 ms. The outage runs from the fault to the start of
-the last failed probe or the end of the last slow one, whichever is later. `calm` is the same with no fault, and shows
-what the machine adds.
+Each shard has a tenant of its own, and the victims are drawn so that every shard keeps a replica. Every 20 ms, two of the
+other nodes each get one search, one erasure and one write. A probe is disturbed if it fails, comes back partial, or takes
+over 250 ms. The outage runs from the fault to the start of the last failed probe or the end of the last slow one,
+whichever is later. `calm` is the same with no fault, and shows what the machine adds. Writes to a shard with one replica
+left wait for a copy, and are given apart as `put_records_after_copy`.
 
     python benchmarks/failover.py --rate 3000
+    python benchmarks/failover.py --rate 3000 --nodes 9 --victims 4
 """
 
 import argparse
@@ -13,6 +15,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
 import random
 import signal
 import statistics
@@ -20,29 +23,31 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import uvloop
 
-from efface.chaos import canaries, requests, run, worker
+from efface.chaos import canaries, requests, run
 from efface.chaos.history import Call, Recorder
 from efface.chaos.lab import Lab
 from efface.chaos.sweep import wait_until
 from efface.chaos.wire import Nodes, Target
 
 TARGETS_S = {"search_vector": 1, "erase": 2, "put_records": 5}
-TENANT = "failover"
+AFTER_COPY = "put_records_after_copy"
+FAULTS = ("calm", "kill", "freeze", "cut", "destroy")
 EVERY_S, SLOW_S, WINDOW_S = 0.02, 0.25, 8.0
 SERIALS = itertools.count()
 
 
-def probes() -> list[requests.Request]:
+def probes(tenant: str) -> list[requests.Request]:
     record, owner, stranger = (canaries.name(kind, 99, next(SERIALS)) for kind in ("zqr", "zqs", "zqs"))
     written = {"id": record, "subjects": [owner], "chunks": [{"text": record, "vector": canaries.vector(record)}]}
     return [
-        requests.search_vector(TENANT, record),
-        requests.erase(TENANT, [stranger]),
-        requests.put_records(TENANT, [written]),
+        requests.search_vector(tenant, record),
+        requests.erase(tenant, [stranger]),
+        requests.put_records(tenant, [written]),
     ]
 
 
@@ -53,55 +58,93 @@ def disturbed_until(call: Call) -> float:
     return call.end if call.end - call.start > SLOW_S else 0
 
 
-async def outages_s(nodes: Nodes, others: list[int]) -> dict[str, float]:
+async def outages_s(nodes: Nodes, others: list[int], left: dict[str, int], rng: random.Random) -> dict[str, float]:
+    """`left` says how many replicas each tenant still has."""
     began, sent = time.monotonic(), []
     while time.monotonic() < began + WINDOW_S:
-        sent += [asyncio.create_task(nodes.send(node, [probe], WINDOW_S)) for node in others for probe in probes()]
+        for node in rng.sample(others, 2):
+            sent += [asyncio.create_task(nodes.send(node, [one], WINDOW_S)) for one in probes(rng.choice(list(left)))]
         await asyncio.sleep(EVERY_S)
-    calls = [call for (call,) in await asyncio.gather(*sent)]
-    return {op: max(began, *(disturbed_until(c) for c in calls if c.op == op)) - began for op in TARGETS_S}
+    outages: dict[str, float] = {}
+    for (call,) in await asyncio.gather(*sent):
+        op = AFTER_COPY if call.op == "put_records" and left[call.tenant] < 2 else call.op
+        outages[op] = max(outages.get(op, 0.0), disturbed_until(call) - began)
+    return outages
 
 
-async def measure(lab: Lab, target: Target, history: Path, repeats: int) -> dict[str, list[float]]:
-    found = defaultdict(list)
-    with (
-        contextlib.closing(Nodes(target, None, random.Random(1))) as nodes,
-        contextlib.closing(Recorder(history)) as recorder,
-    ):
-        await worker.open_tenant(nodes, TENANT, 8)
-        for fault, _, victim in itertools.product(("calm", "kill", "freeze"), range(repeats), lab.nodes):
+@contextlib.contextmanager
+def harmed(lab: Lab, fault: str, victims: list[int]) -> Iterator[None]:
+    if fault == "cut" and lab.sandbox:
+        others = [node for node in lab.nodes if node not in victims]
+        rules = lab.sandbox.cut([link for a in victims for b in others for link in ((a, b), (b, a))])
+        yield
+        lab.sandbox.mend(rules)
+        return
+    for victim in victims if fault != "calm" else ():
+        lab.signal(victim, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
+    yield
+    for victim in victims:
+        lab.signal(victim, signal.SIGCONT)
+        if fault in ("kill", "destroy"):
+            lab.kill(victim)
+            if fault == "destroy":
+                lab.disks[victim].empty()
+            lab.start(victim)
+
+
+async def measure(lab: Lab, target: Target, history: Path, options: argparse.Namespace) -> dict[str, list[float]]:
+    found, rng = defaultdict(list), random.Random(1)
+    faults = [fault for fault in options.faults if fault != "cut" or lab.sandbox]
+    with contextlib.closing(Nodes(target, None, rng)) as nodes, contextlib.closing(Recorder(history)) as recorder:
+        tenants = [f"failover{shard}" for shard in range((await nodes.insist(requests.CLUSTER))["shards"])]
+        for tenant in tenants:
+            await nodes.insist(probes(tenant)[-1])
+        for fault, _ in itertools.product(faults, range(options.repeats)):
             await asyncio.sleep(2)
             if not await wait_until(nodes, recorder, "healthy", lab.nodes):
                 sys.exit("The cluster did not become healthy again.")
-            if fault != "calm":
-                lab.signal(victim, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
-            outages = await outages_s(nodes, [node for node in lab.nodes if node != victim])
-            print(f"{fault} n{victim + 1}:", ", ".join(f"{op} {s:.2f} s" for op, s in outages.items()), flush=True)
+            urls = {tenant: (await nodes.insist(requests.get_tenant(tenant)))["urls"] for tenant in tenants}
+            left = {"": 0}
+            while not all(left.values()):
+                victims = sorted(rng.sample(lab.nodes, options.victims))
+                left = {t: sum(target.urls.index(url) not in victims for url in urls[t]) for t in tenants}
+            with harmed(lab, fault, victims):
+                outages = await outages_s(nodes, [node for node in lab.nodes if node not in victims], left, rng)
+            names = " ".join(f"n{victim + 1}" for victim in victims)
+            print(f"{fault} {names}:", ", ".join(f"{op} {s:.2f} s" for op, s in sorted(outages.items())), flush=True)
             for op, outage_s in outages.items():
                 found[f"{fault} {op}"].append(outage_s)
-            lab.signal(victim, signal.SIGCONT)
-            if fault == "kill":
-                lab.kill(victim)
-                lab.start(victim)
     return found
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--rate", type=float, default=3000, help="reads a second of the load behind the probes")
-    parser.add_argument("--repeats", type=int, default=1, help="times that each node is hit by each fault")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--victims", type=int, help="nodes that fail at once (default: the largest minority)")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--repeats", type=int, default=3, help="times that each fault strikes")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the cluster")
     options = parser.parse_args()
+    options.victims = options.victims or (options.nodes - 1) // 2
+    if not 0 < 2 * options.victims < options.nodes:
+        parser.error("the victims must be a minority of the nodes")
     efface = [sys.executable, "-P", "-m", "efface"]
-    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder), 3, {"evict_after_s": "3600"}, efface) as lab:
+    settings = {"evict_after_s": "3600"} | dict(setting.split("=", 1) for setting in options.set)
+    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder), options.nodes, settings, efface) as lab:
         plan = run.Plan(Path(folder, "history"), 1, 0, 3, options.rate)
         target = run.prepare(plan, lab, {})
         with plan.load(target):
-            found = uvloop.run(measure(lab, target, plan.history, options.repeats))
+            found = uvloop.run(measure(lab, target, plan.history, options))
     summary = {
         name: {"median_s": round(statistics.median(s), 2), "worst_s": round(max(s), 2)} for name, s in found.items()
     }
-    is_met = all(max(outages) < TARGETS_S[name.split()[1]] for name, outages in found.items())
-    print(json.dumps({"rate": options.rate, "targets_met": is_met, **summary}))
+    is_met = all(max(outages) < TARGETS_S.get(name.split()[1], math.inf) for name, outages in found.items())
+    print(
+        json.dumps(
+            {"nodes": options.nodes, "victims": options.victims, "rate": options.rate, "targets_met": is_met, **summary}
+        )
+    )
 
 
 if __name__ == "__main__":

@@ -41,7 +41,7 @@ def wait_for(holds: Callable[[], object]) -> None:
 
 
 def erase(client: Client, tenants: list[str], numbers: range) -> list[str]:
-    return [erasure for tenant in tenants for erasure in client.erase(tenant, [f"u{n}" for n in numbers]).ids]
+    return [erasure for tenant in tenants for erasure in client.erase(tenant, *(f"u{n}" for n in numbers)).ids]
 
 
 def choose_victims(cluster: LocalCluster, client: Client, tenants: list[str], seed: int) -> list[int]:

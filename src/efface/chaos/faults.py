@@ -220,10 +220,13 @@ async def cut_off_past_eviction(scene: Scene) -> None:
 
 
 async def gone(scene: Scene) -> None:
+    """It is revoked with no operator. Only then is it removed, or keys that are dealt later would wait for it."""
     with scene.recorded([scene.victim]) as event:
         scene.lab.kill(scene.victim)
         event.end = float("inf")
     scene.up.remove(scene.victim)
+    await scene.hold_past_eviction()
+    await scene.nodes.insist(requests.call("remove_node", f"DELETE /v1/cluster/nodes/n{scene.victim + 1}"))
 
 
 async def clock(scene: Scene) -> None:

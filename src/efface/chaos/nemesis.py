@@ -18,6 +18,7 @@ from efface.chaos.wire import Nodes
 
 _SCAN_EVERY_S = 30.0
 _GONE_AFTER_SHARE = 0.75
+_REPLICAS = 3  # that many lost disks could be all of a shard's
 
 
 def left_out(lab: Lab, wanted: list[str]) -> dict[str, str]:
@@ -36,6 +37,9 @@ def draw(rng: random.Random, weights: dict[str, float], room: int) -> list[str]:
         cost = {"none": 0, "one": 1, "all": max(1, room)}[harms]
         is_first = all(FAULTS[earlier].harms == "none" for earlier in drawn)
         can_repeat = harms == "one" and name not in ("gone", "pause_etcd_leader")
+        lost_disks = sum(FAULTS[each].loses_disk for each in (*drawn, name))
+        if lost_disks >= _REPLICAS:
+            continue
         if cost <= room and (harms != "all" or is_first) and (name not in drawn or can_repeat):
             drawn.append(name)
             room -= cost

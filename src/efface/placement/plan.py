@@ -120,6 +120,8 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
         f"{name} has yet to replace its earlier disk's key" for name, node in state.nodes.items() if node.stray_key
     ]
     undealt = [f"key shares have yet to be dealt to {', '.join(names)}"] if (names := state.undealt()) else []
+    if revoked := [name for name in names if not state.usable(name)]:
+        undealt[0] += f"; bring {', '.join(revoked)} back, or use `efface cluster remove`"
     return _with_shards(found) + stray + undealt
 
 

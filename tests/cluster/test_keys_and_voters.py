@@ -1,0 +1,41 @@
+"""A data key is rotated, and a lost control store made anew, on real nodes by the operator's commands."""
+
+import shutil
+
+from efface import Client
+from efface.node.local import LocalCluster
+from tests.cluster.test_membership import SMALL, TENANTS, command
+from tests.cluster.traffic import Traffic, record, wait_for
+
+
+def test_a_data_key_is_rotated_under_traffic(tmp_path):
+    with LocalCluster(tmp_path, shards=2, **SMALL) as cluster:
+        cluster.wait_healthy()
+        with Traffic(cluster, TENANTS):
+            assert "old one is destroyed" in command(cluster, "rotate-data-key", "n2", "--wait")
+        assert [path.name for path in (cluster.data(1) / "shards").iterdir()] == ["2"]
+        assert "has no node 'n9'" in command(cluster, "rotate-data-key", "n9", exit_code=1)
+        assert "nothing to recover" in command(cluster, "recover", "--yes", exit_code=1)
+
+
+def test_a_lost_control_store_is_made_anew(tmp_path):
+    with LocalCluster(tmp_path, shards=2, **SMALL) as cluster, Client(cluster.client_toml) as client:
+        cluster.wait_healthy()
+        client.put_records("a", [record(1), record(2), record(3)])
+        [proved] = client.erase("a", "u1").ids
+        wait_for(lambda: client.erasure(proved).state == "complete", "the erasure")
+        before = client.certificate(proved)
+        cluster.stop(2)
+        [blocked] = client.erase("a", "u2").ids
+        # Two of three voters lose their part of etcd, and keep the rest of their data.
+        cluster.stop(1)
+        for node in 1, 2:
+            shutil.rmtree(cluster.data(node) / "etcd" / "raft")
+        cluster.start(1)
+        cluster.start(2)
+
+        assert "The control store is back" in command(cluster, "recover", "--yes")
+        assert [bool(client.get_record("a", f"r{number}")) for number in (1, 2, 3)] == [False, False, True]
+        assert client.certificate(proved)["custodians"] == before["custodians"]
+        wait_for(lambda: client.erasure(blocked).state == "complete", "the erasure that was open")
+        cluster.wait_healthy()
