@@ -1,10 +1,10 @@
 """How long the other nodes are disturbed when a minority is killed, frozen, cut off or destroyed at once, under load.
 
-Each shard has a tenant of its own, and the victims are drawn so that every shard keeps a replica. Every 20 ms, two of the
-other nodes each get one search, one erasure and one write. A probe is disturbed if it fails, comes back partial, or takes
-over 250 ms. The outage runs from the fault to the start of the last failed probe or the end of the last slow one,
-whichever is later. `calm` is the same with no fault, and shows what the machine adds. Writes to a shard with one replica
-left wait for a copy, and are given apart as `put_records_after_copy`.
+Each shard has a tenant of its own, and the victims are drawn so that every shard keeps a replica. Every 20 ms, two of
+the other nodes each get one search, one erasure and one write. A probe is disturbed if it fails, comes back partial, or
+takes over 250 ms. The outage runs from the fault to the start of the last failed probe or the end of the last slow one,
+whichever is later. `calm` is the same with no fault, and shows what the machine adds. Writes to a shard with one
+replica left wait for a copy, and are given apart as `put_records_after_copy`.
 
     python benchmarks/failover.py --rate 3000
     python benchmarks/failover.py --rate 3000 --nodes 9 --victims 4

@@ -851,6 +851,7 @@ class Node(Reply):
     control: bool
     replicas: int = 0  # in sync
     wanted: int = 0
+    data_key: int = 1  # rises each time that it is revoked or rotated, and gets a new one
 
 
 class GivenUp(Reply):

@@ -120,11 +120,11 @@ def rotate_data_key(folder: Path, name: str, wait: bool) -> None:
     Old blocks of its disk, and copies of its disk, can then no longer be read.
     """
     with _client(folder) as client:
-        _find(client.cluster(), folder, name)
+        worn = _find(client.cluster(), folder, name).data_key
         client.rotate_data_key(name)
     say(f"The data key of {name} is being rotated.")
     if wait:
-        _follow(folder, lambda nodes: name not in nodes or nodes[name].state == "active")
+        _follow(folder, lambda nodes: name not in nodes or nodes[name].data_key > worn)
         say(f"{name} has a new data key, and the old one is destroyed.")
 
 

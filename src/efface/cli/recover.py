@@ -6,12 +6,16 @@ from pathlib import Path
 import click
 
 from efface.api import schemas as s
+from efface.base.config import layout
 from efface.base.config.voters import voter_count
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.cli.cluster import folder_argument
+from efface.cli.exits import Stop
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import remark, say
 from efface.client import Client
+from efface.client.access import read_config
+from efface.cluster.recovery import FAILED
 
 POLL_S = 0.5
 PATIENCE_S = 600.0
@@ -29,14 +33,14 @@ def recover(folder: Path, yes: bool) -> None:
 
     It keeps every erasure and certificate, and revokes no node. If it is interrupted, run it again.
     """
-    with connected(folder) as client:
-        if not yes:
-            confirm("Leave the present voters for good, and make a new control store from the nodes that are up?")
-        begun = client.recover()
-        say(f"Recovering from {', '.join(begun.present)}.")
-        if not begun.has_bundle:
-            remark(NO_BUNDLE)
-        voters = _await_voters(client, begun)
+    if not yes:
+        confirm("Leave the present voters for good, and make a new control store from the nodes that are up?")
+    url, begun = _begin(folder)
+    say(f"Recovering from {', '.join(begun.present)}.")
+    if not begun.has_bundle:
+        remark(NO_BUNDLE)
+    with connected(folder, retry_s=0, urls=[url]) as client:
+        voters = _await_voters(client, voter_count(len(begun.present)))
     say(f"The control store is back, with the voters {', '.join(voters)}.")
     if begun.missing:
         say(
@@ -46,21 +50,47 @@ def recover(folder: Path, yes: bool) -> None:
         )
 
 
-def _await_voters(client: Client, begun: s.Recovering) -> list[str]:
+def _begin(folder: Path) -> tuple[str, s.Recovering]:
+    """Asks one node after another, since a node that answers may be on the smaller side of a partition."""
+    stops: list[Stop] = []
+    for url in read_config(folder / layout.CLIENT_FILE).urls:
+        try:
+            with connected(folder, retry_s=0, urls=[url]) as client:
+                client.cluster()  # a node that is frozen fails this much sooner
+                return url, client.recover()
+        except Stop as stop:
+            if isinstance(stop.__cause__, Refused) and stop.__cause__.code != "too_few_nodes":
+                raise
+            stops.append(stop)
+    raise max(stops, key=lambda stop: (isinstance(stop.__cause__, Refused), "bundle" in str(stop.__cause__)))
+
+
+def _await_voters(client: Client, count: int) -> list[str]:
     """A new store has one voter at first, and is left only once it could lose some."""
     deadline, told = time.monotonic() + PATIENCE_S, ""
     while time.monotonic() < deadline:
         time.sleep(POLL_S)
         try:
             now = client.cluster()
-        except Unavailable:
+        except Unavailable:  # the node starts again
             continue
-        if failed := [problem for problem in now.problems if "recovery failed" in problem]:
+        if failed := [problem for problem in now.problems if FAILED in problem]:
             raise Unavailable(failed[0])
         voters = [node.name for node in now.nodes if node.control]
-        unsettled = [problem for problem in now.problems if "control" in problem or "etcd" in problem]
-        if len(voters) >= voter_count(len(begun.present)) and not unsettled:
+        if not _serves(client):
+            line = "Waiting until the former voters have stopped serving."
+        elif len(voters) < count or any("etcd" in problem for problem in now.problems):
+            line = "The nodes serve again. Waiting until more of them vote."
+        else:
             return voters
-        if (line := unsettled[0] if unsettled else f"{len(voters)} nodes vote") != told:
+        if line != told:
             remark(told := line)
     raise Unavailable(f"the control store is not back after {PATIENCE_S:g} s: {told}")
+
+
+def _serves(client: Client) -> bool:
+    try:
+        client.settings()
+    except Unavailable:
+        return False
+    return True

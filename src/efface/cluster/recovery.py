@@ -40,6 +40,7 @@ BUNDLE_S = 3.0
 OUTSET_S = APPEND_S + BUNDLE_S + NODE_S + 1
 INVITE_S = 1.0
 NOTICE = "recovering"
+FAILED = "the recovery failed, and must be run again"
 
 
 class Stance(Struct, array_like=True):
@@ -56,7 +57,7 @@ class Secede(Call[Stance]):
 class Outset(Struct, array_like=True):
     """How an attempt begins, or why it does not."""
 
-    refusal: str
+    refusal: tuple[str, str] | None  # its code and text
     present: list[str]
     missing: list[str]
     has_bundle: bool
@@ -109,7 +110,9 @@ class Recovery:
         if (count := len(stances.keys() & set(members))) >= majority(len(members)):
             return ""
         missing = ", ".join(name for name in members if name not in stances)
-        return f"only {count} of the {len(members)} nodes are up with their data. Start some of {missing}"
+        return (
+            f"only {count} of the {len(members)} nodes answer {self._env.node} with their data. Start some of {missing}"
+        )
 
     async def _begin(self, _: Recover) -> Outset:
         state, me = self._state, self._env.node
@@ -118,9 +121,9 @@ class Recovery:
             raise Unavailable(f"{me} has lost its data, so another node must be asked")
         unfinished = any(stance.seceded_for > self._env.era.number for stance in stances.values())
         voters_up = len(stances.keys() & set(state.control)) >= majority(len(state.control))
-        refusal = self._shortfall(stances)
+        refusal = ("too_few_nodes", shortfall) if (shortfall := self._shortfall(stances)) else None
         if not refusal and not unfinished and appended and voters_up:
-            refusal = "the control store works, so there is nothing to recover"
+            refusal = "store_works", "the control store works, so there is nothing to recover"
         if not refusal:
             if state.bundle.shared:
                 await self._bundle()
@@ -158,7 +161,7 @@ class Recovery:
             try:
                 await self._finish(era, stances)
             except Unavailable as failure:
-                self._env.notices.problem(NOTICE, f"the recovery failed, and must be run again: {failure}")
+                self._env.notices.problem(NOTICE, f"{FAILED}: {failure}")
 
     async def _finish(self, era: int, stances: dict[str, Stance]) -> None:
         env, own, state = self._env, self._log, self._state

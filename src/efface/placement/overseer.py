@@ -82,6 +82,7 @@ class Overseer:
                 name in state.control,
                 held[name],
                 wanted[name],
+                node.incarnation,
             )
             for name, node in state.nodes.items()
             if name not in state.admissions.withdrawn

@@ -111,5 +111,5 @@ class Operating(Front):
     async def recover(self) -> s.Recovering:
         outset = await self.env.net.call(Address(self.env.node, "log"), Recover(), OUTSET_S)
         if outset.refusal:
-            raise Refused(409, "cannot_recover", outset.refusal)
+            raise Refused(409, *outset.refusal)
         return s.Recovering(outset.present, outset.missing, outset.has_bundle)
