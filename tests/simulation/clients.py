@@ -121,6 +121,10 @@ class Clients:
         disks = max(disks - emptied, min(disks, 2))
         for record, result in zip(records, reply.results, strict=True):
             history.wrote(record, result, began)
+            if result.erasure:
+                self.counts["merged"] += 1
+                erasure = history.erasures.setdefault(record.id, Erasure(tenant, s.Target(record=record.id)))
+                erasure.id, erasure.blocked = result.erasure, min(erasure.blocked, history.tick())
             if result.status == "stored":
                 self.counts["stored"] += 1
                 self.order.stored(call, record.id, record.chunks[0].text)

@@ -22,6 +22,7 @@ from efface.cluster.control import commands
 from tests.simulation.archive_faults import adopt_places
 from tests.simulation.clients import Clients
 from tests.simulation.disasters import Disasters
+from tests.simulation.edits import await_refresh
 from tests.simulation.faults import Faults
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.settling import settle, unwhole
@@ -74,6 +75,7 @@ async def faults_then_calm(clients: Clients) -> None:
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S))
         await workload.finish()
         await settle(clients, workload.recipes)
+        await await_refresh(clients)
     if clients.world.random.random() < DISASTERS:
         adopt_places(clients.world)
         await Disasters(clients, workload).run()

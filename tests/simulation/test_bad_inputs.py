@@ -104,6 +104,8 @@ async def test_an_erasure_takes_what_is_set_aside_off_the_list_and_queues_its_su
     await plain.store(summary("s", ["bad", "good"]))
     await plain.work(40, lambda jobs: dies_of("embed")(jobs) and dies_of("summary")(jobs))
     assert (await backlog(plain)).set_aside == 2
+    await asyncio.sleep(15)
+    assert any("set aside" in warning for warning in (await plain.ask("cluster")).warnings)
     await plain.erase("of bad")
     assert (await backlog(plain)).inputs == []
     await plain.work(5)

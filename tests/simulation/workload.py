@@ -101,7 +101,8 @@ class Workload:
             versions = [version for _, version in self._history.records[name].acknowledged[-2:]]
             condition = rng.choice(versions or [0]) if rng.random() < 0.2 else None
             subjects = self._subjects_of(tenant, name)
-            drafts.append(self._clients.draft(name, subjects, embedded=rng.random() < 0.75, if_version=condition))
+            embedded, merge = rng.random() < 0.75, rng.random() < 0.15
+            drafts.append(self._clients.draft(name, subjects, embedded, if_version=condition, merge=merge))
         held_s = self._held_s()
         results = await attempt(self._clients.write(drafts, held_s=held_s))
         if results and any(result.status == "unavailable" for result in results):

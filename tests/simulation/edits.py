@@ -1,0 +1,38 @@
+"""Once the faults have ended, no summary may be left with text that an edit has replaced."""
+
+import asyncio
+
+from efface.base.errors import Unavailable
+from tests.simulation.clients import Clients
+from tests.simulation.loop import Violation
+from tests.simulation.words import words_in
+
+PATIENCE_S = 60.0
+
+
+async def await_refresh(clients: Clients) -> None:
+    """Only the simulated workers' summaries show which text they were made from."""
+    world, outdated = clients.world, None
+    deadline_s = world.loop.now_s + PATIENCE_S
+    while world.shape.builtin_workers:
+        try:
+            if not (outdated := await _outdated(clients)):
+                return
+            await clients.read("condense", clients.history.tenants[outdated])
+        except Unavailable:
+            pass
+        if world.loop.now_s > deadline_s:
+            raise Violation(f"refresh: the summary {outdated} has text that one of its records no longer has")
+        await asyncio.sleep(1)
+
+
+async def _outdated(clients: Clients) -> str | None:
+    for name in clients.history.posts:
+        found = await clients.get_artifact(name)
+        if not found or not all(parent.record for parent in found.parents):
+            continue
+        if taken := {word for word in words_in(found.text) if word.startswith("qzc")}:
+            records = [await clients.get_record(parent.record) for parent in found.parents]
+            if not taken <= {record.chunks[0].text.split()[0] for record in records if record}:
+                return name
+    return None
