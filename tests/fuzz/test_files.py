@@ -127,7 +127,9 @@ def test_snapshots_and_the_bundle(saved, data):
     name = sorted(objects)[data.draw(st.integers(0, len(objects) - 1))]
     objects[name] = data.draw(damaged(objects[name]))
     with in_memory_of(), contextlib.suppress(ArchiveError):
-        assert asyncio.run(read()) == {name: text for name, text in texts.items() if name != "c"}
+        found, kept = asyncio.run(read()), {name: text for name, text in texts.items() if name != "c"}
+        assert found == kept or world.losses  # nothing is left out without a word
+        assert all(text in (kept[name], []) for name, text in found.items())
 
 
 @pytest.fixture(scope="module")

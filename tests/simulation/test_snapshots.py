@@ -136,7 +136,7 @@ async def test_a_proposal_that_times_out_does_not_start_a_snapshot_again(clients
 
 
 @scenario()
-async def test_a_replaced_archivist_does_not_report_what_its_successor_deleted(clients):
+async def test_a_replaced_leader_does_not_report_what_its_successor_deleted(clients):
     world, records = clients.world, [await write(clients) for _ in range(2)]
     await take(clients)
     reports = []
@@ -157,7 +157,7 @@ async def test_a_replaced_archivist_does_not_report_what_its_successor_deleted(c
 
 
 @scenario(encrypt=False)
-async def test_no_plain_file_arrives_late_from_an_errand_that_was_given_up(clients):
+async def test_no_plain_file_arrives_late_from_a_task_that_was_given_up(clients):
     world, record = clients.world, await write(clients)
     content, held_up = world.stores[world.config.settings.snapshot_dir], []
     put = content.put

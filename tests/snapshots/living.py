@@ -1,6 +1,7 @@
 """What the tests on real clusters share."""
 
 import json
+import shutil
 import time
 
 from efface.base.config import trust
@@ -38,6 +39,11 @@ def files_with(folder, text):
             return False
 
     return [path for path in folder.rglob("*") if holds(path)]
+
+
+def copy_of(folder, target):
+    """Of a place that is in use, whose drafts come and go."""
+    return shutil.copytree(folder, target, ignore=shutil.ignore_patterns("swaps", "drafts"))
 
 
 def checked(certificate, folder):

@@ -1,7 +1,6 @@
 """`efface restore` and `efface snapshot move` beside a cluster that lives."""
 
 import contextlib
-import shutil
 
 import pytest
 
@@ -10,7 +9,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.node.local import LocalCluster
 from efface.proof.check import Invalid
 from efface.snapshots import liveness
-from tests.snapshots.living import QUICK, checked, erase, summary, ticket, until
+from tests.snapshots.living import QUICK, checked, copy_of, erase, summary, ticket, until
 from tests.snapshots.test_restore import efface, restored
 
 NAMES = "abcdef"
@@ -29,10 +28,6 @@ def living(folder, **settings):
 def sources(folder, snapshots=None, bundle=None):
     snapshots, bundle = snapshots or folder / "snapshots", bundle or folder / "recovery/bundle"
     return "--snapshots", snapshots, "--bundle", bundle, "--key", folder / "recovery.key"
-
-
-def copy_of(folder, target):
-    return shutil.copytree(folder, target, ignore=shutil.ignore_patterns("swaps", "drafts"))
 
 
 def served(client):
@@ -117,3 +112,22 @@ def test_after_a_move_only_the_new_places_restore_and_a_flipped_bit_costs_one_re
             assert successor.put_records("acme", [ticket("a", "a")])[0].status == "stored"
             with pytest.raises(Unavailable), Client(cluster.client_toml, retry_s=1) as shut_out:
                 shut_out.erase("acme", "c")
+
+
+def test_a_cluster_moves_into_a_bucket_and_an_old_bundle_needs_a_surviving_log(tmp_path, minio, monkeypatch):
+    for name, value in minio.items():
+        monkeypatch.setenv(name, value)
+    old, snapshots = tmp_path / "old", "s3://efface/moved"
+    with living(old, builtin_workers=True) as (cluster, client):
+        assert client.move_snapshots(snapshots).state == "done"
+        earlier = copy_of(old / "recovery/bundle", tmp_path / "earlier")
+        erase(client, old, "acme", "a")
+        assert "5 records" in efface("restore", *sources(old, snapshots), "--check").output
+        places = (*sources(old, snapshots, earlier), "--check")
+        until(lambda: "is an older copy" in efface("restore", *places).output)
+        cluster.stop()
+        assert "A restore would work" in efface("restore", *places, "--log", cluster.data(0)).output
+        (cluster.data(0) / "control/log.db").write_bytes(b"not a database" * 1000)
+        for beside in cluster.data(0).glob("control/log.db-*"):
+            beside.unlink()
+        assert "is damaged" in efface("restore", *places, "--log", cluster.data(0)).output

@@ -13,7 +13,7 @@ from efface.cli.main import main
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster, NodeGroup
 from efface.node.ports import reserve_block
-from tests.snapshots.living import QUICK, checked, erase, summary, ticket, until
+from tests.snapshots.living import QUICK, checked, copy_of, erase, summary, ticket, until
 
 
 def efface(*arguments):
@@ -48,7 +48,7 @@ def test_an_old_copy_of_the_snapshots_restores_everyone_but_the_erased(tmp_path)
         client.put_artifacts("acme", [summary("mixed", "gone", "a"), summary("clean", "a", "b")])
         until(lambda: client.get_artifact("acme", "mixed") and client.get_artifact("acme", "clean"))
         client.create_snapshot()
-        shutil.copytree(old / "snapshots", kept / "snapshots")
+        copy_of(old / "snapshots", kept / "snapshots")
         client.put_records("acme", [ticket("joined", "latecomer"), ticket("lost", "u1")])
         (edit,) = client.put_records("acme", [ticket("b", "b", text="an edit after the snapshot")])
         newest = client.create_snapshot()

@@ -6,6 +6,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+import apsw
 import click
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -121,15 +122,26 @@ def _describe(found: Survey, findings: Findings | None) -> None:
         say(f"For --snapshot: {', '.join(others)}.")
 
 
+class _Copies(databases.Databases):
+    def _on_error(self, code: int, _: str) -> None:
+        """A node would end at once. Here the call that met the damage raises."""
+
+
 def _surviving_log(data: Path) -> LocalLog:
     """A copy, since opening a database changes it. It holds no personal data."""
     if not (files := list((data / databases.FOLDER).glob(f"{local_log.DATABASE}.db*"))):
         raise click.BadParameter(f"{data} is not the data folder of a node", param_hint="--log")
     scratch = Path(click.get_current_context().with_resource(tempfile.TemporaryDirectory()))
-    copies = databases.Databases(scratch)
+    copies = _Copies(scratch)
     for file in files:
         shutil.copy(file, scratch / databases.FOLDER)
-    return LocalLog(copies.open(local_log.DATABASE))
+    try:
+        database = copies.open(local_log.DATABASE)
+        if database.pragma("quick_check") == "ok":
+            return LocalLog(database)
+    except (apsw.Error, ValueError):
+        pass
+    raise click.BadParameter(f"the log in {data} is damaged", param_hint="--log")
 
 
 def _operator_key(path: Path) -> X25519PrivateKey:

@@ -15,11 +15,15 @@ from efface.snapshots.section import Ticket
 
 
 class Sight(Struct, array_like=True):
-    sees: bool  # the marker, in both the snapshots and the bundle
+    blindness: str  # why it does not find the marker in both the snapshots and the bundle
     has_pulse: bool
     leads: bool
     has_lapsed: bool
     unwritable: bool
+
+    @property
+    def sees(self) -> bool:
+        return not self.blindness
 
 
 class SeesArchive(Call[Sight]):

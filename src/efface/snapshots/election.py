@@ -75,7 +75,7 @@ class Election:
         site = self._sites.at(places)
         await site.leave_marker(marker)
         answers = await self._ask(calls.SeesArchive(marker, dict(places or {})))
-        blind = [name for name, sight in answers.items() if sight and not sight.sees]
+        blind = {name: sight.blindness for name, sight in answers.items() if sight and not sight.sees}
         if not blind and sum(map(bool, answers.values())) >= majority(len(self._state.control)):
             return
         for store in site.stores:
@@ -84,7 +84,7 @@ class Election:
             raise Unavailable("too few control nodes answer")
         raise NotShared(
             f"{', '.join(blind)} cannot see what {self._env.node} wrote to snapshot_dir ({site.content.place}) and"
-            f" bundle_path ({site.bundle.place}); every control node must share both"
+            f" bundle_path ({site.bundle.place}): {min(blind.values())}. Every control node must share both"
         )
 
     async def require_agreement(self, latest: pulse.Pulse) -> None:
@@ -117,7 +117,7 @@ class Election:
             problem = str(failure) or "the snapshots' places do not answer"
         if call.marker == self._state.snapshots.marker:
             self.blindness = problem
-        return calls.Sight(not problem, has_pulse, self.leads, self.has_lapsed, bool(self.unwritable))
+        return calls.Sight(problem, has_pulse, self.leads, self.has_lapsed, bool(self.unwritable))
 
     async def _look(self, site: Site, marker: str) -> None:
         seen = marker, site.content.place, site.bundle.place

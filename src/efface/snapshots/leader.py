@@ -224,8 +224,8 @@ class SnapshotLeader:
             await self._mirror.propose(c.AbandonArchive(snapshots.marker, snapshots.taken, self._env.wall_ms()))
             return
         raise ArchiveError(
-            "no control node finds the snapshots and the recovery bundle; bring them back, or if they are destroyed,"
-            " delete every snapshot or run `efface snapshot move --abandon`"
+            f"no control node finds the snapshots and the recovery bundle: {self._election.blindness}. Bring them back,"
+            " or if they are destroyed, delete every snapshot or run `efface snapshot move --abandon`"
         )
 
     async def _register(self) -> None:

@@ -130,6 +130,8 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
 
 
 async def read(store: ObjectStore, file: ContentFile) -> bytes:
+    with contextlib.suppress(ArchiveError):  # a range has no tag, which a folder would have to work out
+        return await store.get_range(file.name, 0, file.size + file.copies[-1])
     if (stored := await store.get(file.name)) is None:
         raise Damaged(file.name, "missing")
     return stored.data
