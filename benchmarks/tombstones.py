@@ -56,7 +56,7 @@ async def fill(cluster: LocalCluster, client: AsyncClient, tombstones: int) -> s
     began, oldest, etcd_mb = time.monotonic(), "", 0
     for call, first in enumerate(range(0, tombstones, TARGETS_A_CALL)):
         people = (f"former{n}" for n in range(first, first + TARGETS_A_CALL))
-        erasing = await client.erase(tenant_name(call % WORKLOAD.tenants), *people)
+        erasing = await client.erase(tenant_name(call % WORKLOAD.tenants), *people, allow_unknown_tenant=True)
         oldest = oldest or erasing.ids[0]
         while first - await client.count_erasures(state="complete") > MOST_OPEN:
             await asyncio.sleep(0.2)

@@ -79,10 +79,12 @@ async def test_a_second_reference_is_kept_and_a_repeat_shows_the_true_state(clie
     await plain.store(record("r", "ticket", who="ada"))
     ada, ben = (await plain.ask("erase", s.Erase(subjects("ada", "ben"), "CASE-1"))).erasures
     await completed(plain, ada)
+    await asyncio.sleep(60)  # by now the purged record no longer names her
     for reference in " CASE-99 ", "CASE-99", "CASE-1":
         again, cy = (await plain.ask("erase", s.Erase(subjects("ada", "cy"), reference))).erasures
         assert again == s.Accepted(ada.id, "complete", True)
     assert (await plain.ask("get_erasure", id=ada.id)).references == ["CASE-1", "CASE-99"]
+    assert "again in</th><td>CASE-99<" in await plain.ask("report", id=ada.id)
 
     async def listed(reference, **more):
         ids, cursor = [], None

@@ -137,6 +137,7 @@ def test_a_list_that_an_earlier_release_stored_as_one_person_is_near_and_can_be_
         assert await refusal(world.ask("erase", "old", unknown)) == (400, "several_people")
         for _ in range(2):
             assert (await world.ask("erase", "old", s.Erase(subjects(both)))).erasures[0].found
+            await asyncio.sleep(60)
         assert not (await world.ask("search", "old", s.Search(text="ticket"))).hits
 
     script()

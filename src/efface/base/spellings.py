@@ -20,6 +20,7 @@ _ADDRESS = rf"{_LOCAL}+@(?:{_LABEL}\.)+(?![0-9]){_LABEL}"
 _ANY_ADDRESS = re.compile(_ADDRESS)
 _NAME = r"""(?:"(?:[^"\\]|\\.)*"|[^<>;"\r\n])*"""
 _MAILBOX = re.compile(rf"({_ADDRESS})(?:\s*\([^()]*\))?|{_NAME}<\s*({_ADDRESS})\s*>")
+_PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@[\w.-]+[A-Za-z]", re.ASCII)
 _LIST_MARK = re.compile(r"[,;\r\n]")
 _ZERO_DECIMALS = re.compile(r"(?<=.)(?:\.0+)+\Z")
 
@@ -55,7 +56,7 @@ def holds_address(text: str) -> bool:
 
 def near_forms(subject: str) -> set[str]:
     """Two ids are near if they share one of these. A list of people is near each address in it."""
-    if subject.isascii() and subject.isalnum():
+    if _PLAIN.fullmatch(subject):  # nearly every id, on every write
         return {subject.lower()}
     if names_several(subject):
         return set(map(caseless, _addresses(visible(subject))))

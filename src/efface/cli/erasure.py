@@ -105,7 +105,8 @@ def report(client: Client, erasure_id: str, output: Path | None) -> None:
     """Save a printable page that says in plain words what the certificate proves."""
     from efface.proof.report import render  # loads the cryptography library, which no other command here needs
 
-    page = render(_fetch_certificate(client, erasure_id), _fetch_remains(client, erasure_id))
+    proof = _fetch_certificate(client, erasure_id)
+    page = render(proof, _fetch_remains(client, erasure_id), client.erasure(erasure_id).references)
     _write(page, output or Path(f"erasure-{erasure_id}.html"))
 
 

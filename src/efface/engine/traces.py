@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import msgspec
 
 from efface.base.digests import Digests
-from efface.base.items import Body, Head, Kind, record_detail
+from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
 from efface.base.mentions import addresses_in, count_marks
 from efface.base.spellings import lower_case, near_forms
 from efface.engine.index.tags import tag
@@ -31,9 +31,8 @@ def name_tag(address: bytes) -> bytes:
     return tag(b"named", address)
 
 
-def texts_of(body: Body) -> list[str]:
+def texts_of(body: Body, detail: RecordDetail) -> list[str]:
     """All of a record that may mention somebody."""
-    detail = record_detail(body.detail)
     texts = [chunk.text for chunk in body.chunks] + detail.suggest
     if detail.meta != b"{}" and count_marks(detail.meta.decode()):
         texts += _strings_in(msgspec.json.decode(detail.meta))
@@ -57,9 +56,9 @@ class Traces:
             return list(map(name_tag, self.addresses(body.id, is_id=True))) if count_marks(body.id) else []
         if head.kind is not Kind.RECORD:
             return []
-        subjects = record_detail(body.detail).subjects
-        tags = [near_tag(form) for subject in subjects for form in near_forms(subject) if form != subject]
-        text = "\n".join(texts_of(body))
+        detail = record_detail(body.detail)
+        tags = [near_tag(form) for subject in detail.subjects for form in near_forms(subject) if form != subject]
+        text = "\n".join(texts_of(body, detail))
         if marks := count_marks(text):
             tags += [UNPARSED] if marks > MOST_MARKS else map(mention_tag, self.addresses(text))
         return tags

@@ -41,7 +41,9 @@ class ToLedger(Call[Reply], Generic[Reply]):
     tenant: bytes | None  # the only tenant that the asker may see
 
 
-class GetStates(ToLedger[list[s.State]]):
+class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
+    """Each one's state and, if it is complete, whether it found anything."""
+
     erasures: list[bytes]
 
 

@@ -75,7 +75,7 @@ class StatusQueries:
         self._notary = Notary(mirror, ledger.book.merkle, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
-        self._answer(calls.GetStates, lambda call: [STATES[self._find(e, None).state] for e in call.erasures])
+        self._answer(calls.GetStates, self._states)
         self._answer(calls.ListWithRecords, lambda call: set(filter(self._took_records, call.erasures)))
         self._answer(calls.GetErasure, lambda call: self._describe(self._find(call.erasure, call.tenant)))
         self._answer(calls.GetCertificate, self._certificate)
@@ -134,16 +134,23 @@ class StatusQueries:
     def _tenant_name(self, tenant: bytes) -> str:
         return self._env.sealer.open_name(self._state.tenants[tenant].sealed_name)
 
+    def _states(self, call: calls.GetStates) -> list[tuple[s.State, bool | None]]:
+        rows = (self._find(erasure, None) for erasure in call.erasures)
+        return [(STATES[row.state], self._found(row)) for row in rows]
+
+    def _found(self, row: Row) -> bool | None:
+        shards = self._state.tenants[row.tenant].shards
+        return was_found(c.TARGET_KINDS[row.kind], row.counts.values(), shards) if row.state == COMPLETE else None
+
     def _describe(self, row: Row) -> s.Erasure:
         times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
         later = self._db.execute("SELECT later_reference FROM repeats WHERE erasure = ? ORDER BY rowid", (row.number,))
-        first, kind, counts = (row.reference or "").strip(), c.TARGET_KINDS[row.kind], row.counts
-        is_complete, shards = row.state == COMPLETE, self._state.tenants[row.tenant].shards
+        first, is_complete = (row.reference or "").strip(), row.state == COMPLETE
         return s.Erasure(
             id=row.digest.hex(),
             state=STATES[row.state],
             tenant=self._tenant_name(row.tenant),
-            target=kind,
+            target=c.TARGET_KINDS[row.kind],
             reference=row.reference,
             requested_by=row.token,
             blocked_at=rfc3339(row.blocked_ms),
@@ -152,8 +159,8 @@ class StatusQueries:
             timeline=[s.Step(state, rfc3339(at)) for state, at in zip(STATES, times, strict=True) if at is not None],
             waiting_on=[] if is_complete else self._waiting_on(row),
             references=[first] * bool(first) + [str(reference) for (reference,) in later],
-            found=was_found(kind, counts.values(), shards) if is_complete else None,
-            records=(row.records if counts["records"] else 0) if is_complete else None,
+            found=self._found(row),
+            records=(row.records if row.counts["records"] else 0) if is_complete else None,
         )
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:

@@ -1,6 +1,7 @@
 """A certificate as one printable page for a reader who is no engineer. It shows the certificate and proves nothing."""
 
 import re
+from collections.abc import Sequence
 from datetime import datetime
 from functools import cache
 from typing import Any
@@ -16,18 +17,16 @@ _TARGETS = {"subject": "one person", "record": "one record", "everything": "a wh
 _COPIES = {
     "records": "Copies of records",
     "chunks": "Passages of text",
-    "vectors": "Search vectors",
     "suggest_phrases": "Autocomplete phrases",
     "summaries_removed": "Summaries",
     "jobs": "Waiting jobs",
-    "cache_entries": "Cached search results",
     "snapshot_items": "Items in backups",
 }
 _REBUILT = "summaries_rebuilt"
 _ADDRESS = re.compile(r"[^\s/:=<>()]*@[^\s/:<>()]*")
 
 
-def render(certificate: dict[str, Any], remains: Remains | None = None) -> str:
+def render(certificate: dict[str, Any], remains: Remains | None = None, references: Sequence[str] = ()) -> str:
     """A whole HTML document, which loads nothing and runs no script. `remains` is None if it is not known."""
     shown = msgspec.convert(certificate, Certificate)
     counts = dict.fromkeys(_COPIES, 0) | shown.removed
@@ -41,6 +40,7 @@ def render(certificate: dict[str, Any], remains: Remains | None = None) -> str:
         rebuilt=rebuilt,
         found=shown.found,
         remains=remains,
+        later=[reference for reference in references if reference != (shown.reference or "").strip()],
         servers=[one for one in shown.custodians if one.outcome == "verified" and one.kind == "node"],
         abandoned=[one for one in shown.custodians if one.outcome == "abandoned"],
         others=[one for one in shown.custodians if one.outcome != "verified" or one.kind != "node"],

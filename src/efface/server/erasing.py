@@ -42,12 +42,15 @@ class Erasing(Previewing, Noting):
         matching = asyncio.ensure_future(self.matched(key, digests))
         try:
             position = await self.decide(c.Erase(*fields, subject_match=self.names.match(key)))
-            states = await self._states(digests, position)
+            earlier = await self._earlier(digests, position)
             await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
             found = matching.result() if matching.done() else [None] * len(digests)
         finally:
             matching.cancel()
-        erasures = list(map(s.Accepted, map(bytes.hex, digests), states, found))
+        erasures = []
+        for digest, matched in zip(digests, found, strict=True):
+            state, removed = earlier.get(digest, ("blocked", None))
+            erasures.append(s.Accepted(digest.hex(), state, matched if removed is None else removed))
         return s.Blocked(erasures, unknown_tenant=not self.state.tenants[key].shards)
 
     async def _check_targets(self, key: bytes, request: s.Erase) -> None:
@@ -62,19 +65,20 @@ class Erasing(Previewing, Noting):
                 if target.subject and names_several(target.subject)
             }
         # An earlier release may have stored a list of people as one subject, and that must stay erasable.
+        for digest in self.tombstones.among(list(several), self.state.position) if several else ():
+            del several[digest]
         for at, found in zip(several.values(), await self.matched(key, list(several)) if several else (), strict=True):
             if found is None and self.names.match(key) == "exact" and self.living(key):
                 raise Unavailable("a shard of this tenant cannot say now whether it holds one of the targets")
             if not found:
                 raise several_people(f"`targets[{at}].subject`")
 
-    async def _states(self, digests: list[bytes], position: int) -> list[s.State]:
+    async def _earlier(self, digests: list[bytes], position: int) -> dict[bytes, tuple[s.State, bool | None]]:
         earlier: list[bytes] = []
         async for some in paced(digests, 1024):
             earlier += self.tombstones.among(some, position - 1)
         states = await self.ask_steward(calls.GetStates(position, None, earlier)) if earlier else []
-        known = dict(zip(earlier, states, strict=True))
-        return [known.get(digest, "blocked") for digest in digests]
+        return dict(zip(earlier, states, strict=True))
 
     def _asker(self, grant: s.Grant, tenant: str | None = None) -> tuple[int, bytes | None]:
         name = grant.tenant or tenant
@@ -93,7 +97,8 @@ class Erasing(Previewing, Noting):
         return await self.ask_steward(calls.GetCertificate(*self._asker(grant), _digest_in(erasure)))
 
     async def report(self, grant: s.Grant, erasure: str, at: ReadIndex) -> str:
-        return render(await self.certificate(grant, erasure), await attempt(self.remains(grant, erasure, at)))
+        certificate, status = await self.certificate(grant, erasure), await self.get_erasure(grant, erasure)
+        return render(certificate, await attempt(self.remains(grant, erasure, at)), status.references)
 
     async def remains(self, grant: s.Grant, erasure: str, at: ReadIndex) -> s.Remains:
         """An erasure's id is the digest of its target, which is all that the index needs to find an address."""

@@ -108,8 +108,8 @@ async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list
     found: dict[bytes, list[bytes]] = {}
     for key in view.tagged(UNPARSED) if addresses else ():
         held: set[bytes] = set()
-        item = view.get(key) if _own_record(view, key) else None
-        for text in texts_of(body_of(item)) if item else ():
+        body = body_of(item) if _own_record(view, key) and (item := view.get(key)) else None
+        for text in texts_of(body, record_detail(body.detail)) if body else ():
             held |= addresses.intersection(Traces(view.context.env.digests, view.tenant).addresses(text))
             await asyncio.sleep(0)
         for address in held:

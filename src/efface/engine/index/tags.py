@@ -73,14 +73,15 @@ def _between(stem: bytes, low: bytes, high: bytes | None) -> Iterator[bytes]:
         return
     if not low:
         yield tag(b"equal", stem)
-    parent = _trie(stem).digest()
-    for byte in _BYTES[low[0] if low else 0 : high[0] + 1 if high else None]:
-        above = low[1:] if low.startswith(byte) else b""
-        below = high[1:] if high and high.startswith(byte) else None
-        if above or below is not None:
-            yield from _between(stem + byte, above, below)
-        else:
-            yield parent + byte
+    if low and high and low[0] == high[0]:
+        yield from _between(stem + low[:1], low[1:], high[1:])
+        return
+    if len(low) > 1:
+        yield from _between(stem + low[:1], low[1:], None)
+    if whole := _BYTES[low[0] + (len(low) > 1) if low else 0 : high[0] if high else None]:
+        yield _trie(stem).digest().join([b"", *whole])
+    if high:
+        yield from _between(stem + high[:1], b"", high[1:])
 
 
 def _trie(stem: bytes) -> hashlib.blake2b:
