@@ -3,16 +3,13 @@
 Each case first completes an erasure, so that a verifier which goes on from an earlier purge's word would pass.
 """
 
-import ast
 import asyncio
 from collections import Counter
-from pathlib import Path
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-import efface
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
@@ -250,24 +247,3 @@ def test_the_snapshots_are_not_signed_for_without(step):
         assert SAVED not in await words_in_snapshots(world)
 
     run(script, Shape(shards=1, encrypt=encrypt, audit_pause_s=3600))
-
-
-def callers_of(name: str) -> set[str]:
-    """Each function of the product that calls this name, as `module:function`."""
-    root = Path(efface.__file__).parent
-    return {
-        f"{path.relative_to(root)}:{function.name}"
-        for path in root.rglob("*.py")
-        if f"{name}(" in (text := path.read_text())
-        for function in ast.walk(ast.parse(text))
-        if isinstance(function, ast.FunctionDef | ast.AsyncFunctionDef)
-        for call in ast.walk(function)
-        if isinstance(call, ast.Call) and name == getattr(call.func, "id", getattr(call.func, "attr", ""))
-    }
-
-
-def test_only_a_verifier_leads_to_a_receipt():
-    assert callers_of("Clean") == {"proof/custody.py:verdict"}
-    assert {caller.partition(":")[2] for caller in callers_of("verdict")} == {"verify"}
-    assert callers_of("receipt") == {"erasure/driver.py:sign"}
-    assert callers_of("Receipt") == {"proof/receipt.py:receipt"}

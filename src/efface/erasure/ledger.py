@@ -68,6 +68,15 @@ class Tally(Struct):
 
 
 class Ledger:
+    """Every node that has applied the same entries has the same ledger, down to the leaves of its Merkle log.
+
+    - An erasure's status only moves forward, and a repeat of it changes nothing.
+    - It completes only when each custodian of each of its tenant's shards has a receipt at or past its position, or
+      has stopped being a custodian in a way that its certificate lists.
+    - A receipt counts only for the disk and the boot that were verified: one that may have lost items loses it.
+    - A custodian's `debt` comes from here, with the struck records added, and from nowhere else.
+    """
+
     def __init__(self, state: ClusterState, tally: Tally, book: LedgerStore) -> None:
         self.state, self.tally, self.book = state, tally, book
 

@@ -17,9 +17,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Head
 from efface.bundle.stores.objects import fetch
+from efface.engine import coverage
 from efface.engine.lineage.encoding import decode
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
@@ -106,7 +107,7 @@ class _Search:
         self._by_number: dict[int, frozenset[bytes]] = {}
         self._by_key |= dict.fromkeys(content.digests(erased.gone_artifacts), frozenset[bytes]())
         for head in erased.purged:
-            causes = erased.tombstones.intersection([head.key, *unpack(head.subjects)])
+            causes = frozenset(coverage.causes(erased.tombstones, head))
             self._by_key[head.key] = self._by_number[head.number] = causes
         self._keys = _Sieve(content.prefixes(b"".join(self._by_key)))
         self._subjects = _Sieve(content.prefixes(b"".join(erased.tombstones)))
