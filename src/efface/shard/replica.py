@@ -12,7 +12,7 @@ from typing import Any
 from efface.base.errors import Unavailable
 from efface.base.items import Item
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import Signal, insist
+from efface.base.tasks import Signal, attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
@@ -126,28 +126,31 @@ class Replica:
         self._broken = {t: lost for t, lost in self._broken.items() if t not in wanted or (lost and not suspect)}
         damaged = False
         for tenant in wanted:
-            await self.destroy_departed(tenant)
-            if old := self._slices.pop(tenant, None):
-                async with old.upkeep:
-                    old.close()
-                    await old.wait_closed()
-            if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-                await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
-                continue
-            self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
-            async with slice_.upkeep:
-                await slice_.load()
-                # A power cut may keep an unsynced artifact and lose its unsynced source. A replica that is not whole
-                # may yet be given the source, and may hold the artifact's last copy.
-                if not slice_.is_damaged and self.env.node in self.shard.trusted:
-                    await slice_.hide_orphans()
-                await slice_.sync()  # what a killed process left in the page cache now counts as held
-            damaged |= slice_.is_damaged
+            await attempt(self._load_slice(tenant))  # a slice that fails condemns itself to the next load
+            damaged |= tenant in self._slices and self._slices[tenant].is_damaged
         if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
             await self._declare_suspect(synced=True)
         self.open = not self._broken
         self.publish()
+
+    async def _load_slice(self, tenant: bytes) -> None:
+        await self.destroy_departed(tenant)
+        if old := self._slices.pop(tenant, None):
+            async with old.upkeep:
+                old.close()
+                await old.wait_closed()
+        if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
+            await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
+            return
+        self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
+        async with slice_.upkeep:
+            await slice_.load()
+            # A power cut may keep an unsynced artifact and lose its unsynced source. A replica that is not whole
+            # may yet be given the source, and may hold the artifact's last copy.
+            if not slice_.is_damaged and self.env.node in self.shard.trusted:
+                await slice_.hide_orphans()
+            await slice_.sync()  # what a killed process left in the page cache now counts as held
 
     async def _declare_suspect(self, synced: bool) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
