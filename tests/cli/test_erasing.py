@@ -80,7 +80,7 @@ def test_an_unknown_tenant_is_named_and_needs_its_own_consent(efface, client, te
     with pytest.raises(Refused, match="never held data"):
         client.erase(tenant, "ada")
     assert "never held data" in efface("erase", tenant, "ada", "--yes", "--allow-unmatched", code=Exit.NOT_CONFIRMED)
-    assert f"{tenant} is unknown" in efface("search", tenant, "words", code=Exit.FAILED)
+    assert f"{tenant} is unknown" in efface("search", tenant, "words")
     assert client.count_erasures(tenant=tenant) == 0
     result = efface("erase", tenant, "ada", "--yes", "--allow-unknown-tenant", "--json")
     assert (result["unknown_tenant"], result["targets"][0]["found"]) == (True, False)

@@ -63,7 +63,10 @@ SIZED = {
     "candidates": (limits.HITS, lambda n: ("search", {"text": "x", "candidates": n})),
     "query": (limits.QUERY_TEXT_BYTES, lambda n: ("search", {"text": text(n)})),
     "kinds": (limits.LABELS, lambda n: ("search", {"text": "x", "kinds": names(n)})),
-    "filter": (limits.FILTER_FIELDS, lambda n: ("search", {"text": "x", "filter": {"meta": dict.fromkeys(names(n))}})),
+    "filter": (
+        limits.FILTER_FIELDS,
+        lambda n: ("search", {"text": "x", "filter": {"meta": dict.fromkeys(names(n), 1)}}),
+    ),
     "search body": (limits.BODY_BYTES, lambda n: ("search", b'{"text": "x"}'.ljust(n))),
     "preview": (limits.TARGETS, lambda n: ("lineage", {"targets": [{"subject": name} for name in names(n)]})),
     "targets": (limits.TARGETS, lambda n: ("erasures", {"targets": [{"subject": name} for name in names(n)]})),

@@ -84,6 +84,13 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, answers):
             assert reader.get_record("plain", "r2")
             with pytest.raises(Refused):
                 reader.get_record("spread", "r2")
+        assert client.get_tenant("plain").subject_match == "exact"
+        assert [reach.near for reach in client.preview("spread", "U2", "u2.0")] == [["u2"], ["u2"]]
+        assert {hit.record for hit in client.search("plain", "word2 word3", meta={"odd": {"$in": [True]}}).hits} == {
+            "r3"
+        }
+        [old] = client.erasures(reference="CASE-1")
+        assert (old.found, old.records, old.references) == (True, None, ["CASE-1"])
         (job,) = until(lambda: client.lease_jobs(["outside"]))
         assert len(job.inputs) == 2
 

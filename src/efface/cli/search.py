@@ -73,7 +73,7 @@ def search(
         tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta, with_meta=with_meta
     )
     if not found.hits and client.get_tenant(tenant) is None:
-        raise Stop(Exit.FAILED, f"the tenant {tenant} is unknown or erased")
+        remark(f"The tenant {tenant} is unknown or erased.")
     if as_json:
         print_json(found)
     elif found.hits:
