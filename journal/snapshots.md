@@ -51,6 +51,14 @@ With `benchmarks/snapshots.py`, purging 8,000 people from 1 million records firs
 `searchsorted` called once for each row and summary, and a fixed 1 MB sieve made for each tenant. One sieve sized to its
 values brought it to 11.1 CPU-s, which is less than was hoped for. Verification takes another 5.7 CPU-s.
 
+## The verifier is told nothing by the purge
+
+It used to check the slices that the worker's purge had listed in memory, so skipping that loop gave a receipt for
+nothing. Now the leader makes the targets from the debt before the purge, and the verifier asks a replica itself which
+records they reached. The list of dead artifacts has to be taken before the purge too: it keeps growing during a burst, and
+a verifier that asked afterwards would call artifacts leftovers that died a moment ago. The price is that both lists are
+fetched twice. Twelve steps are skipped in turn in `tests/simulation/test_custodians.py`.
+
 ## Completion waits for the bundle
 
 The entry that completes an erasure comes after the archive's receipt, so a bundle written before the receipt lacks it.
@@ -66,7 +74,7 @@ lineage numbers all start from the term, so those given out after the bundle's l
 
 ## A lost file first stopped everything
 
-Any error made the archivist open the archive again. With one content file missing, that held up every tenant's erasures,
+Any error made the snapshot leader open the archive again. With one content file missing, that held up every tenant's erasures,
 and also the new snapshot that would have replaced the file. A slice that cannot be read now holds up only its shard.
 
 ## A rebuild that takes no replica out
@@ -84,12 +92,12 @@ because with a few records a spare is level within milliseconds.
 In place, a rebuild cannot lose or revive anything, so it needs no order with erasures, can stop anywhere, and leaves the
 cluster healthy. What it gives up is a start from an empty folder. Files that fail verification are repaired as always.
 
-## Clerks
+## Workers
 
-One steward read and wrote all content, at 100,000 chunks a second. Now the archivist sends a shard's manifest to the
+One steward read and wrote all content, at 100,000 chunks a second. Now the snapshot leader sends a shard's manifest to the
 steward of a node that holds the shard, gets a new one back, and commits it in the head. Nothing counts until then, so a
-late or repeated errand leaves only objects whose keys were never kept. Plain files need no key, so with `encrypt=false`
-a purge first waits for every holder's earlier errands. The work is in the steward and not the store, whose event loop
+late or repeated task leaves only objects whose keys were never kept. Plain files need no key, so with `encrypt=false`
+a purge first waits for every holder's earlier tasks. The work is in the steward and not the store, whose event loop
 applies the tombstones that searches wait for.
 
 The head used to list every slice, about 5 MB for 50,000 by calculation, and was rewritten each second. It now lists shards.
@@ -102,7 +110,7 @@ columns are from `efface bench` during a rebuild. Every run was valid.
 | | Snapshot, s | CPU-s on the busiest node | Rebuild, s | Worst search p99, ms | `blocked` p99, ms | Last certificate, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | 0.1.0 | 17.6 | 11.9 | 71 | 20 | 27 | 41 |
-| Clerks; rest twice as long as each batch took | 7.1 | 3.7 | 55 | 8.1 | 20 | 27 |
+| Workers; rest twice as long as each batch took | 7.1 | 3.7 | 55 | 8.1 | 20 | 27 |
 | The store's pace alone | 6.0 | 3.5 | 19 | 33 | 84 | 26 |
 | The same with 20,000 tenants on 48 shards | 29 | 25 | 142 | 8.4 | 74 | 27 |
 | **The store's pace, and rest as long as each batch took** | 5.5 | 3.8 | 40 | 7.4 | 85 | 27 |

@@ -78,7 +78,7 @@ async def _numbers_in(site: Site, files: Iterable[ContentFile]) -> NDArray[np.ui
         if not file.artifacts:
             with contextlib.suppress(Damaged):
                 numbers.append(content.column((await content.read_index(site.content, file)).numbers))
-    return np.unique(np.concatenate(numbers))
+    return np.sort(np.concatenate(numbers))
 
 
 async def _purge_file(site: Site, file: ContentFile, index: Index, search: "_Search") -> ContentFile:
@@ -146,7 +146,7 @@ class _Search:
                 suspects = sources[erased.sift(sources)].tolist()
                 if found := [self._by_number[number] for number in suspects if number in self._by_number]:
                     causes[row] = causes.get(row, frozenset()).union(*found)
-                elif self.traceable is not None and not np.isin(sources, self.traceable).all():
+                elif self.traceable is not None and not content.all_among(sources, self.traceable):
                     causes.setdefault(row, frozenset())
 
 

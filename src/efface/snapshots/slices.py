@@ -142,11 +142,11 @@ async def _readable_numbers(site: Site, keys: KeyFile, number: int) -> NDArray[n
             with contextlib.suppress(Damaged):
                 found = await site.offload(partial(content.inspect, file, await content.read(site.content, file)))
                 known.append(content.column(found.index.numbers)[_unpack_rows(rows, file) & ~found.damaged])
-    return np.unique(np.concatenate(known))
+    return np.sort(np.concatenate(known))
 
 
 def _if_traceable(item: Item, known: NDArray[np.uint64]) -> Item | None:
-    if not (item.body and item.body.chunks) or np.isin(decode(item.head.sources), known).all():
+    if not (item.body and item.body.chunks) or content.all_among(decode(item.head.sources), known):
         return item
     return content.to_rebuild(item.head, item.body) if artifact_detail(item.body.detail).recipe else None
 

@@ -127,7 +127,7 @@ class FolderStore:
         turn = 1 + max(_turns(writers), default=0)
         mine = writers / str(turn)
         try:
-            mine.mkdir()
+            mine.mkdir(0o700)
         except FileExistsError:
             raise TakenOver(self.place) from None
         with self._unless_taken(mine):

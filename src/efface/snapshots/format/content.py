@@ -95,6 +95,10 @@ def digests(packed: bytes) -> list[bytes]:
     return np.frombuffer(packed, f"V{DIGEST_BYTES}").tolist()  # type: ignore[no-any-return]
 
 
+def all_among(values: NDArray[np.uint64], ordered: NDArray[np.uint64]) -> bool:
+    return bool((ordered.searchsorted(values) < ordered.searchsorted(values, side="right")).all())
+
+
 def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
     rows: list[Item] = []
     sources, outlines = {}, []
