@@ -26,6 +26,28 @@ position: if it is ours, the append reports success, even when the tip has moved
 The first version asked each member only once in the membership calls. The first repair that we timed lost 2 s of its
 2.8 s to one proposal that got no answer. With the same resending, a repair takes 1.0 s.
 
+### A fixed wait collapses
+
+Five new nodes were twice not ready in 120 s on busy cores, with no error logged. To repeat it, we ran five nodes and two
+spinning processes on one core. One run each, on a machine with other load:
+
+| | Ready after | Raft entries for each write | CPU-seconds of etcd |
+| --- | --- | --- | --- |
+| As it was (three runs) | not in 120 s | etcd no longer finished a TLS handshake | 32 to 41 |
+| One dial at a time, which outlives its request | not in 120 s | 58 | 39 |
+| The same, and requests that are given up run out | not in 120 s | 282 | 19 |
+| Each wait 1.5 times the last, within one call | 77 s | 10 | 23 |
+| The wait is twice the time that answers lately took | 49 s | 2.3 | 11 |
+| The same, and requests run out | 40 s | 1.8 | 7.6 |
+| The same wait, one dial at a time, and requests run out | 30 s | 6.5 | 3.8 |
+| **The same wait, and one dial at a time** | **31 s** | 2.7 | 4.1 |
+
+So there were two causes. Once an answer took over 100 ms, every append was sent up to 30 times, and each copy slowed the
+rest. And each copy needed a connection of its own, which was closed when the copy was given up, often in mid-handshake.
+Our guess from the CPU figures was that the handshakes were the root; mending them alone did nothing. A wait that grows
+within a call would also have slowed every failover. Only the winning copy's own time is measured, so an election leaves
+the wait at 100 ms.
+
 A calm append takes 4.3 to 5.1 ms, and a follower on another node has the entry as soon as the writer has its reply
 (4.4 to 4.9 ms after the start). An entry of 1 MiB takes about 140 ms.
 

@@ -13,20 +13,47 @@
 | A key for each person | 40 million keys to keep on every replica, which then need erasing from a dead disk in turn. |
 | Keys in etcd | Its files keep deleted values for months. |
 | An outside key service | One more thing to run, and a single point of loss. |
-| **A key for each node, Shamir-split among the control nodes** | Chosen. Splitting a 16-byte block and combining it takes about 2 ms, and happens only at a start or a new dealing. |
+| **A key for each node, Shamir-split among all nodes** | Chosen. Splitting a key and combining it takes 3 ms for 5 nodes, 26 ms for 21 and 123 ms for 51, and happens only at a start or a new dealing. |
 
 ## The rules
 
-A dealing is written to every keeper, committed in the log with the hash of each share, and only then are older shares
-deleted. A keeper holds on to a share while its dealing could still be committed, which it can tell from the position
-that the dealing says it replaces. Share files are named by their hash, so a torn one is just missing.
+`models/keys.py` checks them, and `tests/simulation/test_keys.py` runs its traces on the real code. A dealing is logged with
+the hash of each share before any is sent, so a destruction knows of all who may have one. Older dealings go only when
+every node holds a newer one. Share files are named by their hash, so a torn one is just missing. Each keeper rereads its
+own and logs a loss, which replaced a poll of all keepers by all nodes; health is then a function of the log.
 
 Destruction is counted, not assumed. Keepers log how far they have swept. A revoked node stays a custodian until fewer
 than a threshold of the shares can remain. The state machine itself refuses a revocation that would leave a shard with
-fewer than two whole copies, or any key with too few keepers, so a confused overseer can do no harm.
+fewer than two whole copies, so a confused overseer can do no harm.
 
 Absence is counted in heartbeats that a majority of the control nodes missed, not in seconds. By the clock, a cluster
 that had been frozen for an hour would wake and revoke its healthy nodes.
+
+## From the control nodes to all nodes
+
+At first only the control nodes kept shares, and a revoked one was dealt out. In a cluster of three that made every key two
+of two, and the next dead disk destroyed all data. With no revocation it would have lost nothing. So a revoked node now
+keeps its shares. The price: a node that never returns counts as lost until it is removed.
+
+| Nodes | Threshold | Why |
+| --- | --- | --- |
+| Odd | A majority | The only value that no minority reaches, and that the loss of no minority falls short of |
+| Even | Half | A majority also meets both. But growing from two of three to three of four would make the data less safe, and two of four does not. |
+| Two | The voter alone | Two of two dies with either disk. With one of two, no swapped disk's key could be destroyed. |
+
+The model failed with the threshold of half. Three nodes and four then share a threshold, so a removal no longer forced a new
+dealing, and a key passed for healthy while the removed node held a share. A full dealing must now have exactly today's
+keepers. The model also gained the step of giving up a dealing that was never confirmed.
+
+## A node that is cut off
+
+A running node that was cut off and revoked still held its index, 45 s after a certificate called its copies unreadable.
+It now ends its processes after nine tenths of `evict_after_s` out of touch. The store processes time this too, since the
+steward may be stuck.
+
+A lease of some 20 s would also let the removal of an absent node wait for it. We did not choose it: every partition or
+loss of quorum of that length would then end with all indexes being loaded again. So a removal remains the operator's word
+that the machine is off.
 
 ## A disk that is swapped
 

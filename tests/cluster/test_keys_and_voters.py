@@ -31,8 +31,10 @@ def test_a_lost_control_store_is_made_anew(tmp_path):
         cluster.stop(1)
         for node in 1, 2:
             shutil.rmtree(cluster.data(node) / "etcd" / "raft")
-        cluster.start(1)
-        cluster.start(2)
+        for node in 1, 2:
+            cluster.start(node)
+            with Client(cluster.client_toml, urls=[cluster.urls[node]]) as restarted:
+                assert not restarted.cluster().healthy
 
         assert "The control store is back" in command(cluster, "recover", "--yes")
         assert [bool(client.get_record("a", f"r{number}")) for number in (1, 2, 3)] == [False, False, True]

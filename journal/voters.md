@@ -1,0 +1,33 @@
+# Who votes
+
+## The problem
+
+Five control nodes held the votes, the witnesses and the key shares. Killing three of them stopped a cluster of seven or
+nine for good, although promises 3 and 4 speak of a majority of the nodes.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Every node votes, at any size | Every read asks half the voters, and every voter swaps stamps with every other five times a second. That needs relays above about nine, which are not built. |
+| Every node votes up to nine, even counts too | Four voters need three, and so survive no pair; three voters and one bystander survive some. Two voters would stop with either node. |
+| **The largest odd count, up to nine** | Chosen. A majority of an even count still holds a majority of its voters. |
+
+Above nine, a vote used to pass on only after `evict_after_s`, an hour in which five failures could add up. It now passes
+after 20 s. That is longer than a restart, and a change of voters copies almost nothing. The figure was not tuned.
+
+Existing clusters need no migration: the overseer already added one voter at a time until the count was right.
+
+## What more voters uncovered
+
+With three of seven frozen, an erasure took 2.04 s in the simulation, against a limit of 2 s. Each silent node was found by
+its own time-out: 0.4 s for the hub, and then 0.8 s for each node that was asked to write the bundle. When one hub fails,
+a node now looks at all the others at once. `tests/simulation/test_minorities.py` holds the limits.
+
+Five new nodes on busy cores could fail to start at all; [etcd.md](etcd.md#a-fixed-wait-collapses) has that.
+
+## Versions
+
+One number covers calls and log entries, since a feature usually needs both. A range for each feature was not built: no
+release has needed to drop one feature and keep a later one. The log decides, not the handshake, because only the log gives
+every node the same moment at which a feature starts.
