@@ -20,6 +20,7 @@ tests:
       - {series: 'efface_freshness_failures_total{instance="n1"}', values: 0+1x90}
       - {series: 'efface_oldest_open_erasure_seconds{instance="n1"}', values: 60+60x90}
       - {series: 'efface_cluster_healthy{instance="n1"}', values: 0x90}
+      - {series: 'efface_shards_lost{instance="n1"}', values: 1x90}
       - {series: 'efface_problems{instance="n1",name="disk_full"}', values: 1x90}
       - {series: 'efface_warnings{instance="n1",name="swap"}', values: 1x90}
       - {series: 'efface_corruption_total{instance="n1"}', values: 0x80 1x10}
@@ -33,7 +34,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{value: 15}]
+        exp_samples: [{value: 16}]
 
   - name: a cluster that is wholly down is not silent
     interval: 1m

@@ -36,6 +36,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The cluster is not healthy. `efface status` says why."}
+      - alert: EffaceShardLost
+        expr: max(efface_shards_lost) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "A shard has no replica in sync up. Its erasures wait until one is back, or it is given up."}
       - alert: EffaceProblem
         expr: efface_problems > 0
         for: 1m
