@@ -15,7 +15,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
 
 TARGETS_A_STEP = 64
-RECORDS_AN_ENTRY = 2048  # each log process stores them in one step, which an erasure may have to wait for
+RECORDS_AN_ENTRY = 2048  # an erasure may share the entry, and wait for it
 
 
 class ReachedRecords:

@@ -5,6 +5,7 @@ Only the log process writes here. A power loss may take the newest entries, whic
 
 import contextlib
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import apsw
 
@@ -15,6 +16,7 @@ from efface.cluster.control.store import Tip
 
 DATABASE = "log"
 PAGE_BYTES = 1 << 20
+INDEX_STEP_BYTES = 4096
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
@@ -23,6 +25,7 @@ CREATE TABLE IF NOT EXISTS subjects (
     record BLOB, subject BLOB, position INTEGER NOT NULL, PRIMARY KEY (record, subject)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
 
@@ -50,12 +53,23 @@ class LocalLog:
                         case c.Erase():
                             self._insert("tombstones", command.digests, entry.position)
                         case c.LogReached():
-                            self._insert("reached", command.records, entry.position)
+                            starts = range(0, len(command.records), INDEX_STEP_BYTES)
+                            steps = [(entry.position, command.records[at : at + INDEX_STEP_BYTES]) for at in starts]
+                            self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", steps)
                         case c.LogSubjects():
                             rows = [
                                 (r, s, entry.position) for r, all_ in command.subjects.items() for s in unpack(all_)
                             ]
                             self._db.executemany("INSERT OR IGNORE INTO subjects VALUES (?, ?, ?)", rows)
+
+    def index_reached(self, steps: int) -> bool:
+        """Returns whether there were any. A burst reaches so many that erasures would wait if they went in at once."""
+        with self._db:
+            rows: list[Any] = self._db.execute("SELECT * FROM unindexed ORDER BY id LIMIT ?", (steps,)).fetchall()
+            for number, position, digests in rows:
+                self._insert("reached", digests, position)
+                self._db.execute("DELETE FROM unindexed WHERE id = ?", (number,))
+        return bool(rows)
 
     def _insert(self, table: str, digests: bytes, position: int) -> None:
         self._db.execute(
@@ -111,7 +125,10 @@ class Tombstones:
         return self._among("tombstones", digests, through)
 
     def reached(self, records: Sequence[bytes], through: int) -> set[bytes]:
-        """Those of the records that an erasure of one of their subjects had reached by then."""
+        """Those of the records that an erasure of one of their subjects had reached by then.
+
+        It is whole only up to the latest loss (losses.py), and may lag by some seconds after that.
+        """
         return self._among("reached", records, through)
 
     def subjects(self, records: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:

@@ -36,6 +36,7 @@ BURST_CALLS, BURST_S = 16, 0.25  # so many erasure calls in this time are a burs
 BURST_GAP_S = 0.025
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
 PEER_S = 0.5
+INDEX_PAUSE_S = 0.01
 CHECKPOINT_S = 10.0
 PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
@@ -62,6 +63,7 @@ class Log:
             for raw in page:
                 self._apply(c.decode(raw))
         self.tip = self.archive.tip()
+        self._index_all_reached()
         self.grown = Signal()
         self._known_head = 0
         self._behind = Signal()
@@ -94,6 +96,7 @@ class Log:
             self.hubs.watch(),
             self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
+            every(1.0, self._index_reached),
         )
 
     # Following
@@ -133,8 +136,19 @@ class Log:
                 self._unsynced_bytes += len(raw)
                 if any(isinstance(command, c.Progress | c.Receipted) for command in entry.commands):
                     self._purged_s = now_s()
+            if self.state.losses.latest_at >= taken[0][0].position:
+                self._index_all_reached()
             self.grown.notify()
         return bool(taken)
+
+    def _index_all_reached(self) -> None:
+        """After a loss the doors go by them, from the moment that they hear of it."""
+        while self.state.losses.latest_at and self.archive.index_reached(1000):
+            pass
+
+    async def _index_reached(self) -> None:
+        while self.archive.index_reached(1):
+            await asyncio.sleep(INDEX_PAUSE_S)
 
     async def _watch(self) -> None:
         while True:
