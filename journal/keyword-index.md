@@ -29,3 +29,26 @@ the search visits every run.
   millions of postings from a small request. They are now posted once, and the following chunks are marked as continuing.
 - Rank fusion in Python cost 207 to 212 us a hybrid search, since 200 hits were copied out to keep 10. In the kernel it is 95
   to 140 us. The Python version remains for hits from several slices or from disk, and a test holds the two together.
+
+## Scores counted blocked rows
+
+Until the purge, a blocked person's words still lowered their weight for everybody, which tells a reader what she wrote.
+Her replaced versions count too, and the index cannot tell those from anybody else's.
+
+| Option | Why, or why not |
+| --- | --- |
+| Subtract her words when she is blocked | It tokenises her text while the acknowledgement waits, and old versions have no text left to read |
+| A list of dead documents for each run | No row knows its run, so each tombstone would walk the whole part |
+| Always count only live rows | Any slice with updates has hidden rows, and would always pay the cost below |
+| **Count only live rows while an erasure awaits its purge** | Each row keeps its length, in bits that were spare, so the totals need no walk |
+
+Only the last was built. CPU µs a search, best of seven, with Zipf words and one core of a busy machine:
+
+| Chunks | Words | As usual | While an erasure waits |
+| --- | --- | --- | --- |
+| 4,000 | two rare | 3.2 | 3.5 |
+| 4,000 | the three commonest, and one rare | 12 | 20 |
+| 200,000 | two rare | 16 | 28 |
+| 200,000 | the three commonest, and one rare | 210 | 590 |
+
+Vector scores are cosines of two vectors, and needed nothing. Centroids still choose which lists are scanned until the purge.

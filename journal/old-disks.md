@@ -58,8 +58,22 @@ The disk that it had before still holds replicas and key shares; [keys.md](keys.
 - A copy that is less than one stamp (200 ms) older than a crash. After a reboot the margin is what peers last heard:
   up to a second for a node outside the control set.
 - A copy made within two seconds of a peer being cut off, if after a reboot that peer alone answers.
-- A part of the data folder put back by itself, without `etcd/notes`.
+- Some files of `shards` put back by themselves, or all of it from under a second before the node stopped.
 - An old disk on a single node that has also rebooted: there is no evidence anywhere. If it has not rebooted, the node
   refuses to serve until it is started with `--trust-disk`, because it has nobody to learn the lost erasures from.
 - Old or empty disks on a majority of the control nodes. The cluster waits, and says so.
 - After a power cut of all nodes, two of three are not enough: they wait for the third, or for `--trust-disk`.
+
+## When only `shards` is old
+
+The node passed as current, and its replicas opened before they had been compared. It served certified people for 0.9 s.
+
+| Option | Why, or why not |
+| --- | --- |
+| No replica answers after a start until it has been compared | The last living replica of a shard could never answer again after a restart |
+| Raise a count with each write | It doubles the fsyncs |
+| Raise it soon after a write | A copy from a quiet hour passes if the node dies just after its next write |
+| **Raise it every second, in `shards` and then in `control`** | One small fsync a second for each store process |
+
+A node that finds the first count behind the second declares its replicas suspect before any opens. With that check
+switched off, all six cases of `tests/simulation/test_old_shards.py` fail. A missing folder, such as an unmounted volume, counts as old.

@@ -62,3 +62,24 @@ not taken, because a bad sector or a truncated file would then kill a serving pr
 
 `get` takes 9 to 16 us at 64 dimensions, so 20,000 summaries of 200 records would cost at least 36 s of reading. `get_chunks`
 skips the slot and the head, and takes about two thirds of that.
+
+## Slots showed who had which record
+
+Slots held a record's digest beside its subjects' in plain, and the audit key lies beside the data folder. So a revoked
+disk confirmed a guessed address and ticket. A slot has no room for a nonce or a tag, and a table must open in one call.
+
+| Option | Why, or why not |
+| --- | --- |
+| A key stream by segment and slot | An old disk, or an append that is taken back, uses a place twice, and the XOR of two digests confirms a guess |
+| AES on each digest alone | One person's records would be seen to belong together |
+| **AES on the key, and on the key XOR the subject** | Digests are already uniform, so only equal keys show |
+
+The checksum is of the sealed bytes: 32 bits of the plain ones would confirm a guess too. Sealing takes a slot from 0.5 to
+1.7 µs, opening one takes 0.9 µs, and a table of 8,192 takes 0.4 ms.
+
+A flag in each slot, and not the header, says whether it is sealed. A bad header therefore still loses nothing, and
+the migration is one write in place, with no copy and no state of its own.
+
+A stub names the erased person because the snapshots learn her records from it. Each replica drops that once the erasure is
+complete. The reply to a repeated erasure had read `found` from those stubs, and now asks the ledger. The control log
+still pairs some records with their subjects, and cannot be sealed under a key that is dealt through it.

@@ -49,3 +49,32 @@ What is read is now the 512 KB slot table of each file that holds one of the per
 
 The floor of 0.1 s is the walk over the index and the suggest list, which are in memory and are still looked through whole.
 The audit uses no notes, and rereads every byte.
+
+## It passed when the purge was skipped
+
+A review made one step of the purge do nothing, and the erasure still completed. Three things came from the purge: the
+files were judged only as far as the last shred said it had come, the index excused every row on the purge's to-do list, and
+nobody looked at the index of a tenant erased whole, or at a former replica. The test of the day missed the first because its
+stand-in for the shred advanced that claim by hand.
+
+| Option | Why, or why not |
+| --- | --- |
+| Stop writes, and judge the whole slice | A purge and its check take seconds on a large slice |
+| Judge everything up to the moment of verification | A record replaced a moment ago looks like a leftover |
+| **The verifier notes the end of the files, and how many rows were hidden, before the purge** | All before that must be clean. The shred's claim can only widen the range, and later slots must name no tombstone |
+
+So a custodian has three steps, not the two that were planned: mark, purge, verify. The first draft had the steward make
+each a call, which would have sent the mark over the network and left a gap in which a search refills a cache. The driver
+now runs in the process that holds the copies. A serving process does all three in one turn of its loop, so it needs no
+mark, and can ask that its reply buffers be all zeros.
+
+A closed index cannot be walked. Each writer's blocks are counted where they are taken and wiped, and a slice is gone
+when that count is zero. Retired blocks are the one place where the verifier acts: any add retires some, so it gives them
+their chance to be wiped, and then fails on any that is older than its start.
+
+`tests/simulation/test_custodians.py` skips each step in turn. It was written first, with `test_engine_faults.py`: 27 of
+their 44 cases failed, some only because they name a step that did not exist yet. What it cannot show is a skipped fsync,
+or a file that was deleted without being overwritten: neither can be seen through the file system.
+
+The audit passed no tombstones at all, so it could not find a record that came in after its erasure. Handing it all of
+them would mean reading 30 million for each slice, so it looks the slice's own digests up in the log's table.
