@@ -7,10 +7,8 @@ from collections import defaultdict
 import numpy as np
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
+from efface.server.front import not_found
 from tests.proof.issuer import Issuer
-
-MISSING = Refused(404, "not_found", "no such item")
 
 
 class Model:
@@ -55,7 +53,7 @@ class Model:
 
     def get_record(self, tenant, name, at):
         if (record := self.records[tenant].get(name)) is None or not self.alive(tenant, record):
-            raise MISSING
+            raise not_found("record")
         return s.StoredRecord(name, 1, record.subjects, [s.ChunkText(chunk.text) for chunk in record.chunks], {})
 
     def write_artifacts(self, tenant, request):
@@ -75,7 +73,7 @@ class Model:
 
     def get_artifact(self, tenant, name, at):
         if not (words := dict.fromkeys(self.words(tenant, name))):
-            raise MISSING
+            raise not_found("artifact")
         return s.StoredArtifact(name, 1, "summary", [], " ".join(words)[:8000], None)
 
     def search(self, tenant, request, at):

@@ -76,6 +76,13 @@ def test_what_quotes_the_person_is_named_to_those_who_may_see_ids(efface, cluste
     assert "1 other record holds the address" in page and "T-2" in page and "ines" not in page
 
 
+def test_a_list_may_have_addresses_in_its_title_and_one_person_twice(efface, client, tenant):
+    efface("import", tenant, INPUTS / "quoted-reply.csv")
+    Path("list.csv").write_text("From a@x.org and b@x.org\nsubject\nines@example.com\nInes <INES@example.com>\n")
+    assert "In all: 1 target and 1 record." in efface("erase", tenant, "--list", "list.csv", "--yes", "--wait")
+    assert client.count_erasures(tenant=tenant) == 1
+
+
 def test_an_unknown_tenant_is_named_and_needs_its_own_consent(efface, client, tenant):
     with pytest.raises(Refused, match="never held data"):
         client.erase(tenant, "ada")

@@ -7,6 +7,7 @@ import click
 import msgspec
 
 from efface.api.schemas import Target
+from efface.base.spellings import names_several
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import ID, confirm, encoding_option, json_option, tenant_argument, with_client, yes_option
@@ -116,9 +117,14 @@ def erase(
 def _read(
     client: Client, tenant: str, path: Path, encoding: str, column: str | None, target: Callable[[str], Target]
 ) -> list[Entry]:
+    def known(names: Sequence[str]) -> list[bool]:
+        asked = [name for name in names if not names_several(name)]  # a title may list addresses, and is then no id
+        found = dict(zip(asked, map(is_known, client.preview(tenant, *map(target, asked))), strict=True))
+        return [found.get(name, False) for name in names]
+
     with open_text(path, encoding) as file:
         listed = read_list(file, column, tenant)
-        listed.settle(lambda names: [is_known(reach) for reach in client.preview(tenant, *map(target, names))])
+        listed.settle(known)
     if listed.title_lines:
         remark(f"Read as a title, not as ids: line {', '.join(map(str, listed.title_lines))}.")
     return listed.entries

@@ -47,8 +47,8 @@ class Backlog(Front):
         keys = None
         if request.tenant and (request.records is not None or request.artifacts is not None):
             key = self.tenant_key(request.tenant)
-            keys = [self.digests.of(key, "record", name) for name in request.records or ()]
-            keys += [self.digests.of(key, "artifact", name) for name in request.artifacts or ()]
+            keys = [self.names.digest(key, "record", name) for name in request.records or ()]
+            keys += [self.names.digest(key, "artifact", name) for name in request.artifacts or ()]
         return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys)))
 
     async def _ask_shards(self, tenant: str | None, kind: Callable[..., Call[T]], *fields: object) -> list[T]:
