@@ -37,7 +37,7 @@ from efface.chaos.wire import Nodes, Target
 TARGETS_S = {"search_vector": 1, "erase": 2, "put_records": 5}
 AFTER_COPY = "put_records_after_copy"
 FAULTS = ("calm", "kill", "freeze", "cut", "destroy")
-EVERY_S, SLOW_S, WINDOW_S = 0.02, 0.25, 8.0
+SLOW_S, WINDOW_S = 0.25, 8.0
 SERIALS = itertools.count()
 
 
@@ -58,13 +58,15 @@ def disturbed_until(call: Call) -> float:
     return call.end if call.end - call.start > SLOW_S else 0
 
 
-async def outages_s(nodes: Nodes, others: list[int], left: dict[str, int], rng: random.Random) -> dict[str, float]:
+async def outages_s(
+    nodes: Nodes, others: list[int], left: dict[str, int], rng: random.Random, every_s: float
+) -> dict[str, float]:
     """`left` says how many replicas each tenant still has."""
     began, sent = time.monotonic(), []
     while time.monotonic() < began + WINDOW_S:
         for node in rng.sample(others, 2):
             sent += [asyncio.create_task(nodes.send(node, [one], WINDOW_S)) for one in probes(rng.choice(list(left)))]
-        await asyncio.sleep(EVERY_S)
+        await asyncio.sleep(every_s)
     outages: dict[str, float] = {}
     for (call,) in await asyncio.gather(*sent):
         op = AFTER_COPY if call.op == "put_records" and left[call.tenant] < 2 else call.op
@@ -109,7 +111,8 @@ async def measure(lab: Lab, target: Target, history: Path, options: argparse.Nam
                 victims = sorted(rng.sample(lab.nodes, options.victims))
                 left = {t: sum(target.urls.index(url) not in victims for url in urls[t]) for t in tenants}
             with harmed(lab, fault, victims):
-                outages = await outages_s(nodes, [node for node in lab.nodes if node not in victims], left, rng)
+                others = [node for node in lab.nodes if node not in victims]
+                outages = await outages_s(nodes, others, left, rng, options.every)
             names = " ".join(f"n{victim + 1}" for victim in victims)
             print(f"{fault} {names}:", ", ".join(f"{op} {s:.2f} s" for op, s in sorted(outages.items())), flush=True)
             for op, outage_s in outages.items():
@@ -120,6 +123,7 @@ async def measure(lab: Lab, target: Target, history: Path, options: argparse.Nam
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--rate", type=float, default=3000, help="reads a second of the load behind the probes")
+    parser.add_argument("--every", type=float, default=0.02, help="seconds between probes")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--victims", type=int, help="nodes that fail at once (default: the largest minority)")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)

@@ -10,6 +10,7 @@ import random
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
+from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt
 from tests.simulation import archive_faults
@@ -41,6 +42,7 @@ class Faults:
             *(self.flaky_network, self.flaky_etcd, self.skew_clock, self.strike_at_a_step, self.delay_a_step),
             *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
             *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
+            *(self.strike_a_minority, self.rotate_a_data_key),
             *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
@@ -113,6 +115,18 @@ class Faults:
 
     async def lose_all_power(self, _: Machine) -> None:
         await asyncio.gather(*map(self.lose_power, self._present()))
+
+    async def strike_a_minority(self, _: Machine) -> None:
+        """The largest there is, all at once. As many of them as a write can spare may lose their disks."""
+        machines = self._random.sample(self._present(), (len(self._present()) - 1) // 2)
+        fault = self._random.choice((self.kill, self.lose_power, self.pause, self.stay_away, self.empty_disk))
+        await asyncio.gather(*map(fault, machines))
+
+    async def rotate_a_data_key(self, machine: Machine) -> None:
+        """In a cluster of three that leaves a shard with two replicas, as a lost disk does."""
+        if self._may_damage(machine):
+            with contextlib.suppress(Refused, Unavailable):
+                await self._world.ask("rotate_data_key", id=machine.name)
 
     async def kill_process(self, machine: Machine) -> None:
         if machine.ends:

@@ -51,7 +51,7 @@ class Outcome:
 def shape_of(seed: int) -> Shape:
     choose = random.Random(f"shape {seed}").choice
     return Shape(
-        nodes=choose((1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 7)),
+        nodes=choose((1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 7, 9)),
         shards=choose((1, 2, 2, 3)),
         stores=choose((1, 1, 2)),
         workers=choose((1, 1, 2)),
