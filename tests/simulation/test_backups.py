@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
@@ -12,7 +13,9 @@ from efface.snapshots.bundle import HEAD
 from tests.simulation.archive import SlowStore, places_of, words_in_snapshots
 from tests.simulation.archive_faults import flip, impaired, move, unmounted
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, summarise, write
+from tests.simulation.schedule import simulate
 from tests.simulation.test_snapshots import outcome, take
+from tests.simulation.world import Shape, World
 
 DAY_MS = 86_400_000
 
@@ -358,3 +361,16 @@ async def test_a_cluster_that_shares_no_places_is_given_some(clients):
     assert (await moved(clients, await move(world))).state == "done"
     await take(clients)
     assert await outcomes(clients, record) == ["verified"]
+
+
+def test_separate_machines_with_the_default_places_are_told_that_they_have_no_backups():
+    async def script(clients):
+        assert any("there are no backups" in warning for warning in (await status(clients)).warnings)
+        await moved(clients, await move(clients.world))
+        assert not any("there are no backups" in warning for warning in (await status(clients)).warnings)
+
+    def apart():
+        member = World.member
+        World.member = staticmethod(lambda number: replace(member(number), host=f"machine-{number}"))
+
+    assert simulate(0, script, Shape(shares_bundle=False), plant=apart).failure is None
