@@ -91,7 +91,7 @@ def test_a_miss_needs_a_tick_and_an_edit_withdraws_the_preview(page, cluster, ap
     page.get_by_role("checkbox", name="other people").check()
     page.get_by_role("button", name="Erase 1 target").click()
     expect(page.get_by_role("checkbox", name="Also block")).to_be_focused()
-    page.get_by_label("Ids").fill("bob")
+    page.get_by_label("Ids", exact=True).fill("bob")
     expect(page.get_by_role("button", name="Erase 1 target")).to_have_count(0)
     assert total(api, tenant) == 0
 

@@ -132,6 +132,14 @@ async def test_a_key_that_is_given_twice_is_refused(site, path, body):
     assert (reply.status, reply.error["code"], site.service.calls) == (400, "repeated_key", [])
 
 
+@pytest.mark.parametrize(
+    "narrowing", [None, {}, {"subject": None}, {"subject": ""}, {"meta": None}, {"meta": {}}, {"subjects": "u"}]
+)
+async def test_a_null_empty_or_mistyped_filter_never_searches_everything(site, narrowing):
+    reply = await site.ask(request("POST", "/v1/tenants/t/search", {"text": "x", "filter": narrowing}))
+    assert (reply.status, site.service.calls) == (400, [])
+
+
 async def test_a_reference_with_an_address_is_refused(site):
     body = {"targets": [{"subject": "u"}], "reference": "mail from ada@example.com"}
     reply = await site.ask(request("POST", "/v1/tenants/t/erasures", body))
