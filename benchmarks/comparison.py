@@ -46,8 +46,8 @@ async def compare(ours: Catalog, theirs: Catalog) -> str:
 
     link._replica, link._call = replica_of(ours), call
     start, found = time.thread_time(), 0
-    async for _, our_marks, their_marks in link._differences():
-        found += sum(their_marks.get(key) != mark for key, mark in our_marks.items())
+    async for _, our_states, their_states in link._differences():
+        found += sum(their_states.get(key) != state for key, state in our_states.items())
     return f"{found} differ: {time.thread_time() - start:.3f} s, {sum(sent) / 1e6:.2f} MB in {len(sent)} calls"
 
 

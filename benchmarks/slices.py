@@ -105,7 +105,7 @@ class Rig:
             shard = record.head.key[0] % shards
             batches[shard].append(record)
             if shard:
-                stand_in = replace(record.head, kind=Kind.SOURCE, chunks=0)
+                stand_in = replace(record.head, kind=Kind.REMOTE_RECORD, chunks=0)
                 batches[0].append(Item(stand_in, Body(record.body.id, "", [], b"")))
             for at in {0, shard}:
                 if len(batches[at]) == STEP_ITEMS:

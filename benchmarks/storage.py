@@ -107,15 +107,15 @@ async def measure(root: Path, count: int, dim: int, cipher: Cipher) -> None:
 
     await segment_store.shred()
     tombstones = os.urandom(16 * 8000)
-    for deep in (False, True):
-        look = inspect(disk, "slice", cipher, tombstones, deep=deep, upto=segment_store.shredded)
-        await watched(f"inspect, deep={deep}", look)
+    for audit in (False, True):
+        look = inspect(disk, "slice", cipher, tombstones, audit=audit, upto=segment_store.shredded)
+        await watched(f"inspect, audit={audit}", look)
     for erased in (12, count // 10):
         segment_store.drop(random.sample(keys, erased))
         written = await watched(f"shred {erased} scattered records", segment_store.shred())
     print(f"{'bytes written for each of content':<40}{written / erased / (4 * (120 + 4 * dim)):8.2f}")
     await watched(
-        "inspect after that", inspect(disk, "slice", cipher, tombstones, deep=False, upto=segment_store.shredded)
+        "inspect after that", inspect(disk, "slice", cipher, tombstones, audit=False, upto=segment_store.shredded)
     )
     await watched("destroy", segment_store.destroy())
 

@@ -45,7 +45,7 @@ One tenant of 4 million chunks of 64 dimensions with four summaries over each re
 | The first after 8,000 people, with their summaries being rebuilt | | 86 MB, 2.1 s |
 
 What is read is now the 512 KB slot table of each file that holds one of the person's records or summaries. In
-`tests/storage/test_near_look.py` a tenant twenty times as large costs less than twice the reading.
+`tests/storage/test_incremental_scan.py` a tenant twenty times as large costs less than twice the reading.
 
 The floor of 0.1 s is the walk over the index and the suggest list, which are in memory and are still looked through whole.
 The audit uses no notes, and rereads every byte.

@@ -29,7 +29,7 @@ class Model:
     def dead(self, head):
         return head.purged or head.key in self.hidden
 
-    def mark(self, head):
+    def state(self, head):
         given_up = head.purged and head.kind is Kind.ARTIFACT and not head.job
         return head.seqno << 2 | given_up << 1 | self.dead(head)
 
@@ -44,7 +44,7 @@ class Model:
         assert table.records == sum(head.kind is Kind.RECORD for head in alive)
         assert table.chunks == sum(head.chunks for head in alive if head.kind is Kind.RECORD)
         assert table.artifacts == sum(head.kind is Kind.ARTIFACT for head in alive)
-        assert table.sources == sum(head.kind is Kind.SOURCE for head in heads)
+        assert table.sources == sum(head.kind is Kind.REMOTE_RECORD for head in heads)
         assert table.subject_links == sum(len(head.subjects) // 16 for head in heads)
 
         numbered = {head.number: head for head in heads if head.number and head.kind is not Kind.ARTIFACT}
@@ -64,15 +64,15 @@ class Model:
             assert sorted(table.covered(subject, False)) == sorted(head.key for head in theirs if not self.dead(head))
 
         buckets = bytes(rng.sample(range(256), 100))
-        assert table.marks(buckets) == {head.key: self.mark(head) for head in heads if head.key[2] in buckets}
-        sums, cells, wanted, marks = [0] * 256, [0] * 400, bytes(rng.choices([0, 1], k=400)), {}
+        assert table.states(buckets) == {head.key: self.state(head) for head in heads if head.key[2] in buckets}
+        sums, cells, wanted, states = [0] * 256, [0] * 400, bytes(rng.choices([0, 1], k=400)), {}
         for head in heads:
-            sums[head.key[2]] += (term := (int.from_bytes(head.key[8:]) | 1) * self.mark(head))
+            sums[head.key[2]] += (term := (int.from_bytes(head.key[8:]) | 1) * self.state(head))
             if head.key[2] in buckets:
                 cells[cell := 4 * buckets.index(head.key[2]) + head.key[3] // 64] += term
-                marks |= {head.key: self.mark(head)} if wanted[cell] else {}
+                states |= {head.key: self.state(head)} if wanted[cell] else {}
         assert table.cell_prints(buckets, 4) == packed(total & WORD for total in cells)
-        assert table.marks(buckets, wanted) == marks
+        assert table.states(buckets, wanted) == states
         assert table.fingerprints() == packed(total & WORD for total in sums)
         for first, end in (sorted(rng.sample(range(65537), 2)), (0, 65536), (7, 7)):
             inside = [h.key for h in heads if h.kind is Kind.RECORD and first <= int.from_bytes(h.key[:2]) < end]
@@ -122,7 +122,12 @@ def test_it_agrees_with_plain_dictionaries(size, steps):
 def test_it_knows_every_field_and_kind():
     names = ["key", "kind", "seqno", "version", "number", "subjects", "sources", "chunks", "job", "purged"]
     assert [field.name for field in fields(Head)] == names
-    assert [(kind.name, kind.value) for kind in Kind] == [("RECORD", 1), ("ARTIFACT", 2), ("SOURCE", 3), ("MARK", 4)]
+    assert [(kind.name, kind.value) for kind in Kind] == [
+        ("RECORD", 1),
+        ("ARTIFACT", 2),
+        ("REMOTE_RECORD", 3),
+        ("WATERMARK", 4),
+    ]
 
 
 def test_its_accounts_are_what_it_allocates_and_it_frees_them():
@@ -140,7 +145,7 @@ def test_its_accounts_are_what_it_allocates_and_it_frees_them():
         table.remove(head.key)
     for head in heads:
         table.get(head.key), table.place(head.key), table.covered(head.subjects, True), table.holds(head)
-    table.marks(bytes(range(256))), table.living_keys(packed(range(9000))), table.records_between(0, 65536)
+    table.states(bytes(range(256))), table.living_keys(packed(range(9000))), table.records_between(0, 65536)
     counted, held = table.row_bytes + table.link_bytes + sys.getsizeof(table), tracemalloc.get_traced_memory()[0]
     del table
     left = tracemalloc.get_traced_memory()[0]
@@ -169,7 +174,7 @@ KEY = bytes(range(16))
         (ValueError, lambda table: table.tally(b"odd")),
         (ValueError, lambda table: table.cell_prints(b"aa", 1)),
         (ValueError, lambda table: table.cell_prints(b"a", 0)),
-        (ValueError, lambda table: table.marks(b"ab", b"odd")),
+        (ValueError, lambda table: table.states(b"ab", b"odd")),
         (KeyError, lambda table: table[KEY]),
         (KeyError, lambda table: table.remove(KEY)),
         (KeyError, lambda table: table.hide(KEY)),

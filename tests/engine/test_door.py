@@ -25,7 +25,7 @@ async def rig():
 
 
 def remote(item: Item) -> Item:
-    return Item(replace(item.head, kind=Kind.SOURCE, chunks=0), replace(item.body, chunks=[], detail=b""))
+    return Item(replace(item.head, kind=Kind.REMOTE_RECORD, chunks=0), replace(item.body, chunks=[], detail=b""))
 
 
 # What is erased, the item, and the subjects that its stub names (None: it is let in as it is).

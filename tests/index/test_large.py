@@ -52,16 +52,16 @@ async def test_topics_that_arrive_after_grouping_are_found(node, rng, grouped):
     assert node.recall(vectors, queries) >= 0.95
 
 
-@pytest.mark.parametrize("deep", [False, True])
-async def test_the_centroid_of_a_group_is_purged_and_verified(node, rng, grouped, deep):
+@pytest.mark.parametrize("audit", [False, True])
+async def test_the_centroid_of_a_group_is_purged_and_verified(node, rng, grouped, audit):
     await node.load(numbered(clustered(rng, 12_000, 64)))
     size, place = group_centroids(node, 64)
     before = os.pread(node.fd, size, place)
     node.hide(17)
     await node.index.purge()
-    assert (await node.index.inspect(bool, deep=deep)).clean
+    assert (await node.index.inspect(bool, audit=audit)).clean
     os.pwrite(node.fd, before, place)
-    assert (await node.index.inspect(bool, deep=deep)).orphans == 1
+    assert (await node.index.inspect(bool, audit=audit)).orphans == 1
 
 
 @pytest.mark.parametrize("dim", [128, 200, 768])
@@ -113,14 +113,14 @@ async def test_a_slice_that_is_known_to_grow_is_not_trained_again(node, rng, tol
 
 async def test_a_shallow_inspection_reads_the_postings_of_a_rewritten_run(node, rng):
     node.add(numbered(clustered(rng, 100, 8)))
-    assert (await node.index.inspect(bool, deep=False)).clean
+    assert (await node.index.inspect(bool, audit=False)).clean
     node.hide(3)
     await node.index.purge()
     (run,) = node.index._parts[0]._runs
     postings_at = int.from_bytes(os.pread(node.fd, 4, run + 12), "little")
     os.pwrite(node.fd, (99 << 12).to_bytes(4, "little"), run + postings_at)
     for _ in range(2):
-        assert (await node.index.inspect(bool, deep=False)).orphans == 1
+        assert (await node.index.inspect(bool, audit=False)).orphans == 1
 
 
 async def test_new_topics_in_a_large_slice_get_a_part_of_their_own(node, rng, monkeypatch):

@@ -141,24 +141,24 @@ async def test_inspection_finds_what_a_broken_purge_leaves(node, rng, monkeypatc
 
 async def test_a_shallow_inspection_finds_a_centroid_that_the_purge_did_not_average_again(node, rng):
     await node.load(numbered(clustered(rng, 3000, 64)))
-    assert (await node.index.inspect(anything, deep=False)).clean
+    assert (await node.index.inspect(anything, audit=False)).clean
     (part,) = node.index._parts
     centroids = part.shared.lists + -(-(32 + 12 * part.shared.list_count) // 64) * 64
     before = os.pread(node.fd, part.shared.list_count * 4 * (1 + 64 // 4), centroids)
     node.hide(*range(20))
     await node.index.purge()
     os.pwrite(node.fd, before, centroids)
-    assert (await node.index.inspect(anything, deep=False)).orphans > 0
+    assert (await node.index.inspect(anything, audit=False)).orphans > 0
 
 
-@pytest.mark.parametrize("deep", [False, True])
-async def test_inspection_finds_a_centroid_that_is_not_the_mean_of_its_rows(node, rng, deep):
+@pytest.mark.parametrize("audit", [False, True])
+async def test_inspection_finds_a_centroid_that_is_not_the_mean_of_its_rows(node, rng, audit):
     await node.load(numbered(clustered(rng, 3000, 64)))
-    assert (await node.index.inspect(anything, deep=deep)).clean
+    assert (await node.index.inspect(anything, audit=audit)).clean
     (part,) = node.index._parts
     second_line = part.shared.lists + -(-(32 + 12 * part.shared.list_count) // 64) * 64 + 64
     os.pwrite(node.fd, struct.pack("4B", 1, 127, 1, 127), second_line)
-    assert (await node.index.inspect(anything, deep=deep)).orphans == 1
+    assert (await node.index.inspect(anything, audit=audit)).orphans == 1
 
 
 def test_a_tiny_slice_is_tiny(node, rng):

@@ -39,7 +39,7 @@ def test_records_are_listed_by_number_across_terms_whatever_order_they_came_in()
 
 
 def test_a_number_is_dead_only_while_its_item_is():
-    catalog, record = Catalog(), Item(Head(key(1), Kind.SOURCE, 1, number=7), None)
+    catalog, record = Catalog(), Item(Head(key(1), Kind.REMOTE_RECORD, 1, number=7), None)
     catalog.enter(record)
     assert not catalog.dead_numbers and catalog.dead_numbers.isdisjoint([7, 8])
     assert catalog.hide([key(1)]).tolist() == [7]

@@ -75,17 +75,17 @@ def test_the_reference_workload_is_counted_whole_and_takes_under_twelve_bytes_a_
 
 
 def test_a_stand_in_counts_whole():
-    catalog, size = allocated(items(Kind.SOURCE))
+    catalog, size = allocated(items(Kind.REMOTE_RECORD))
     segment_store = SegmentStore(MemoryDisk(1), "slice", Cipher(bytes(32)))
     list(segment_store.load())
-    segment_store.put(list(items(Kind.SOURCE)))
+    segment_store.put(list(items(Kind.REMOTE_RECORD)))
     assert lineage_memory_bytes(catalog) == pytest.approx(size, rel=0.01)
     written = sum(map(segment_store.stored_bytes, catalog.heads)) + COUNT * SLOT_BYTES
     assert lineage_disk_bytes(catalog) == pytest.approx(written, rel=0.05)
 
 
 def test_nothing_is_counted_once_all_has_gone():
-    catalog, _ = allocated(items(Kind.SOURCE))
+    catalog, _ = allocated(items(Kind.REMOTE_RECORD))
     for key in list(catalog.heads):
         catalog.remove(key)
     assert lineage_disk_bytes(catalog) == 0

@@ -10,7 +10,7 @@ def shard(in_sync, joining="", suspect="", wanted="abc"):
 
 
 @pytest.mark.parametrize(
-    ("before", "min_disks", "silent", "level", "available", "after"),
+    ("before", "min_disks", "silent", "reconciled", "available", "after"),
     [
         pytest.param(shard("abc"), 2, "", "abc", "", None, id="calm"),
         pytest.param(shard("abc"), 2, "c", "abc", "", "a ab  ", id="a silent backup is dropped"),
@@ -19,14 +19,14 @@ def shard(in_sync, joining="", suspect="", wanted="abc"):
         pytest.param(shard("ab", "c"), 2, "b", "abc", "", "a ac  ", id="and caught up"),
         pytest.param(shard("abc"), 3, "c", "abc", "de", "a ab d ", id="one spare takes new writes at once"),
         pytest.param(shard("abd", "c"), 3, "", "abcd", "", "a abc  ", id="and goes when the wanted one is back"),
-        pytest.param(shard("abc", suspect="b"), 2, "", "ac", "", None, id="a suspect stays one until it is level"),
+        pytest.param(shard("abc", suspect="b"), 2, "", "ac", "", None, id="a suspect stays one until it is reconciled"),
         pytest.param(shard("abc", suspect="b"), 2, "", "abc", "", "a abc  ", id="and is then trusted"),
         pytest.param(shard("abc", suspect="abc"), 2, "c", "", "", None, id="with none trusted, all are needed"),
         pytest.param(shard("abc", wanted="bac"), 2, "", "abc", "", "b abc  ", id="the wanted primary takes over"),
     ],
 )
-def test_steering(before, min_disks, silent, level, available, after):
-    change = steer(0, before, "a", min_disks, silent, level, available)
+def test_steering(before, min_disks, silent, reconciled, available, after):
+    change = steer(0, before, "a", min_disks, silent, reconciled, available)
     parts = change and (change.primary, change.in_sync, change.joining, change.suspect)
     assert (parts and " ".join("".join(sorted(part)) for part in parts)) == after
     assert change is None or change.epoch == before.epoch

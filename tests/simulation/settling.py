@@ -109,7 +109,7 @@ def _disagreement(world: World) -> str | None:
                 first, *others = copies.values()
                 if tenant.gone or any(essence(other) != essence(first) for other in others):
                     return f"the replicas of shard {shard} differ, or outlive their tenant: {copies}"
-                if first.head.job and first.head.kind is not Kind.SOURCE:
+                if first.head.job and first.head.kind is not Kind.REMOTE_RECORD:
                     return f"a job is left in shard {shard}: {first}"
     return None
 

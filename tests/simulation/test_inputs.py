@@ -91,8 +91,8 @@ async def test_a_build_reads_nothing_while_its_parents_await_embedding_and_start
 
 @scenario(shards=2, builtin_workers=False)
 async def test_a_parent_is_read_for_its_id_only_when_it_is_new_or_has_changed(clients):
-    record, as_source = await write(clients, shard=1), describing.as_source
-    with patch.object(describing, "as_source", side_effect=as_source) as described:
+    record, as_remote_record = await write(clients, shard=1), describing.as_remote_record
+    with patch.object(describing, "as_remote_record", side_effect=as_remote_record) as described:
         await summarise(clients, [record])
         await summarise(clients, [record])
         assert described.call_count == 1

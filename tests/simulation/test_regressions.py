@@ -277,7 +277,9 @@ async def test_a_summary_that_outlives_its_source_in_a_power_loss_is_not_served(
     tenant = world.digests.tenant(TENANT)
     async with Faults(clients).down(machine):  # leaves what a power cut may, had the two not been synced
         segment_store = SegmentStore(machine.disk, f"shards/1/0/{tenant.hex()}", Cipher(machine.keys[0]))
-        segment_store.drop([item.head.key for item, _ in list(segment_store.load()) if item.head.kind is Kind.SOURCE])
+        segment_store.drop(
+            [item.head.key for item, _ in list(segment_store.load()) if item.head.kind is Kind.REMOTE_RECORD]
+        )
         await segment_store.shred()
     await world.until(lambda: unwhole(world), 30)
     await clients.erase(record)

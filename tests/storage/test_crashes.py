@@ -110,7 +110,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             live = {(number, item.head.seqno) for number, item in self.now.items()}
             assert {version for version in self.written if image.holds(marker(*version))} == live
             for upto in (None, self.segment_store.shredded):
-                assert (await inspect(image, FOLDER, self.cipher, b"", deep=True, upto=upto)).clean
+                assert (await inspect(image, FOLDER, self.cipher, b"", audit=True, upto=upto)).clean
 
         self.attempt(cut, kill_only, action)
 
@@ -149,7 +149,7 @@ async def test_a_cut_at_each_write_of_a_shred_brings_back_nothing_older(sector_b
         assert items[digest(3)] in (record(3), record(3, seqno=2))
         assert not segment_store.damaged or sector_bytes < 512
         await segment_store.shred()
-        assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True)).clean
+        assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True)).clean
     assert 0 < finished < 400
 
 
@@ -204,7 +204,7 @@ async def test_puts_and_drops_go_on_during_shredding_and_inspection() -> None:
     writer, passes = asyncio.create_task(write()), 0
     while not writer.done():
         await segment_store.shred()
-        assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
+        assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True, upto=segment_store.shredded)).clean
         passes += 1
     await writer
     await segment_store.shred()

@@ -38,7 +38,7 @@ async def stocked(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, int
     locators = segment_store.put([LIVE[0], record(2), *LIVE[1:]])
     segment_store.drop([digest(2)])
     await segment_store.shred()
-    assert (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=segment_store.shredded)).clean
+    assert (await inspect(disk, FOLDER, cipher, b"", audit=True, upto=segment_store.shredded)).clean
     return segment_store, (locators[1][0] >> 4) % layout.MAX_FILE_BYTES
 
 
@@ -58,7 +58,7 @@ async def test_erased_items_and_what_was_made_from_them(
 ) -> None:
     await stocked(disk, cipher)
     tombstones = b"".join(map(digest, [*range(100, 3000), tombstone]))
-    findings = await inspect(disk, FOLDER, cipher, tombstones, deep=False)
+    findings = await inspect(disk, FOLDER, cipher, tombstones, audit=False)
     assert findings.erased == list(map(digest, erased))
 
 
@@ -67,13 +67,13 @@ async def test_artifacts_with_a_purged_unknown_or_unreadable_source() -> None:
     far = 7 << 32
     garbled = summary("garbled", [1])
     segment_store.put(
-        [record(1), purged(record(2)), record(3), Item(Head(digest("far"), Kind.SOURCE, number=far), None)]
+        [record(1), purged(record(2)), record(3), Item(Head(digest("far"), Kind.REMOTE_RECORD, number=far), None)]
     )
     segment_store.put([summary("good", [1, 3, far]), summary("purged", [1, 2]), summary("unknown", [3, 4])])
     segment_store.put(
         [Item(replace(garbled.head, sources=b"?"), garbled.body), Item(summary("emptied", [2]).head, None)]
     )
-    findings = await inspect(disk, FOLDER, PLAIN, digest(2), deep=False)
+    findings = await inspect(disk, FOLDER, PLAIN, digest(2), audit=False)
     assert findings.erased == [digest("purged"), digest("unknown"), digest("garbled")]
 
 
@@ -82,13 +82,13 @@ async def test_an_artifact_that_waits_for_its_rebuild_is_no_leftover() -> None:
     built = summary("waiting", [1, 2])
     waiting = Item(replace(built.head, job="summary", purged=True), replace(built.body, chunks=[]))
     segment_store.put([record(1), purged(record(2)), waiting])
-    assert (await inspect(disk, FOLDER, PLAIN, digest(2), deep=False)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, digest(2), audit=False)).clean
 
 
 async def test_a_purged_mark_does_not_excuse_content() -> None:
     segment_store, _ = reopen(disk := MemoryDisk())
     segment_store.put([Item(purged(record(1)).head, record(1).body)])
-    assert (await inspect(disk, FOLDER, PLAIN, digest(1), deep=False)).erased == [digest(1)]
+    assert (await inspect(disk, FOLDER, PLAIN, digest(1), audit=False)).erased == [digest(1)]
 
 
 def plant_in_shredded_frame(disk: Disk, path: str, hole: int) -> None:
@@ -124,21 +124,21 @@ async def test_planted_bytes(disk: Disk, plant: Callable[[Disk, str, int], None]
     segment_store, hole = await stocked(disk)
     plant(disk, segment_paths(disk)[0], hole)
     for upto in (None, segment_store.shredded):
-        assert not (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=upto)).clean
+        assert not (await inspect(disk, FOLDER, PLAIN, b"", audit=False, upto=upto)).clean
     segment_store, items = reopen(disk)
     assert segment_store.dirty and items == by_key(LIVE)
     await segment_store.shred()
     assert b"PLANTED" not in contents(disk)
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True, upto=segment_store.shredded)).clean
 
 
 async def test_an_unshredded_version_counts_only_if_it_was_replaced_before_the_last_shred(disk: Disk) -> None:
     segment_store, _ = await stocked(disk)
     segment_store.put([record(1, seqno=2), *(record(number) for number in range(10, 300))])
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True, upto=segment_store.shredded)).clean
     for later in digest(10), digest(299):  # in the file that the extent ends in, and in a later one
-        assert (await inspect(disk, FOLDER, PLAIN, later, deep=True, upto=segment_store.shredded)).erased == [later]
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False)).leftovers == 1
+        assert (await inspect(disk, FOLDER, PLAIN, later, audit=True, upto=segment_store.shredded)).erased == [later]
+    assert (await inspect(disk, FOLDER, PLAIN, b"", audit=False)).leftovers == 1
 
 
 async def test_a_file_swapped_for_its_old_copy(tmp_path: Path) -> None:
@@ -147,14 +147,14 @@ async def test_a_file_swapped_for_its_old_copy(tmp_path: Path) -> None:
     segment_store.drop([digest(4)])
     await segment_store.shred()
     (tmp_path / "old").replace(tmp_path / segment_paths(disk)[0])
-    findings = await inspect(disk, FOLDER, PLAIN, digest(4), deep=False, upto=segment_store.shredded)
+    findings = await inspect(disk, FOLDER, PLAIN, digest(4), audit=False, upto=segment_store.shredded)
     assert (findings.erased, findings.leftovers) == ([digest(4)], 1)
 
 
 async def test_a_missing_file(disk: Disk) -> None:
     segment_store, _ = await stocked(disk)
     disk.remove(segment_paths(disk)[0])
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=False, upto=segment_store.shredded)).corrupt == len(LIVE)
+    assert (await inspect(disk, FOLDER, PLAIN, b"", audit=False, upto=segment_store.shredded)).corrupt == len(LIVE)
 
 
 async def test_a_flipped_bit_anywhere_is_found_and_costs_at_most_one_item(cipher: Cipher) -> None:
@@ -164,7 +164,7 @@ async def test_a_flipped_bit_anywhere_is_found_and_costs_at_most_one_item(cipher
         disk = original.copy()
         disk.random.seed(offset)
         disk.flip_bit(path, offset)
-        assert not (await inspect(disk, FOLDER, cipher, b"", deep=True, upto=segment_store.shredded)).clean, offset
+        assert not (await inspect(disk, FOLDER, cipher, b"", audit=True, upto=segment_store.shredded)).clean, offset
         repaired, items = reopen(disk, cipher)
         assert all(item in LIVE for item in items.values())
         assert len(items) == len(LIVE) or (len(items) == len(LIVE) - 1 and repaired.damaged), offset
@@ -179,14 +179,14 @@ async def test_mangled_files_never_crash_the_parsers_or_make_them_allocate_much(
             disk, rng = original.copy(), random.Random(seed)
             for _ in range(rng.randint(1, 4)):
                 mangle(disk, path, rng)
-            await inspect(disk, FOLDER, PLAIN, digest("person 3 2"), deep=True)
+            await inspect(disk, FOLDER, PLAIN, digest("person 3 2"), audit=True)
             segment = int(path[-12:-4], 16)
             chunk = ChunkReader(disk, PLAIN).read(FOLDER, segment << 33 | rng.randrange(1 << 17))
             assert chunk is None or chunk.text.startswith(("<", "summary"))
             segment_store, items = reopen(disk)
             assert all(item.body in [live.body for live in LIVE] for item in items.values())
             await segment_store.shred()
-            findings = await inspect(disk, FOLDER, PLAIN, b"", deep=True)
+            findings = await inspect(disk, FOLDER, PLAIN, b"", audit=True)
             assert (findings.leftovers, findings.corrupt) == (0, 0), seed
             assert reopen(disk)[1] == items
         assert tracemalloc.get_traced_memory()[1] < 20 << 20
@@ -216,7 +216,7 @@ async def test_a_blank_range_is_read_once_and_a_new_one_is_not_taken_on_trust() 
 
     async def look() -> Findings:
         return await inspect(
-            disk, FOLDER, PLAIN, b"", deep=False, upto=segment_store.shredded, notes=segment_store.notes
+            disk, FOLDER, PLAIN, b"", audit=False, upto=segment_store.shredded, notes=segment_store.notes
         )
 
     first, second = await look(), await look()

@@ -50,7 +50,7 @@ async def test_no_digest_shows_and_verification_still_finds_each():
     assert reopen(disk, cipher())[1] == by_key(ITEMS)
     for item in ITEMS[3:5]:
         for digest in item.head.key, *unpack(item.head.subjects):
-            assert (await inspect(disk, FOLDER, cipher(), digest, deep=False)).erased == [item.head.key]
+            assert (await inspect(disk, FOLDER, cipher(), digest, audit=False)).erased == [item.head.key]
 
 
 def test_two_records_of_one_person_share_no_sealed_digest():
@@ -63,7 +63,7 @@ def test_two_records_of_one_person_share_no_sealed_digest():
 async def test_verification_reports_a_slot_that_is_not_sealed(monkeypatch):
     disk = await of_version_1(0, monkeypatch)
     assert shown(disk) == len(DIGESTS)
-    assert (await inspect(disk, FOLDER, cipher(), b"", deep=False)).leftovers > len(ITEMS)
+    assert (await inspect(disk, FOLDER, cipher(), b"", audit=False)).leftovers > len(ITEMS)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -82,7 +82,7 @@ async def test_old_slots_are_sealed_wherever_the_power_is_cut(seed, monkeypatch)
         await store.shred()
         disk.power_loss()
         assert shown(disk) == 0
-        assert (await inspect(disk, FOLDER, cipher(), b"", deep=True)).clean
+        assert (await inspect(disk, FOLDER, cipher(), b"", audit=True)).clean
         if not was_cut:
             break
     assert changes > 2

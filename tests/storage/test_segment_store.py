@@ -41,7 +41,7 @@ def shapes() -> list[Item]:
         purged(record(7)),
         summary("wide", list(range(1, 4_000_000, 997))),
         Item(Head(digest("huge"), Kind.RECORD, 2**64 - 1, 9, 2**64 - 1), huge),
-        Item(Head(digest("mark"), Kind.MARK), None),
+        Item(Head(digest("mark"), Kind.WATERMARK), None),
     ]
 
 
@@ -187,7 +187,7 @@ async def test_a_full_disk_refuses_puts_and_still_shreds(free_bytes: int) -> Non
     disk.fill()
     segment_store.drop([digest(2)])
     await segment_store.shred()
-    assert (await inspect(disk, FOLDER, PLAIN, b"", deep=True, upto=segment_store.shredded)).clean
+    assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True, upto=segment_store.shredded)).clean
     assert reopen(disk)[1] == by_key([record(1)]) == by_key(segment_store.get_many([digest(1)]))
 
 

@@ -15,8 +15,8 @@ SET_ASIDE = "\0"  # before the recipe of a job that has failed too often, and is
 class Kind(IntEnum):
     RECORD = 1
     ARTIFACT = 2
-    SOURCE = 3  # stands for a record of another shard, so that artifacts here can name it
-    MARK = 4  # how far the nightly job has come
+    REMOTE_RECORD = 3  # stands for a record of another shard, so that artifacts here can name it
+    WATERMARK = 4  # how far the nightly job has come
 
 
 class Head(Struct, array_like=True, frozen=True, gc=False):
@@ -41,7 +41,7 @@ class Body(Struct, array_like=True, frozen=True, gc=False):
     id: str
     label: str  # the `kind` of its search hits: "chunk" for a record
     chunks: list[Chunk]
-    detail: bytes  # an encoded RecordDetail, ArtifactDetail or SourceDetail
+    detail: bytes  # an encoded RecordDetail, ArtifactDetail or RemoteDetail
 
 
 class Item(Struct, array_like=True, frozen=True, gc=False):
@@ -60,7 +60,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
 
 
-class SourceDetail(Struct, array_like=True, frozen=True, gc=False):
+class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):
     """Left out while it has nothing to say."""
 
     rewritten: int
@@ -76,5 +76,5 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
 
 encode_detail = msgspec.msgpack.Encoder().encode
 record_detail = msgspec.msgpack.Decoder(RecordDetail).decode
-source_detail = msgspec.msgpack.Decoder(SourceDetail).decode
+source_detail = msgspec.msgpack.Decoder(RemoteDetail).decode
 artifact_detail = msgspec.msgpack.Decoder(ArtifactDetail).decode

@@ -1,7 +1,7 @@
 """The heads of one slice, in memory: who is alive, what descends from what, and a fingerprint to compare replicas by.
 
 An item is *hidden* from the moment that a tombstone reaches it until it is purged on disk. Either way it is dead.
-Its *mark* is its seqno and whether it is dead: replicas that have the same mark for a key hold the same item.
+Its *state* is its seqno and whether it is dead: replicas that have the same state for a key hold the same item.
 """
 
 import sys
@@ -20,7 +20,7 @@ from efface.engine.withheld import Withheld
 
 BUCKETS = 256
 TERM_SHIFT = 32
-MARK_KEY = bytes(16)
+WATERMARK_KEY = bytes(16)
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096
@@ -30,8 +30,8 @@ def bucket_of(key: bytes) -> int:
     return key[2]  # the first two bytes choose the shard
 
 
-def seqno_in(mark: int) -> int:
-    return mark >> 2
+def seqno_in(state: int) -> int:
+    return state >> 2
 
 
 def _packed(numbers: Numbers | Sequence[int]) -> bytes:
@@ -39,7 +39,7 @@ def _packed(numbers: Numbers | Sequence[int]) -> bytes:
 
 
 class DeadNumbers:
-    """The numbers of dead records and sources, as a set."""
+    """The numbers of dead records and remote records, as a set."""
 
     __slots__ = ("_heads",)
 
@@ -102,7 +102,7 @@ class Catalog:
         return None if head is None or self.is_dead(head) or is_unready else head
 
     def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
-        """Their versions, and the numbers of records and sources. Zeros for a key that is unknown or dead."""
+        """Their versions, and the numbers of records and remote records. Zeros for a key that is unknown or dead."""
         versions, numbers, dead = np.frombuffer(self.heads.look_up(b"".join(keys)), np.uint64).reshape(-1, 3).T
         alive = dead == 0
         return versions * alive, numbers * alive
@@ -113,8 +113,8 @@ class Catalog:
         head = self.heads.get(artifact)
         return head is None or not self.is_dead(head)  # None: not copied here yet
 
-    def marks(self, buckets: Iterable[int]) -> dict[bytes, int]:
-        return self.heads.marks(bytes(buckets))
+    def states(self, buckets: Iterable[int]) -> dict[bytes, int]:
+        return self.heads.states(bytes(buckets))
 
     @property
     def fingerprints(self) -> list[int]:
@@ -128,7 +128,7 @@ class Catalog:
         return sum(self.heads.tally(numbers.tobytes())) == len(numbers)
 
     def an_unknown(self, numbers: Numbers) -> int | None:
-        """The highest of the numbers that no record or source here has, since that one tends to come last."""
+        """The highest of the numbers that no item here has, since that one tends to come last."""
         if self.knows_all(numbers):
             return None
         while len(numbers) > 1:
@@ -157,7 +157,7 @@ class Catalog:
         return self.heads.records_between(move.first, move.end)
 
     def covered_by(self, target: bytes) -> list[Head]:
-        """The records and sources, dead ones too, of a subject or of a record's own digest."""
+        """The records and remote records, dead ones too, of a subject or of a record's own digest."""
         return [self.heads[key] for key in self.heads.covered(target, True)]
 
     def descendants(self, artifact: bytes) -> dict[bytes, None]:
@@ -256,7 +256,7 @@ class Catalog:
         self._forget_work(key)
 
     def hide(self, keys: list[bytes]) -> Numbers:
-        """Returns the numbers of the records and sources among them.
+        """Returns the numbers of the records and remote records among them.
 
         A purged artifact that waits for a rebuild can be hidden again, since its last parent may have gone.
         """

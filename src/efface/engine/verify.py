@@ -57,7 +57,7 @@ def find_remains(context: EngineContext, shard: int, tenant: bytes | None = None
 
 async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> dict[str, int]:
     slice_ = before.slice
-    context, deep = slice_.context, bytes_per_s is not None
+    context, audit = slice_.context, bytes_per_s is not None
     # A shred's claim to have come further than the mark only adds to what must be clean.
     claimed = slice_.segment_store.shredded
     upto = claimed if claimed and claimed[:2] >= before.files[:2] else before.files
@@ -66,7 +66,7 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
         slice_.folder,
         context.cipher,
         tombstones,
-        deep=deep,
+        audit=audit,
         upto=upto,
         bytes_per_s=bytes_per_s,
         notes=slice_.segment_store.notes,
@@ -75,12 +75,12 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
     known = slice_.segment_store.notes.take()
     context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
     doubtful = await context.env.disk.run(
-        lambda: KeySet([] if deep else files.living).others if files.whole else KeySet(files.dead).members
+        lambda: KeySet([] if audit else files.living).others if files.full else KeySet(files.dead).members
     )
     found = {
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
-        "vector": await _index_orphans(slice_, doubtful, deep, before.hides),
+        "vector": await _index_orphans(slice_, doubtful, audit, before.hides),
         "missing": await _unindexed(slice_, files.living),
         "suggest": await _stale_phrases(slice_, doubtful),
     }
@@ -107,11 +107,11 @@ async def _ever_erased(before: Mark, named: list[bytes]) -> int:
     return count
 
 
-async def _index_orphans(slice_: Slice, doubtful: Doubtful, deep: bool, mark: list[int]) -> int:
+async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: list[int]) -> int:
     if slice_.closed:
         return 0
     readable = slice_.catalog.readable
-    found = await slice_.index.inspect(lambda key: readable(key) is not None, doubtful, deep=deep, mark=mark)
+    found = await slice_.index.inspect(lambda key: readable(key) is not None, doubtful, audit=audit, mark=mark)
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
 
 

@@ -48,7 +48,7 @@ class Buckets(FromPrimary[tuple[list[int], int]]):
 
 
 class Marks(FromPrimary[tuple[bytes, dict[bytes, int]]]):
-    """Which cells of these buckets have other fingerprints than the primary's, and the marks of the keys in them."""
+    """Which cells of these buckets have other fingerprints than the primary's, and the states of the keys in them."""
 
     tenant: bytes
     buckets: list[int]
@@ -150,7 +150,7 @@ class SettleLinks(ToPrimary[int]):
 
 
 class FindSources(ToPrimary[list[bytes]]):
-    """To the tenant's first shard. The reply is those of the records that it has a source for."""
+    """To the tenant's first shard. The reply is those of the records that it has a remote record for."""
 
     records: list[bytes]
 

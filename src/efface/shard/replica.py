@@ -22,7 +22,7 @@ from efface.engine.slice import EngineContext, Slice, steps
 from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
-from efface.shard.replication.comparison import differing_cells, marks_in
+from efface.shard.replication.comparison import differing_cells, states_in
 
 log = logging.getLogger(__name__)
 
@@ -256,10 +256,10 @@ class Replica:
         slice_ = self._slices.get(call.tenant)
         return (slice_.catalog.fingerprints, len(slice_.catalog.heads)) if slice_ else ([0] * BUCKETS, 0)
 
-    async def marks(self, call: calls.Marks) -> tuple[bytes, dict[bytes, int]]:
+    async def states(self, call: calls.Marks) -> tuple[bytes, dict[bytes, int]]:
         await self.follow(call)
         cells = await differing_cells(self._slices.get(call.tenant), call.buckets, call.cell_prints)
-        found = await marks_in(self._slices.get(call.tenant), call.buckets, cells)
+        found = await states_in(self._slices.get(call.tenant), call.buckets, cells)
         self._check_link(call)
         return cells, found
 

@@ -49,17 +49,17 @@ class SnapshotService:
 
 
 def _as_owned(tenant: Tenant, shard: int, items: list[Item]) -> list[Item]:
-    """A record that has moved to another shard since the snapshot leaves only the stand-in that it left then."""
+    """A record that has moved to another shard since the snapshot leaves only the remote record that it left then."""
 
-    def stand_in(item: Item) -> Item:
+    def remote_record(item: Item) -> Item:
         if tenant.shards[0] != shard:
-            return Item(Head(item.head.key, Kind.SOURCE, item.head.seqno), None)
+            return Item(Head(item.head.key, Kind.REMOTE_RECORD, item.head.seqno), None)
         return Item(
-            replace(item.head, kind=Kind.SOURCE, chunks=0, job=""), item.body and Body(item.body.id, "", [], b"")
+            replace(item.head, kind=Kind.REMOTE_RECORD, chunks=0, job=""), item.body and Body(item.body.id, "", [], b"")
         )
 
     return [
-        stand_in(item) if item.head.kind is Kind.RECORD and tenant.shard_of(item.head.key) != shard else item
+        remote_record(item) if item.head.kind is Kind.RECORD and tenant.shard_of(item.head.key) != shard else item
         for item in items
     ]
 
@@ -82,7 +82,7 @@ async def _list_seqnos(view: View, call: calls.ListStamps) -> calls.Stamps:
     size = max(len(view.catalog.heads), 1)
     end, seqnos = _page_end(call.first_bucket, size), dict[bytes, int]()
     async for buckets in paced(range(call.first_bucket, end), max(1, SCAN_HEADS * BUCKETS // size)):
-        seqnos |= {key: seqno_in(mark) for key, mark in view.catalog.marks(buckets).items()}
+        seqnos |= {key: seqno_in(state) for key, state in view.catalog.states(buckets).items()}
     return calls.Stamps(seqnos, end % BUCKETS)
 
 

@@ -209,13 +209,13 @@ class SliceIndex:
         is_live: Callable[[bytes], bool] | Container[bytes],
         doubtful: Callable[[bytes], Iterable[bytes]] = unpack,
         *,
-        deep: bool = True,
+        audit: bool = True,
         mark: Sequence[int] = (),
     ) -> Findings:
         """Rows hidden since the `mark` are not findings. To repair, close the slice and load it again.
 
-        Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only a deep look checks again
-        a centroid or a run's postings that an earlier look found right, and whose rows are the same as then.
+        Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only an audit scan checks again
+        a centroid or a run's postings that an earlier scan found right, and whose rows are the same as then.
         """
         findings, test = Findings(), is_live if callable(is_live) else is_live.__contains__
 
@@ -233,7 +233,7 @@ class SliceIndex:
             try:
                 for part, marked in zip(list(self._parts), chain(mark, repeat(0)), strict=False):
                     overdue = max(0, len(part.hidden) - (part.hides - marked))
-                    if deep:
+                    if audit:
                         part.proven = Proven()
                     steps = inspect_part(
                         self._writer, part.shared, part.hidden, overdue, part.proven, not_live, findings

@@ -1,8 +1,8 @@
 """Verification: judges a slice by its files alone, with no help from the segment store's memory or its loading code.
 
-A whole look checks every slot, the bytes that should be zero, and every artifact's lineage; a deep one also opens every
-frame. A near look goes on from the notes of the last clean one, and can only say "clean": on any doubt a whole look
-decides. The work is done inside `disk.run`, in short steps, and changes nothing.
+A full scan checks every slot, the bytes that should be zero, and every artifact's lineage; an audit scan also opens
+every frame. An incremental scan goes on from the notes of the last clean one, and can only say "clean": on any doubt a
+full scan decides. The work is done inside `disk.run`, in short steps, and changes nothing.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
 from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
-from efface.engine.storage.sieves import Digests, Marks, Runs
+from efface.engine.storage.sieves import Digests, Runs, ShortHashes
 
 _GAPS_A_STEP = 256
 _SHREDDED_WORDS = np.frombuffer(layout.SHREDDED_SLOT, np.uint64)
@@ -42,7 +42,7 @@ class Findings(Struct):
     leftovers: int = 0  # replaced frames, and slots, bytes or files that belong to no frame
     corrupt: int = 0
     bytes_read: int = 0
-    whole: bool = True  # otherwise `living` and `dead` are of the files that have changed since the last clean look
+    full: bool = True  # otherwise `living` and `dead` are of the files that have changed since the last clean scan
     living: list[bytes] = []  # for each file, the concatenated keys of its unpurged records and artifacts with a body
     dead: list[bytes] = []  # and those of its other items
     named: list[bytes] = []  # in an audit scan, for each file: the keys and subjects of the items that are not stubs
@@ -58,7 +58,7 @@ async def inspect(
     cipher: Cipher,
     tombstones: bytes,
     *,
-    deep: bool,
+    audit: bool,
     upto: Extent | None = None,
     bytes_per_s: float | None = None,
     notes: Notes | None = None,
@@ -67,23 +67,23 @@ async def inspect(
 
     The store must not be shredded or destroyed meanwhile. It may be put to, given the extent `upto`: then what
     lay there at that moment must be clean, and later slots must name no tombstone. `bytes_per_s` paces the reading.
-    With the store's `notes`, a look that is not
-    deep reads only the files that have changed or may name a tombstone, and only the new frames and gaps in those.
+    With the store's `notes`, a scan that is not
+    an audit reads only the files that have changed or may name a tombstone, and only the new frames and gaps in those.
     """
 
-    async def look_from(known: Known) -> "_Look":
-        look = await disk.run(partial(_Look, disk, folder, cipher, tombstones, upto, known))
-        await look.run(deep, bytes_per_s)
-        return look
+    async def scan_from(known: Known) -> "_Scan":
+        scan = await disk.run(partial(_Scan, disk, folder, cipher, tombstones, upto, known))
+        await scan.run(audit, bytes_per_s)
+        return scan
 
     known = notes.take() if notes else None
-    look = await look_from(known if known and not deep else Known())
-    if not look.findings.whole and not look.findings.clean:
-        wasted_bytes, look = look.findings.bytes_read, await look_from(Known())
-        look.findings.bytes_read += wasted_bytes
-    if notes and look.findings.clean:
-        notes.known = look.known
-    return look.findings
+    scan = await scan_from(known if known and not audit else Known())
+    if not scan.findings.full and not scan.findings.clean:
+        wasted_bytes, scan = scan.findings.bytes_read, await scan_from(Known())
+        scan.findings.bytes_read += wasted_bytes
+    if notes and scan.findings.clean:
+        notes.known = scan.known
+    return scan.findings
 
 
 def _unread(rows: Rows, read: Rows) -> Rows:
@@ -112,19 +112,21 @@ def _exposed(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.bool_]
     return exposed
 
 
-class _Look:
+class _Scan:
     def __init__(
         self, disk: Disk, folder: str, cipher: Cipher, tombstones: bytes, upto: Extent | None, known: Known
     ) -> None:
         self._disk, self._folder, self._cipher, self._upto = disk, folder, cipher, upto
         self._tombstones = sieves.Tombstones(tombstones)
         self._keys: list[Digests] = [np.empty((0, 2), np.uint64)]  # of the tables that were read
-        self._new_marks: list[Marks] = [np.empty(0, np.uint32)]  # of those keys that the notes do not have there
+        self._new_short_hashes: list[ShortHashes] = [
+            np.empty(0, np.uint32)
+        ]  # of those keys that the notes do not have there
         self._usable: Runs = sieves.joined([])
         self._segments, strays, _ = layout.sort_names(disk.listdir(folder))
         self._later: list[int] = []
         self._before, self.known = known.segments, Known(uses=known.uses)
-        self.findings = Findings(leftovers=len(strays), whole=not known.segments)
+        self.findings = Findings(leftovers=len(strays), full=not known.segments)
         if upto is not None:
             first_later = upto.serial + (upto.slots > 0)
             later = [serial for serial in map(layout.serial_of, self._segments) if serial >= first_later]
@@ -133,7 +135,7 @@ class _Look:
             # A segment store numbers its files without gaps, so any other later file is not its own.
             self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, first_later))
 
-    async def run(self, deep: bool, bytes_per_s: float | None) -> None:
+    async def run(self, audit: bool, bytes_per_s: float | None) -> None:
         run, found = self._disk.run, self.findings
 
         async def in_steps(check: Callable[[int, Rows], object], segment: int, rows: Rows, size: int) -> None:
@@ -143,8 +145,8 @@ class _Look:
                 if bytes_per_s:
                     await asyncio.sleep((found.bytes_read - before) / bytes_per_s)
 
-        tables = [await run(partial(self._check_table, segment, deep)) for segment in await run(self._changed)]
-        tables += [await run(partial(self._check_table, segment, deep)) for segment in await run(self._suspected)]
+        tables = [await run(partial(self._check_table, segment, audit)) for segment in await run(self._changed)]
+        tables += [await run(partial(self._check_table, segment, audit)) for segment in await run(self._suspected)]
         for segment in self._later:
             await run(partial(self._check_later_segment, segment))
         await run(self._check_keys)
@@ -152,7 +154,7 @@ class _Look:
             await in_steps(self._check_gaps, table.segment, table.gaps, _GAPS_A_STEP)
             await in_steps(self._check_lineage, table.segment, table.artifacts, FRAMES_A_STEP)
             await in_steps(self._check_frames, table.segment, table.others, FRAMES_A_STEP)
-        if not found.whole:
+        if not found.full:
             found.leftovers += await run(partial(self.known.uses.any_outside, self._usable))
         found.erased = list(dict.fromkeys(found.erased))
 
@@ -169,14 +171,14 @@ class _Look:
 
     def _suspected(self) -> list[int]:
         """The unchanged segments that may name a tombstone, or hold an older frame of a key that was written since."""
-        wanted = np.sort(np.concatenate([self._tombstones.marks, *self._new_marks]))
+        wanted = np.sort(np.concatenate([self._tombstones.short_hashes, *self._new_short_hashes]))
         return [
             segment
             for segment, noted in self.known.segments.items()
-            if noted is self._before.get(segment) and sieves.meet(wanted, noted.marks)
+            if noted is self._before.get(segment) and sieves.meet(wanted, noted.short_hashes)
         ]
 
-    def _check_table(self, segment: int, deep: bool) -> _Table:
+    def _check_table(self, segment: int, audit: bool) -> _Table:
         found, path = self.findings, self._path(segment)
         start = slot_offset(layout.capacity_of(segment))
         upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
@@ -210,17 +212,17 @@ class _Look:
         gaps = gaps[gaps[:, 0] < gaps[:, 1]]
         frames, inside = np.column_stack([rows, counts, offsets, lengths]), offsets + lengths <= size
         is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
-        artifacts, others = frames[inside & is_artifact], frames[inside & ~is_artifact & deep]
+        artifacts, others = frames[inside & is_artifact], frames[inside & ~is_artifact & audit]
 
         usable = sieves.runs_of(self._check_heads(slots, words, rows, sound))
-        if deep:
+        if audit:
             found.named.append(words[_exposed(slots, sound), :4].tobytes())
-        marks = sieves.marks_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
-        self.known.segments[segment] = Noted(file_version, marks, len(rows), usable, gaps, artifacts)
+        short_hashes = sieves.short_hashes_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
+        self.known.segments[segment] = Noted(file_version, short_hashes, len(rows), usable, gaps, artifacts)
         before = self._before.get(segment)
-        if not found.whole:
-            keys = sieves.marks_of(self._keys[-1])
-            self._new_marks.append(keys[~sieves.among(keys, before.marks)] if before else keys)
+        if not found.full:
+            keys = sieves.short_hashes_of(self._keys[-1])
+            self._new_short_hashes.append(keys[~sieves.among(keys, before.short_hashes)] if before else keys)
         if before:
             gaps, artifacts = _unread(gaps, before.gaps), _unread(artifacts, before.artifacts)
         return _Table(segment, gaps, artifacts, others)
@@ -267,12 +269,12 @@ class _Look:
     def _check_heads(
         self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], sound: NDArray[np.bool_]
     ) -> Numbers:
-        """Returns the numbers of the records and sources that artifacts may use."""
+        """Returns the numbers of the records and remote records that artifacts may use."""
         flags, kinds, keys = slots["flags"], slots["kind"], words[:, :2]
         unpurged = sound & (kinds < layout.MORE_SUBJECTS) & (flags & layout.PURGED == 0)
         unpurged[self._covered(slots, words, sound)] = False
-        usable = unpurged & (kinds <= Kind.SOURCE) & (kinds != Kind.ARTIFACT)
-        living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != Kind.SOURCE)
+        usable = unpurged & (kinds <= Kind.REMOTE_RECORD) & (kinds != Kind.ARTIFACT)
+        living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != Kind.REMOTE_RECORD)
         self._keys.append(keys.take(rows, axis=0))
         self.findings.living.append(self._keys[-1].compress(living[rows], axis=0).tobytes())
         self.findings.dead.append(self._keys[-1].compress(~living[rows], axis=0).tobytes())

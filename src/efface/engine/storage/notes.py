@@ -1,7 +1,7 @@
-"""What verification remembers of a slice's files from its last clean look, so that the next reads only what is near.
+"""What verification remembers of a slice's files from its last clean scan, so that the next reads little.
 
 All of it was read from the files by verification itself. The store can only say that frames are about to be shredded,
-and a lie or a silence about that costs a whole look, never a wrong verdict.
+and a lie or a silence about that costs a full scan, never a wrong verdict.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -19,7 +19,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import unpack_frame
-from efface.engine.storage.sieves import Marks, Runs
+from efface.engine.storage.sieves import Runs, ShortHashes
 
 Rows = NDArray[np.int64]  # ranges as (start, end), or frames as (slot, slot count, offset, length)
 
@@ -79,9 +79,9 @@ class Noted:
     """One segment."""
 
     file_version: int | None  # the file's, or None if it is expected to change
-    marks: Marks  # of its keys and subjects
+    short_hashes: ShortHashes  # of its keys and subjects
     items: int
-    usable: Runs  # the numbers of its records and sources that are alive
+    usable: Runs  # the numbers of its records and remote records that are alive
     gaps: Rows  # found blank
     artifacts: Rows  # frames that are counted in the uses
 

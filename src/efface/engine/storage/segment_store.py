@@ -348,7 +348,7 @@ class SegmentStore:
     async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
         older, newest = await _by_segment(replaced), await _by_segment(dropped)
         frames = {segment: older.get(segment, []) + newest.get(segment, []) for segment in older | newest}
-        if newest:  # a key that goes with no stub is beyond a near look
+        if newest:  # a key that goes with no stub is beyond an incremental scan
             self.notes.take()
         offsets = {segment: [place[3] for place in places] for segment, places in frames.items()}
         await self.notes.before_shredding(self._disk, self._cipher, self._folder, offsets)

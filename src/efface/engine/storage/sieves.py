@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from efface.engine.lineage.encoding import Numbers
 
 Digests = NDArray[np.uint64]  # two words a row
-Marks = NDArray[np.uint32]  # sorted short hashes of digests
+ShortHashes = NDArray[np.uint32]  # sorted short hashes of digests
 Runs = NDArray[np.uint64]  # numbers, as sorted and separate rows of (first, end)
 
 _FILTER_BITS = 18
@@ -16,19 +16,19 @@ def hashes_of(digests: Digests) -> NDArray[np.uint64]:
     return (digests[:, 0] * np.uint64(0xD6E8FEB86659FD93) + digests[:, 1]) * np.uint64(0x9E3779B97F4A7C15)
 
 
-def marks_of(digests: Digests) -> Marks:
-    marks = np.sort((hashes_of(digests) >> 32).astype(np.uint32))
-    return np.append(marks[:1], marks[1:][marks[1:] != marks[:-1]])
+def short_hashes_of(digests: Digests) -> ShortHashes:
+    short_hashes = np.sort((hashes_of(digests) >> 32).astype(np.uint32))
+    return np.append(short_hashes[:1], short_hashes[1:][short_hashes[1:] != short_hashes[:-1]])
 
 
-def among(some: Marks, others: Marks) -> NDArray[np.bool_]:
+def among(some: ShortHashes, others: ShortHashes) -> NDArray[np.bool_]:
     found: NDArray[np.bool_] = (
         others.take(others.searchsorted(some), mode="clip") == some if len(others) else np.zeros(len(some), bool)
     )
     return found
 
 
-def meet(some: Marks, others: Marks) -> bool:
+def meet(some: ShortHashes, others: ShortHashes) -> bool:
     return bool((among(some, others) if len(some) < len(others) else among(others, some)).any())
 
 
@@ -56,7 +56,7 @@ class Tombstones:
 
     def __init__(self, packed: bytes) -> None:
         self._digests = np.frombuffer(packed, "<u8").reshape(-1, 2)
-        self.marks = marks_of(self._digests)
+        self.short_hashes = short_hashes_of(self._digests)
         hashes = hashes_of(self._digests)
         self._order = np.argsort(hashes)
         self._hashes = hashes[self._order]

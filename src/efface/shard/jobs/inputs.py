@@ -30,7 +30,7 @@ class Inputs:
 
     def __init__(self, primary: Primary, tenant: bytes) -> None:
         self._primary, self._tenant = primary, tenant
-        self.abroad = RemoteParents(primary, tenant)
+        self.remote = RemoteParents(primary, tenant)
         self.found: dict[bytes, Input | None] = {}
         self.unembedded: set[bytes] = set()
         self.truncated = False
@@ -70,7 +70,7 @@ class Inputs:
             self._take(keys, answer.inputs, answer.unembedded)
             return answer.described
 
-        own = await self.abroad.ask(list(dict.fromkeys(records)), describer)
+        own = await self.remote.ask(list(dict.fromkeys(records)), describer)
         for keys, of_records in (own, True), (list(dict.fromkeys(artifacts)), False):
             while keys:
                 inputs, unembedded = await _read_stored(self._primary, self._tenant, keys, form, of_records)
@@ -115,7 +115,7 @@ async def _read_stored(
         pending: Container[bytes] = catalog.waiting if of_records else {k for k in some if not catalog.readable(k)}
         if (
             of_records and (known := primary.state.tenants[tenant]).flipped_at
-        ):  # what has moved may have left a stand-in
+        ):  # what has moved may have left a remote record
             ours = set(by_shard(known, some).get(view.shard, ()))
             versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
         items: list[list[Chunk]] = []

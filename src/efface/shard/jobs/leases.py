@@ -326,7 +326,7 @@ class Jobs:
         return Work(self._ticket(lease, len(inputs)), EMBED, inputs)
 
     def _build(self, slice_: Slice, lease: Lease, draft: ArtifactDraft, inputs: Inputs) -> Work | None:
-        if refusals := inputs.abroad.refusals(slice_, draft.records):
+        if refusals := inputs.remote.refusals(slice_, draft.records):
             if "unavailable" in refusals.values():
                 return None
             draft.records = [record for record in draft.records if record not in refusals]
@@ -340,7 +340,7 @@ class Jobs:
         keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
         found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
-        if len(found) < len(keys) or self._judge_parents(slice_, lease, inputs.abroad) != "stored":
+        if len(found) < len(keys) or self._judge_parents(slice_, lease, inputs.remote) != "stored":
             return None
         if not found:  # all its parents are set aside
             self._set_aside(slice_, lease, 0)
@@ -384,15 +384,15 @@ class Jobs:
         if lease.course is Course.PROBE:
             self._end(lease, "stored")
             return lease.outcome or "stored"
-        abroad = RemoteParents(primary, ticket.tenant)
+        remote = RemoteParents(primary, ticket.tenant)
         if lease.draft and not lease.outcome and not just_leased:
-            await abroad.describe(lease.draft.records)
+            await remote.describe(lease.draft.records)
         slice_ = primary.slice(ticket.tenant)
         if lease.outcome:
             return _repeated(slice_, lease) if lease.outcome == "stored" else lease.outcome
-        if abroad.unreachable:
+        if remote.unreachable:
             raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
-        outcome = self._judge(slice_, lease, abroad)
+        outcome = self._judge(slice_, lease, remote)
         if outcome == "stored":
             self._store(slice_, lease, outputs)
         else:
@@ -413,22 +413,22 @@ class Jobs:
         elif recipe != lease.recipe:
             self.failures.forget(lease.job)
 
-    def _judge(self, slice_: Slice, lease: Lease, abroad: RemoteParents) -> JobStatus:
-        if (status := self._judge_parents(slice_, lease, abroad)) != "stored":
+    def _judge(self, slice_: Slice, lease: Lease, remote: RemoteParents) -> JobStatus:
+        if (status := self._judge_parents(slice_, lease, remote)) != "stored":
             return status
         stands = (
             now_s() <= lease.expires_s and not self._is_moving(slice_, lease.job[1]) and self._stands(slice_, lease)
         )
         return "stored" if stands else "expired"
 
-    def _judge_parents(self, slice_: Slice, lease: Lease, abroad: RemoteParents) -> JobStatus:
+    def _judge_parents(self, slice_: Slice, lease: Lease, remote: RemoteParents) -> JobStatus:
         if lease.draft is None:
             return "stored"
         catalog, records, artifacts = slice_.catalog, lease.draft.records, lease.draft.artifacts
         if any(catalog.is_dead(catalog.heads[key]) for key, _ in artifacts):
             return "erased"
         versions, numbers = catalog.living(records)
-        if not numbers.all() or (abroad.absent and abroad.refusals(slice_, records)):
+        if not numbers.all() or (remote.absent and remote.refusals(slice_, records)):
             return "erased"
         for key, version in artifacts:
             is_as_read = _is_left_out(catalog, key) if key in lease.left_out else catalog.readable(key)

@@ -1,4 +1,4 @@
-"""Condenses the records that a shard has gained into summaries. A MARK item remembers how far it has come."""
+"""Condenses the records that a shard has gained into summaries. A watermark remembers how far it has come."""
 
 import asyncio
 from itertools import islice
@@ -7,7 +7,7 @@ from typing import NoReturn
 from efface.base.errors import Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import attempt
-from efface.engine.catalog import MARK_KEY
+from efface.engine.catalog import WATERMARK_KEY
 from efface.shard import calls
 from efface.shard.jobs.recipes import SUMMARY
 from efface.shard.replication.primary import Primary
@@ -26,8 +26,8 @@ async def condense(primary: Primary, tenant: bytes) -> int:
     slice_, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
     catalog, seen = slice_.catalog, 0
     async with slice_.condensing:
-        mark = catalog.heads.get(MARK_KEY)
-        heads = (catalog.readable(key) for key in catalog.numbered_after(mark.version if mark else 0))
+        watermark = catalog.heads.get(WATERMARK_KEY)
+        heads = (catalog.readable(key) for key in catalog.numbered_after(watermark.version if watermark else 0))
         records = (head for head in heads if head and head.kind is Kind.RECORD)
         while group := list(islice(records, RECORDS_A_SUMMARY)):
             name = f"nightly/{primary.replica.number}/{group[0].number}"
@@ -45,7 +45,8 @@ async def condense(primary: Primary, tenant: bytes) -> int:
                 if status != "erased" or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
             primary.put(
-                slice_, [Item(Head(MARK_KEY, Kind.MARK, primary.last_seqno(slice_) + 1, group[-1].number), None)]
+                slice_,
+                [Item(Head(WATERMARK_KEY, Kind.WATERMARK, primary.last_seqno(slice_) + 1, group[-1].number), None)],
             )
         await primary.committed()
     return queued

@@ -1,4 +1,4 @@
-"""Narrows the buckets in which two replicas differ down to cells of a few keys, so that only those marks are sent.
+"""Narrows the buckets in which two replicas differ down to cells of a few keys, so that only those states are sent.
 
 A bucket's fingerprint is kept up to date. Its cells' are worked out when needed, from that bucket's rows alone.
 """
@@ -32,12 +32,12 @@ async def differing_cells(slice_: Slice | None, buckets: list[int], their_prints
     return bytes(ours != theirs)
 
 
-async def marks_in(slice_: Slice | None, buckets: list[int], wanted_cells: bytes) -> dict[bytes, int]:
+async def states_in(slice_: Slice | None, buckets: list[int], wanted_cells: bytes) -> dict[bytes, int]:
     found: dict[bytes, int] = {}
     cells, end = len(wanted_cells) // len(buckets), 0
     async for catalog, some in _in_steps(slice_, buckets):
         start, end = end, end + cells * len(some)
-        found |= catalog.heads.marks(some, wanted_cells[start:end])
+        found |= catalog.heads.states(some, wanted_cells[start:end])
     return found
 
 

@@ -1,6 +1,6 @@
-"""The primary's connection to one other member: an ordered stream of changes, and the comparison that levels it.
+"""The primary's connection to one other member: an ordered stream of changes, and the comparison that reconciles it.
 
-Reconciliation is the only way in which replicas are ever reconciled: after a failover, a restart, or an old or damaged
+That is the only way in which replicas are ever brought to agree: after a failover, a restart, or an old or damaged
 disk, and for a new replica. It compares what is stored, so there is no second log of content to purge. It shares
 the stream with new writes and reads each item as it queues it, so a later change always arrives later.
 """
@@ -20,7 +20,7 @@ from efface.engine.slice import size_of
 from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
 from efface.shard.replica import Replica
-from efface.shard.replication.comparison import cell_prints, cells_a_bucket, marks_in
+from efface.shard.replication.comparison import cell_prints, cells_a_bucket, states_in
 from efface.shard.replication.crowding import copies_a_turn
 
 T = TypeVar("T")
@@ -32,7 +32,7 @@ REPLICATE_S = 10.0
 COMPARE_S = 30.0
 LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
 RECOUNT_S = 1.0
-MARKS_A_CALL = 100_000
+STATES_A_CALL = 100_000
 
 
 class Follower:
@@ -48,7 +48,7 @@ class Follower:
         self._crowd, self._recount_s = 1.0, 0.0
         self.synced = 0  # the last ticket that the member has synced
         self.merged = False  # the primary has taken whatever this member had that was newer
-        self.level = False
+        self.reconciled = False
         self.room: Room | None = None  # on its disk, as of its last answer
 
     def tick(self) -> bool:
@@ -104,7 +104,7 @@ class Follower:
             await self._drained.wait(1.0)
 
     async def _differences(self) -> AsyncIterator[tuple[bytes, dict[bytes, int], dict[bytes, int]]]:
-        """For parts of tenants that differ: the tenant, our marks and the member's."""
+        """For parts of tenants that differ: the tenant, our states and the member's."""
         replica = self._replica
         theirs = await self._call(calls.Fingerprints)
         for tenant in sorted({*theirs, *replica.tenants()}):
@@ -116,18 +116,18 @@ class Follower:
             our_buckets = slice_.catalog.fingerprints if slice_ else [0] * BUCKETS
             differing = [bucket for bucket in range(BUCKETS) if our_buckets[bucket] != their_buckets[bucket]]
             items = max(their_count, len(slice_.catalog.heads) if slice_ else 0, 1)
-            step = max(1, MARKS_A_CALL * BUCKETS // items)
+            step = max(1, STATES_A_CALL * BUCKETS // items)
             for at in range(0, len(differing), step):
                 buckets = differing[at : at + step]
                 prints = await cell_prints(replica.find(tenant), buckets, cells_a_bucket(items))
-                cells, their_marks = await self._call(calls.Marks, tenant, buckets, prints)
-                yield tenant, await marks_in(replica.find(tenant), buckets, cells), their_marks
+                cells, their_states = await self._call(calls.Marks, tenant, buckets, prints)
+                yield tenant, await states_in(replica.find(tenant), buckets, cells), their_states
 
     async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
         """Takes every item of which the member has a later seqno. Any of them may have been acknowledged."""
         async for tenant, ours, theirs in self._differences():
             newer = sorted(
-                (key for key, mark in theirs.items() if seqno_in(mark) > seqno_in(ours.get(key, 0))),
+                (key for key, state in theirs.items() if seqno_in(state) > seqno_in(ours.get(key, 0))),
                 key=theirs.__getitem__,
             )
             while newer and not self._replica.state.tenants[tenant].gone:
@@ -138,7 +138,7 @@ class Follower:
                 del newer[: newer.index(items[-1].head.key) + 1]
         self.merged = True
 
-    async def make_level(self) -> int:
+    async def reconcile(self) -> int:
         """Makes the member hold just what the primary holds. Returns how many items differed."""
         replica, differed = self._replica, 0
         async for tenant, ours, theirs in self._differences():
@@ -147,14 +147,14 @@ class Follower:
             heads = replica.slice(tenant).catalog.heads
             if extra := [key for key in theirs if key not in heads]:
                 self.push(calls.Change(tenant, [], extra), 16 * len(extra))
-            lacking = sorted((key for key, mark in ours.items() if theirs.get(key) != mark), key=ours.__getitem__)
+            lacking = sorted((key for key, state in ours.items() if theirs.get(key) != state), key=ours.__getitem__)
             differed += len(extra) + len(lacking)
             # The member's door judges an artifact by its sources, so those must be right first.
             artifacts = {key: None for key in lacking if key in heads and heads[key].kind is Kind.ARTIFACT}
             await self._send(tenant, [key for key in lacking if key not in artifacts])
             await self._send(tenant, list(artifacts))
         await self.drain()
-        self.level = True
+        self.reconciled = True
         return differed
 
     async def _send(self, tenant: bytes, keys: list[bytes]) -> None:

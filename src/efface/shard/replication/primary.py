@@ -1,7 +1,7 @@
 """One term of a shard's primary: it numbers writes, and acknowledges them once every member has synced them.
 
 It starts by merging from the trusted members, since any of them may hold a write that it lacks, and takes no write
-until they are level. A deposed primary cannot commit: its successor was a member, and refuses the old term.
+until they are reconciled. A deposed primary cannot commit: its successor was a member, and refuses the old term.
 """
 
 import asyncio
@@ -109,7 +109,7 @@ class Primary:
                 link.synced = self._committed
                 for waiting in self._uncommitted:
                     link.push(*waiting)
-                self._links[node] = link, self._tasks.create_task(together(link.stream(), self._level(link)))
+                self._links[node] = link, self._tasks.create_task(together(link.stream(), self._reconcile(link)))
         self._advance()
 
     async def _become_whole(self) -> None:
@@ -130,7 +130,7 @@ class Primary:
     def _others(self, nodes: Sequence[str]) -> list[str]:
         return [node for node in nodes if node != self.env.node]
 
-    async def _level(self, link: Follower) -> NoReturn:
+    async def _reconcile(self, link: Follower) -> NoReturn:
         if link.node in self._to_merge():
             await insist(lambda: link.merge(self._adopt))
             self._progress.notify()
@@ -140,7 +140,7 @@ class Primary:
             for artifacts in False, True:  # an artifact is judged by its sources
                 await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
         while True:
-            self.env.metrics["efface_items_levelled_total"] += await insist(link.make_level)
+            self.env.metrics["efface_items_levelled_total"] += await insist(link.reconcile)
             self._progress.notify()
             await asyncio.sleep(RECOMPARE_S)
 
@@ -168,13 +168,15 @@ class Primary:
             head = item.head
             if head.kind is Kind.ARTIFACT:
                 return artifacts and catalog.knows_all(decode(head.sources))
-            return head.kind is Kind.SOURCE or known.shard_of(head.key) == self.replica.number
+            return head.kind is Kind.REMOTE_RECORD or known.shard_of(head.key) == self.replica.number
 
         self._adopt(tenant, list(filter(fits, items)))
 
     async def _report_merged(self) -> None:
-        level = [node for node, (link, _) in self._links.items() if link.level] + [self.env.node] * self._whole
-        if merged := [node for node in self._unmerged() if node in level]:
+        reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
+            self.env.node
+        ] * self._whole
+        if merged := [node for node in self._unmerged() if node in reconciled]:
             await self.committed()
             await self.mirror.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
 
@@ -184,10 +186,18 @@ class Primary:
             silent = [link.node for link in links if link.tick()]
             silent += [node for node in self._failing_disks() if node not in silent]
             available = await self._available(len(shard.members) - len(silent))
-            level = [link.node for link in links if link.level] + [self.env.node] * self._whole
+            reconciled = [link.node for link in links if link.reconciled] + [self.env.node] * self._whole
             me, unfit = self.env.node, self.env.notices.unfit
             change = steer(
-                self.replica.number, shard, me, self.state.min_disks, silent, level, available, unfit, self._unmerged()
+                self.replica.number,
+                shard,
+                me,
+                self.state.min_disks,
+                silent,
+                reconciled,
+                available,
+                unfit,
+                self._unmerged(),
             )
             if change and self.current and shard.epoch == self._epoch:
                 await self.mirror.propose(change)
@@ -254,7 +264,7 @@ class Primary:
             and shard.epoch == self._epoch
             and len(shard.members) >= self.state.min_disks
             and self.env.node in shard.trusted
-            and all(self._links[node][0].level for node in self._others(shard.trusted))
+            and all(self._links[node][0].reconciled for node in self._others(shard.trusted))
         )
 
     async def writable(self) -> None:
@@ -301,7 +311,7 @@ class Primary:
         return max(slice_.catalog.last_number, self.term << TERM_SHIFT)
 
     def put(self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
-        """Stores stamped items here and starts them on their way. `again` are here already, and only sent."""
+        """Stores numbered items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
         sent = [*again, *self.replica.apply(slice_.tenant, items)]
         for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit

@@ -12,20 +12,20 @@ def steer(
     me: str,
     min_disks: int,
     silent: Collection[str],
-    level: Collection[str],
+    reconciled: Collection[str],
     available: Sequence[str],
     unfit: Collection[str] = (),
     unmerged: Collection[str] = (),
 ) -> Configure | None:
     """The members that `me` wants as the primary, or None for no change.
 
-    `silent` members do not answer. `level` ones, `me` among them, are known to have every acknowledged write.
+    `silent` members do not answer. `reconciled` ones, `me` among them, are known to have every acknowledged write.
     `available` nodes are not members and could be, the best first. `unfit` ones are not handed the lead.
     `unmerged` ones may have writes that the members lack, and join until those are taken, wanted or not.
     """
-    caught_up = [node for node in shard.joining if node in level and node not in silent]
-    joining = [node for node in shard.joining if node not in level and node not in silent]
-    suspect = [node for node in shard.suspect if node not in level]
+    caught_up = [node for node in shard.joining if node in reconciled and node not in silent]
+    joining = [node for node in shard.joining if node not in reconciled and node not in silent]
+    suspect = [node for node in shard.suspect if node not in reconciled]
     trusted = [node for node in (*shard.in_sync, *caught_up) if node not in suspect]
 
     # Writes wait rather than rest on one whole copy, whose loss would leave no replica that may lead.
@@ -42,11 +42,11 @@ def steer(
             joining.append(node)
 
     primary, first = me, shard.wanted[0]
-    if all(node in trusted and node in level and node not in silent for node in shard.wanted):
+    if all(node in trusted and node in reconciled and node not in silent for node in shard.wanted):
         if len(shard.wanted) >= min_disks and not any(node in unmerged for node in (*trusted, *suspect, *joining)):
             trusted, suspect, joining = list(shard.wanted), [], []
             primary = min(shard.wanted, key=lambda node: (node in unfit, node not in (first, me)))
-    elif first in shard.trusted and first in level and first not in silent and first not in unfit:
+    elif first in shard.trusted and first in reconciled and first not in silent and first not in unfit:
         primary = first
 
     in_sync = (*trusted, *suspect)

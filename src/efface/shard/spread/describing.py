@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 from msgspec.structs import replace
 
-from efface.base.items import Body, Head, Item, Kind, SourceDetail, encode_detail
+from efface.base.items import Body, Head, Item, Kind, RemoteDetail, encode_detail
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.slice import STEP_BYTES, Slice
 from efface.shard import calls
@@ -13,15 +13,15 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import by_shard, moved
 from efface.shard.writes.updates import body_of, rewritten_in
 
-SOURCE_BYTES = 512  # what reading one record counts as, at least
+REMOTE_RECORD_BYTES = 512  # what reading one record counts as, at least
 READ_SHARE = 16  # a record's content is only read, which costs this much less than sending it
 
 
-def as_source(item: Item) -> Item:
+def as_remote_record(item: Item) -> Item:
     """What the shard with a tenant's artifacts keeps of another shard's living record: all but its content."""
     record, rewritten = item.head, rewritten_in(item)
-    body = Body(body_of(item).id, "", [], encode_detail(SourceDetail(rewritten)) if rewritten else b"")
-    return Item(Head(record.key, Kind.SOURCE, 0, record.version, 0, record.subjects), body)
+    body = Body(body_of(item).id, "", [], encode_detail(RemoteDetail(rewritten)) if rewritten else b"")
+    return Item(Head(record.key, Kind.REMOTE_RECORD, 0, record.version, 0, record.subjects), body)
 
 
 async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
@@ -56,14 +56,14 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
         elif (item := view.get(head.key)) is None:
             described.erased.append(head.key)
         else:
-            described.changed.append(as_source(item))
+            described.changed.append(as_remote_record(item))
             read_bytes = slice_.stored_bytes(head.key)
-            size += max(SOURCE_BYTES, read_bytes // READ_SHARE) + len(head.subjects)
+            size += max(REMOTE_RECORD_BYTES, read_bytes // READ_SHARE) + len(head.subjects)
     return described
 
 
 def _overtake(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
     """A write of an earlier term that lies on one former member must never be merged in, once its link has gone."""
     old = slice_.copies([key for key in keys if slice_.catalog.heads[key].seqno >> TERM_SHIFT < primary.term])
-    stamped = enumerate(old, primary.last_seqno(slice_) + 1)
-    primary.put(slice_, [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in stamped])
+    numbered = enumerate(old, primary.last_seqno(slice_) + 1)
+    primary.put(slice_, [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in numbered])

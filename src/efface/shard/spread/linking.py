@@ -1,6 +1,6 @@
 """Settles links at the tenant's first shard: it learns the records' subjects, and tells the log.
 
-    LinkSubjects -> the record changes, or does not -> its SOURCE item follows it -> UnlinkSubjects
+    LinkSubjects -> the record changes, or does not -> its remote record follows it -> UnlinkSubjects
 
 The writer asks for the last two steps before it answers. What a failure has left is settled here unasked.
 """
@@ -23,11 +23,11 @@ async def settle_links(primary: Primary, call: calls.SettleLinks) -> int:
 async def _settle(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
     await primary.writable()
     seen = primary.state.position
-    abroad = await RemoteParents(primary, tenant).describe(records, settling=True)
+    remote = await RemoteParents(primary, tenant).describe(records, settling=True)
     await primary.committed()
-    if settled := [record for record in records if abroad.absent.get(record) != "unavailable"]:
+    if settled := [record for record in records if remote.absent.get(record) != "unavailable"]:
         await primary.mirror.propose(c.UnlinkSubjects(tenant, seen, settled))
-    if abroad.unreachable:
+    if remote.unreachable:
         raise Unavailable("a shard with a record that gains a subject cannot be reached")
 
 

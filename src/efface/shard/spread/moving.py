@@ -1,10 +1,10 @@
 """Moves a tenant's records to its other shards, a small range of keys at a time. The source's primary drives it.
 
-    BeginMove -> copy -> FlipMove -> replace the copies here by stand-ins -> EndMove
+    BeginMove -> copy -> FlipMove -> replace the copies here by remote records -> EndMove
 
-The range takes no write from the first step to the last, so both shards hold the same subjects for as long as both
-hold content, and an erasure finds both copies. Every step may be repeated, and a new primary goes on from the log.
-A stand-in has a later seqno than the record that it replaces, so no comparison of replicas can bring the record back.
+The range takes no write from the first step to the last, so both shards hold the same subjects for as long as both hold
+content, and an erasure finds both copies. Every step may be repeated, and a new primary goes on from the log. A remote
+record has a later seqno than the record that it replaces, so no comparison of replicas can bring the record back.
 """
 
 import asyncio
@@ -18,13 +18,13 @@ from efface.base.tasks import Signal, attempt, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
-from efface.engine.catalog import MARK_KEY, SUMMARISED
+from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
 from efface.engine.slice import STEP_ITEMS, Slice, steps
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
-from efface.shard.spread.describing import as_source
+from efface.shard.spread.describing import as_remote_record
 from efface.shard.store import Store
 
 RANGE_CHUNKS = 16_000  # about how much is frozen at once
@@ -67,7 +67,7 @@ class Mover:
         tenant, shaped_at = self._state.tenants[key], self._state.tenants[key].shaped_at
         await primary.writable()
         slice_ = primary.slice(key)
-        async with slice_.condensing:  # the nightly mark must stand still while it is compared with numbers
+        async with slice_.condensing:  # the nightly watermark must stand still while it is compared with numbers
             if tenant.move is None:
                 await ask_primary(self._mirror, move.target, calls.Flush, key)  # or the range would freeze for long
                 move = _narrowed(move, tenant, slice_)
@@ -82,7 +82,7 @@ class Mover:
                 return False
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
-            await _leave_stand_ins(primary, slice_, move)
+            await _leave_remote_records(primary, slice_, move)
             await self._mirror.propose(c.EndMove(key, flipped_at))
         return True
 
@@ -96,8 +96,8 @@ def _narrowed(move: Move, tenant: Tenant, slice_: Slice) -> Move:
 
 async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
     await primary.committed()  # a write from before the freeze may yet be lost, and must then not have been copied
-    keys, mark = slice_.catalog.records_in(move), slice_.catalog.heads.get(MARK_KEY)
-    summarised_through, at = mark.version if mark else 0, 0
+    keys, watermark = slice_.catalog.records_in(move), slice_.catalog.heads.get(WATERMARK_KEY)
+    summarised_through, at = watermark.version if watermark else 0, 0
     while at < len(keys):
         primary.check()
         items, used = primary.replica.peer_view(slice_.tenant).export(keys[at : at + BATCH_KEYS])
@@ -134,23 +134,23 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
     await primary.committed()
 
 
-async def _leave_stand_ins(primary: Primary, slice_: Slice, move: Move) -> None:
-    """On the first shard a stand-in keeps the record's number and subjects, which its artifacts' lineage needs."""
+async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> None:
+    """On the first shard a remote record keeps the record's number and subjects, which its artifacts' lineage needs."""
     with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
     async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
         await primary.writable()
         if with_lineage:
-            stand_ins = [_stand_in(primary.slice(slice_.tenant), key) for key in keys]
+            remote_records = [_remote_record(primary.slice(slice_.tenant), key) for key in keys]
         else:
-            stand_ins = [(Item(Head(key, Kind.SOURCE), None), 0) for key in keys]
-        stamped = enumerate(stand_ins, primary.last_seqno(slice_) + 1)
-        primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in stamped])
+            remote_records = [(Item(Head(key, Kind.REMOTE_RECORD), None), 0) for key in keys]
+        numbered = enumerate(remote_records, primary.last_seqno(slice_) + 1)
+        primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in numbered])
         primary.env.metrics["efface_records_moved_total"] += len(keys)
     await primary.committed()
 
 
-def _stand_in(slice_: Slice, key: bytes) -> tuple[Item, int]:
+def _remote_record(slice_: Slice, key: bytes) -> tuple[Item, int]:
     head = slice_.catalog.heads[key]
     if slice_.catalog.is_dead(head):
-        return Item(replace(slice_.copies([key])[0].head, kind=Kind.SOURCE, chunks=0), None), head.number
-    return as_source(slice_.stored(key)), head.number
+        return Item(replace(slice_.copies([key])[0].head, kind=Kind.REMOTE_RECORD, chunks=0), None), head.number
+    return as_remote_record(slice_.stored(key)), head.number

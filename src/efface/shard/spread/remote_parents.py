@@ -1,7 +1,7 @@
-"""What a tenant's first shard knows of its other shards' records: a SOURCE item each, whose subjects only grow.
+"""What a tenant's first shard knows of its other shards' records: a remote record each, whose subjects only grow.
 
-A shard is told the version that each SOURCE has, and speaks only of the records that differ. A version stands for its
-subjects too, so a parent that is known already costs one look-up on each side.
+A shard is told the version that each remote record has, and speaks only of the records that differ. A version stands
+for its subjects too, so a parent that is known already costs one look-up on each side.
 """
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -24,7 +24,7 @@ Describer = Callable[[int, list[bytes], list[int]], Awaitable[calls.Described]] 
 
 
 class RemoteParents:
-    """One inquiry of a tenant's other shards. Each record that is alive there gets a current SOURCE item here."""
+    """One inquiry of a tenant's other shards. Each record that is alive there gets a current remote record here."""
 
     def __init__(self, primary: Primary, tenant: bytes) -> None:
         self._primary, self._tenant = primary, tenant
@@ -78,7 +78,7 @@ class RemoteParents:
         return answer.used
 
     def refusals(self, slice_: Slice, records: Sequence[bytes]) -> dict[bytes, WriteStatus]:
-        """Those of the records, here or abroad, that may not be parents, and why."""
+        """Those of the records, here or on another shard, that may not be parents, and why."""
         catalog = slice_.catalog
         found = {key: self.absent[key] for key in filter(self.absent.__contains__, records)} if self.absent else {}
         for at in np.flatnonzero(catalog.living(records)[1] == 0).tolist():
@@ -90,7 +90,7 @@ class RemoteParents:
 def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:
     """The sources are a shard's answer, and `dead` has the seqnos of those that were dead before it was asked.
 
-    A source may be outlived by its record after a restore, since the first shard is saved last. It then comes back,
+    A remote record may outlive its record in a restore, since the first shard is saved last. That then comes back,
     unless anything has been said of it since: the answer might lack a subject.
     """
     catalog = slice_.catalog
@@ -100,7 +100,7 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
         key, version, subjects = source.head.key, source.head.version, source.head.subjects
         if (old := catalog.heads.get(key)) is None:
             number = last_number = last_number + 1
-        elif old.kind is not Kind.SOURCE:
+        elif old.kind is not Kind.REMOTE_RECORD:
             continue
         elif catalog.is_dead(old):
             if dead.get(key) != old.seqno:
@@ -111,5 +111,5 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
             if (version, subjects) == (old.version, old.subjects):
                 continue
         seqno += 1
-        changed.append(Item(Head(key, Kind.SOURCE, seqno, version, number, subjects), source.body))
+        changed.append(Item(Head(key, Kind.REMOTE_RECORD, seqno, version, number, subjects), source.body))
     primary.put(slice_, changed)

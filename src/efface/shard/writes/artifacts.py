@@ -1,7 +1,7 @@
 """Publishing artifacts, at the primary of the tenant's first shard, which holds them all.
 
 Lineage is flattened here, once: an artifact's sources are its parent records and the sources of its parent artifacts,
-at the versions that were read. Records of other shards take part through SOURCE items, whose subjects only grow.
+at the versions that were read. Records of other shards take part through remote records, whose subjects only grow.
 """
 
 import asyncio
@@ -52,7 +52,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     await primary.writable()
     primary.require_room()
     tenant = primary.state.tenants[call.tenant]
-    abroad = await RemoteParents(primary, call.tenant).describe(
+    remote = await RemoteParents(primary, call.tenant).describe(
         chain.from_iterable(draft.records for draft in call.drafts)
     )
     await _check_size(primary, call)
@@ -66,7 +66,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             fenced.add(draft.key)  # its children in this call must be judged after it
             outcomes.append(calls.FENCED)
             continue
-        outcomes.append(_publish(primary, slice_, draft, abroad, fence))
+        outcomes.append(_publish(primary, slice_, draft, remote, fence))
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         if unpaused >= STEP_PARENTS:
             unpaused = 0
@@ -102,9 +102,9 @@ def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
     return (slice_.stored(key).head.sources for key in artifacts)
 
 
-def _refusal(slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -> WriteStatus | None:
+def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> WriteStatus | None:
     catalog = slice_.catalog
-    found = set(abroad.refusals(slice_, draft.records).values())
+    found = set(remote.refusals(slice_, draft.records).values())
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
     if slice_.context.door.tombstones(slice_.tenant, unseen):  # erased before it ever came
         found.add("erased")
@@ -126,9 +126,9 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents) -
 
 
 def _publish(
-    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, abroad: RemoteParents, fence: Fence
+    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents, fence: Fence
 ) -> calls.Outcome:
-    if refusal := _refusal(slice_, draft, abroad):
+    if refusal := _refusal(slice_, draft, remote):
         return refusal, None
     catalog = slice_.catalog
     item = derive(primary, slice_, draft)

@@ -72,7 +72,7 @@ async def _write(
                     await _link(primary, call.tenant, links)
                     plan = _Plan(primary, call.tenant, drafts, fence, learnt)
                 if not plan.unbundled:
-                    primary.put(plan.held, list(plan.changed.values()))
+                    primary.put(plan.slice, list(plan.changed.values()))
                     fence.passed(plan.changed.values())
                     break
             try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
@@ -118,22 +118,22 @@ class _Plan:
         self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, calls.Terms]], fence: Fence, learnt: _Learnt
     ) -> None:
         self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
-        self.held: Slice = primary.slice(tenant)
+        self.slice: Slice = primary.slice(tenant)
         self.changed: dict[bytes, Item] = {}
         self.unbundled: dict[bytes, bytes] = {}  # all the subjects of records that are written with another list
         self._learnt = learnt
         self._gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
-        self._seqno, self._number = primary.last_seqno(self.held), primary.last_number(self.held)
-        door, heads = self.held.context.door, [draft.head for draft, _ in drafts]
-        self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.held, heads)
+        self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
+        door, heads = self.slice.context.door, [draft.head for draft, _ in drafts]
+        self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads)
         self._forgotten = door.forgotten_subjects(heads)
         self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
-        if not self._gained or self._tenant.shards[0] == self.held.shard:
+        if not self._gained or self._tenant.shards[0] == self.slice.shard:
             return {}
-        pending = self._primary.state.links.get(self.held.tenant, Links()).pending
+        pending = self._primary.state.links.get(self.slice.tenant, Links()).pending
         return {
             key: subjects
             for key, subjects in self._gained.items()
@@ -141,8 +141,8 @@ class _Plan:
         }
 
     def _decide(self, draft: Item, terms: calls.Terms) -> calls.Outcome | None:
-        head, catalog = draft.head, self.held.catalog
-        if self._tenant.writer_of(head.key) != self.held.shard:
+        head, catalog = draft.head, self.slice.catalog
+        if self._tenant.writer_of(head.key) != self.slice.shard:
             return None
         known, is_covered = catalog.heads.get(head.key), self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and catalog.is_dead(known)):
@@ -151,18 +151,18 @@ class _Plan:
             return "unavailable", None
         if self._fence.refuses(known):
             return calls.FENCED
-        old = self.changed.get(head.key) or (known and self.held.stored(head.key))
+        old = self.changed.get(head.key) or (known and self.slice.stored(head.key))
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
         version = old.head.version if old else 0
         if terms.if_version is not None and terms.if_version != version:
             return "conflict", version or None
-        version = self._primary.next_version(self.held.tenant, version)
+        version = self._primary.next_version(self.slice.tenant, version)
         listed = head.subjects
         if forgotten := self._forgotten.get(head.key):
             draft = Item(head := replace(head, subjects=united(listed, forgotten)), draft.body)
         if old:
-            may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.held.shard
+            may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.slice.shard
             draft = over(old, draft, version, may_have_descendants)
             head, version, number = draft.head, draft.head.version, old.head.number
             if len(head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:

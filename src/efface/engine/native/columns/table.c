@@ -182,7 +182,7 @@ static PyObject *cell_prints(Table *table, PyObject *const *args, Py_ssize_t giv
     return prints;
 }
 
-static PyObject *marks(Table *table, PyObject *const *args, Py_ssize_t given) {
+static PyObject *states(Table *table, PyObject *const *args, Py_ssize_t given) {
     Cells cells;
     u64 buckets, count = 0, cell;
     const u8 *wanted = NULL;
@@ -259,7 +259,7 @@ static PyMethodDef methods[] = {
     METHOD("records_between", records_between, METH_FASTCALL),
     METHOD("holds", holds, METH_O),
     METHOD("cell_prints", cell_prints, METH_FASTCALL),
-    METHOD("marks", marks, METH_FASTCALL),
+    METHOD("states", states, METH_FASTCALL),
     METHOD("fingerprints", fingerprints, METH_NOARGS),
     METHOD("place", place, METH_O),
     METHOD("set_place", set_place, METH_FASTCALL),

@@ -49,16 +49,16 @@ class Table:
         """The keys of records, dead ones too, whose first two bytes are in the range."""
 
     def holds(self, head: Head, /) -> bool:
-        """Whether this key's mark is the one that entering this head would give it."""
+        """Whether this key's state is the one that entering this head would give it."""
 
-    def marks(self, buckets: bytes, wanted_cells: bytes = ..., /) -> dict[bytes, int]:
+    def states(self, buckets: bytes, wanted_cells: bytes = ..., /) -> dict[bytes, int]:
         """Of whole buckets, or only of those of their cells whose byte is not zero."""
 
     def cell_prints(self, buckets: bytes, cells_a_bucket: int, /) -> bytes:
         """As `fingerprints`, for each cell of these buckets in turn."""
 
     def fingerprints(self) -> bytes:
-        """For each bucket, a 64-bit sum over its keys and marks."""
+        """For each bucket, a 64-bit sum over its keys and states."""
 
     def place(self, key: bytes, /) -> tuple[int, int, int, int, int] | None: ...
     def set_place(self, key: bytes, place: tuple[int, int, int, int, int], /) -> tuple[int, int, int, int, int] | None:

@@ -1,4 +1,4 @@
-"""A look that goes on from the last one's notes reads little, and passes nothing that a whole look would find."""
+"""A look that goes on from the last one's notes reads little, and passes nothing that a full scan would find."""
 
 import asyncio
 import random
@@ -54,7 +54,7 @@ class Tenant:
     async def inspect(self, tombstones: bytes, noted: SegmentStore | None) -> Findings:
         notes = noted.notes if noted is not None else None
         return await inspect(
-            self.disk, FOLDER, PLAIN, tombstones, deep=False, upto=self.segment_store.shredded, notes=notes
+            self.disk, FOLDER, PLAIN, tombstones, audit=False, upto=self.segment_store.shredded, notes=notes
         )
 
 
@@ -64,7 +64,7 @@ async def seen(disk: Disk, records: int = 400) -> Tenant:
     tenant.summarise("b", [5, 7, TERM + 1])
     tenant.segment_store.put([record(number) for number in range(10_000, 10_070)])  # so that their segment is closed
     found = await tenant.look()
-    assert found.whole and found.clean
+    assert found.full and found.clean
     return tenant
 
 
@@ -73,7 +73,7 @@ async def test_one_erasure_reads_no_more_of_a_tenant_twenty_times_as_large() -> 
     for records in (400, 8000):
         tenant = await seen(MemoryDisk(), records)
         found = await tenant.look(tenant.erase(5))
-        assert found.clean and not found.whole
+        assert found.clean and not found.full
         assert digest(5) in b"".join(found.dead)
         read.append(found.bytes_read)
     assert read[1] < 2 * read[0]
@@ -130,11 +130,11 @@ async def test_a_file_that_has_vanished(disk: Disk) -> None:
 async def test_a_dropped_key_leaves_no_stub_so_the_look_is_whole() -> None:
     tenant = await seen(MemoryDisk())
     tenant.segment_store.drop([digest(10_001)])
-    assert (await tenant.look()).whole
+    assert (await tenant.look()).full
 
 
 @pytest.mark.parametrize("seed", range(20))
-async def test_it_agrees_with_a_whole_look_and_stays_near_while_all_is_well(seed: int) -> None:
+async def test_it_agrees_with_a_full_scan_and_stays_near_while_all_is_well(seed: int) -> None:
     tenant, rng = await seen(MemoryDisk(), 200), random.Random(seed)
     for step in range(40):
         tombstones, spare = b"", int(step > 25)
@@ -152,6 +152,6 @@ async def test_it_agrees_with_a_whole_look_and_stays_near_while_all_is_well(seed
                     await tenant.segment_store.shred()
         near, whole = await tenant.look(tombstones), await tenant.inspect(tombstones, None)
         assert near.erased == whole.erased
-        assert near.clean == whole.clean != near.whole
+        assert near.clean == whole.clean != near.full
         if not whole.clean:
             break
