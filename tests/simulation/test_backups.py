@@ -205,6 +205,16 @@ async def test_a_snapshot_fails_with_the_cause_when_nobody_can_write(clients):
         assert any("Read-only file system" in warning for warning in (await status(clients)).warnings)
 
 
+@scenario()
+async def test_no_snapshot_is_written_among_those_of_another_cluster(clients):
+    content, _ = stores_of(clients.world)
+    content.objects["markers/another-0"] = b""
+    snapshot = (await clients.read("create_snapshot")).id
+    await clients.world.until(lambda: known(clients.world).taking, 30)
+    assert "another cluster's backups" in (await listed(clients))[snapshot].detail
+    assert files_of(content, ("markers", "pulses", "content")) == ["markers/another-0"]
+
+
 # Storage that nobody has inspected
 
 

@@ -78,6 +78,9 @@ def test_a_drill_never_speaks_for_the_cluster(tmp_path):
             assert until(lambda: [text for text in drill.cluster().warnings if "is a drill" in text])
             with pytest.raises(Refused, match="token"), Client(group.client_toml, token=reader) as stranger:
                 stranger.search("acme", "wordsaend")
+            for live in ({"snapshots": str(old / "snapshots")}, {"bundle": str(old / "snapshots")}):
+                for abandon in (False, True):
+                    assert "another cluster's" in drill.move_snapshots(**live, abandon=abandon).detail
             certificate, _ = erase(drill, new, "acme", "a")
             with pytest.raises(Invalid):
                 checked(certificate, old)

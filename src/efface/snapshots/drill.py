@@ -6,6 +6,7 @@ from dataclasses import replace
 from efface.base.config.settings import ConfigError
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.succession import POSITION
 from efface.bundle.tail import TAIL
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
@@ -18,7 +19,7 @@ from efface.snapshots.sites import MARKERS
 
 async def require_vacant(*stores: ObjectStore) -> None:
     for store in stores:
-        if await store.get(HEAD) or await store.get(TAIL) or await store.names(MARKERS):
+        if any([await store.get(name) for name in (HEAD, TAIL, POSITION)]) or await store.names(MARKERS):
             raise ConfigError(f"a drill needs places of its own, and {store.place} is in use")
 
 

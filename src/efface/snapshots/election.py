@@ -98,7 +98,7 @@ class Election:
         site, snapshots = self._sites.at(), self._state.snapshots
         kept = {snapshots.marker, *snapshots.abandoned}
         for store in site.stores if snapshots.marker else ():
-            ours = (name for name in await store.names(MARKERS) if name.startswith(f"{MARKERS}/{site.cluster}-"))
+            ours = filter(site.is_own_marker, await store.names(MARKERS))
             await store.delete([name for name in ours if name not in kept])
 
     async def _ask(self, call: calls.SeesArchive) -> dict[str, calls.Sight | None]:

@@ -28,7 +28,7 @@ from efface.snapshots.leadership import Leadership
 from efface.snapshots.moving import ArchiveMover
 from efface.snapshots.outlook import Outlook
 from efface.snapshots.pulse import PULSE_S
-from efface.snapshots.sites import Sites
+from efface.snapshots.sites import MARKERS, Sites
 from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
 from efface.snapshots.worker import SnapshotWorker
 
@@ -239,6 +239,8 @@ class SnapshotLeader:
             found = [marker for marker in list(snapshots.abandoned) if await site.has_marker(marker)]
             if not (found or snapshots.taking):
                 return
+            if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
+                raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
             await self._election.prove_shared(marker := site.new_marker())
             archive = await Archive.claim(site, await self._secret(), None, snapshots.archive, anew=True)
             await archive.begin(self._state.position)

@@ -24,7 +24,7 @@ from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
 from efface.snapshots.copying import copy
 from efface.snapshots.election import Election
-from efface.snapshots.sites import Site, Sites
+from efface.snapshots.sites import MARKERS, Site, Sites
 
 
 class ArchiveMover:
@@ -74,6 +74,8 @@ class ArchiveMover:
         await target.require_no_history()
         if target.bundle is not source.bundle:
             await self._require_vacant(target, archive)
+        for store in (store for store in target.stores if store not in source.stores):
+            await self._require_unused(store)
         if not move.abandon:
             await self._require_tail(source, target)
             await self._require_distinct(source, target)
@@ -97,6 +99,13 @@ class ArchiveMover:
             in_use = in_use or not archive.opens(head)
         if in_use:
             raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
+
+    async def _require_unused(self, store: ObjectStore) -> None:
+        """A drill has the name of the cluster that it came from, so only markers and origins tell the two apart."""
+        ours = {self._snapshots.marker, *self._snapshots.abandoned}
+        noted = await Bundle.of(self._env.config, store).read(succession.POSITION)
+        if not ours.issuperset(await store.names(MARKERS)) or (noted and noted.origin != self._state.bundle.origin):
+            raise ArchiveError(f"{store.place} holds another cluster's backups; give a place of its own")
 
     async def _require_tail(self, source: Site, target: Site) -> None:
         moves_tail = self._state.bundle.shared and target.bundle is not source.bundle

@@ -65,6 +65,9 @@ class Site:
     def new_marker(self) -> str:
         return f"{MARKERS}/{self.cluster}-{secrets.token_hex(8)}"
 
+    def is_own_marker(self, name: str) -> bool:
+        return name.startswith(f"{MARKERS}/{self.cluster}-")
+
     async def leave_marker(self, marker: str) -> None:
         """Whoever finds it in both places has the archive's own storage before it, and no empty mount point."""
         for store in self.stores:
