@@ -73,7 +73,7 @@ The node passed as current, and its replicas opened before they had been compare
 | No replica answers after a start until it has been compared | The last living replica of a shard could never answer again after a restart |
 | Raise a count with each write | It doubles the fsyncs |
 | Raise it soon after a write | A copy from a quiet hour passes if the node dies just after its next write |
-| **Raise it every second, in `shards` and then in `control`** | One small fsync a second for each store process |
+| **Raise it every second, in `shards` and then in `control`** | Two small fsyncs a second for each store process. The second was first left out, but a power cut could then take back the evidence |
 
 A node that finds the first count behind the second declares its replicas suspect before any opens. With that check
 switched off, all six cases of `tests/simulation/test_old_shards.py` fail. A missing folder, such as an unmounted volume, counts as old.

@@ -111,3 +111,19 @@ def test_no_score_depends_on_a_blocked_record(shards):
         assert await state_of(world, erasure) == "blocked"
 
     run(script, Shape(shards=2, audit_pause_s=3600))
+
+
+@pytest.mark.parametrize("text", [None, "built"])
+def test_an_artifact_that_waits_for_a_worker_is_no_leftover_though_its_id_is_indexed(text):
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET), record("kept", KEPT)]))
+        parents = [s.Parent(record="gone"), s.Parent(record="kept")]
+        profile = s.Artifact(id="profile/ada@example.com", kind="note", parents=parents, recipe="outside", text=text)
+        await world.ask("write_artifacts", "t", s.WriteArtifacts([profile]))
+        erasure = await erase(world, s.Target(subject="person-gone"))
+        await asyncio.sleep(15)
+        assert await state_of(world, erasure) == "complete"
+        assert not await counted(world, "n2", "efface_leftovers_found_total")
+
+    run(script, Shape(shards=1, audit_pause_s=3))

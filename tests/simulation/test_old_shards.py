@@ -6,19 +6,14 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt, insist
-from efface.cluster.keys.data_key import FOLDER
 from efface.erasure.custodian import NodeCustodian
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
-from tests.simulation.machine import Machine
+from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.sabotage import KEPT, SECRET, erase, record, run, state_of
 from tests.simulation.scenarios import delay, is_a
 from tests.simulation.settling import unwhole
 from tests.simulation.world import Shape, World
-
-
-def shards_of(machine: Machine) -> dict[str, bytes]:
-    return {path: machine.disk.read_file(path) for path in machine.disk.paths() if path.startswith(f"{FOLDER}/")}
 
 
 async def complete(world: World, subject: str) -> None:
@@ -39,10 +34,8 @@ def test_a_shards_folder_that_alone_is_old_neither_serves_nor_signs(node, folder
         await complete(world, "ada")
         await asyncio.sleep(1)
         for each in world.machines.values():
-            each.kill()
-        machine.disk.remove_tree(FOLDER)
-        for path, data in old.items():
-            machine.disk.write_file(path, data)
+            each.kill(power=each is machine)
+        put_back(machine, old)
         delay(clients, 1.5, lambda _, __, call: is_a(call, "Fingerprints"))
         for each in world.machines.values():
             each.start()

@@ -110,8 +110,16 @@ async def _ever_erased(before: Mark, named: list[bytes]) -> int:
 async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: list[int]) -> int:
     if slice_.closed:
         return 0
-    readable = slice_.catalog.readable
-    found = await slice_.index.inspect(lambda key: readable(key) is not None, doubtful, audit=audit, mark=mark)
+    catalog = slice_.catalog
+
+    def has_id(key: bytes) -> bool:
+        """An artifact keeps its id while it waits for a worker."""
+        head = catalog.heads.get(key)
+        return head is not None and key not in catalog.hidden and (not head.purged or key in catalog.recipes)
+
+    found = await slice_.index.inspect(
+        lambda key: catalog.readable(key) is not None, doubtful, audit=audit, mark=mark, has_id=has_id
+    )
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
 
 

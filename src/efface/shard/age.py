@@ -1,8 +1,8 @@
 """Tells a `shards` folder that is older than the rest of its node's disk, or missing, from the current one.
 
 The log vouches for a disk as a whole. A replica from an old folder would pass as trusted, and might show a record that
-has since gained a subject who is erased. So each store process raises a count every second: first in `shards`, durably,
-and then in `control`. No crash leaves the first behind the second (journal/old-disks.md).
+has since gained a subject who is erased. So each store process raises a count every second: durably in `shards`,
+and only then in `control`. No crash leaves the first behind the second (journal/old-disks.md).
 """
 
 import asyncio
@@ -54,5 +54,4 @@ class FolderAge:
                 self._written.add(path)
             else:  # within one sector, so it is never torn
                 self._disk.write(path, 0, self._packed(self._count))
-                if path == self._inner:
-                    self._disk.sync(path)
+                self._disk.sync(path)

@@ -211,9 +211,11 @@ class SliceIndex:
         *,
         audit: bool = True,
         mark: Sequence[int] = (),
+        has_id: Callable[[bytes], bool] | None = None,
     ) -> Findings:
         """Rows hidden since the `mark` are not findings. To repair, close the slice and load it again.
 
+        An item with no rows is indexed by its id alone, and is judged by `has_id` if that is given.
         Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only an audit scan checks again
         a centroid or a run's postings that an earlier scan found right, and whose rows are the same as then.
         """
@@ -244,7 +246,7 @@ class SliceIndex:
                 self._inspecting = False
 
         await self._in_turn(walk)
-        findings.keys += not_live(b"".join(self._rowless.tags))
+        findings.keys += filterfalse(has_id or test, doubtful(b"".join(self._rowless.tags)))
         findings.keys = list(dict.fromkeys(findings.keys))
         return findings
 
