@@ -13,7 +13,7 @@ from typing import Any
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt
-from tests.simulation import archive_faults
+from tests.simulation import archive_faults, engine_faults
 from tests.simulation.archive import places_of
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
@@ -35,6 +35,7 @@ class Faults:
         self._wires, self._random = self._world.wires, random.Random(self._world.random.random())
         self._images: dict[str, list[tuple[Drive, Databases]]] = {}
         self._pending: list[asyncio.Task[object]] = []
+        self._memory: engine_faults.ShortMemory | None = None
         self._favourite: Machine | None = None
         kinds = [
             *(self.kill, self.lose_power, self.lose_all_power, self.kill_process, self.crash_in_a_write),
@@ -44,6 +45,7 @@ class Faults:
             *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
             *(self.strike_a_minority, self.rotate_a_data_key),
             *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks),
+            *(self.run_out_of_memory, self.old_shards),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
@@ -167,6 +169,12 @@ class Faults:
             process.pauses += 1
             await asyncio.sleep(self._random.uniform(7, 20))
             self._world.loop.resume(process)
+
+    async def run_out_of_memory(self, machine: Machine) -> None:
+        self._memory = self._memory or engine_faults.ShortMemory(self._random)
+        self._memory.short.add(machine.name)
+        await asyncio.sleep(5)
+        self._memory.short.discard(machine.name)
 
     async def skew_clock(self, machine: Machine) -> None:
         machine.skew_ms = self._random.randint(-30, 30) * 3_600_000
@@ -324,6 +332,16 @@ class Faults:
             async with self.down(machine):
                 machine.swap_disk(self._random.choice(self._images[machine.name]))
                 await self._a_while()
+
+    async def old_shards(self, machine: Machine) -> None:
+        """That folder alone."""
+        old = await engine_faults.outdated_shards(machine)
+        if old and machine.running and self._may_damage(machine):
+            async with self.down(machine):
+                capacity, machine.disk.capacity_bytes = machine.disk.capacity_bytes, None
+                machine.disk.failing_syncs, machine.disk.cut_power_after = 0, None
+                engine_faults.put_back(machine, old)
+                machine.disk.capacity_bytes = capacity
 
     async def lose_the_last_trusted(self, machine: Machine) -> None:
         """Waits for the worst moment: a shard is down to two whole replicas."""

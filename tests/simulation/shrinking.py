@@ -7,7 +7,7 @@ TINY = {
     "STEP_ITEMS": 2,
     "BATCH_BYTES": 300,
     "DESCRIBE_KEYS": 1,
-    "MARKS_A_CALL": 4,
+    "STATES_A_CALL": 4,
     "ERASURES_A_RECEIPT": 1,
     "PAGE_BYTES": 200,
     "ENTRY_BYTES": 200,
