@@ -100,6 +100,21 @@ def test_when_many_nodes_fall_silent_one_erasure_finds_out_and_does_not_wait_out
     assert sum(len(each.requests) for each in zone) == 1
 
 
+def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, connect, monkeypatch):
+    def answer(request):
+        return stored(request) if "records" in request.path else (200, HITS)
+
+    monkeypatch.setitem(session.Session.call.__kwdefaults__, "patience_s", 3600)
+    silent, _ = nodes = [node(answer), node(answer)]
+    client = connect(urls=[each.url for each in nodes], token="t")
+    search_until(client, lambda: all(each.requests for each in nodes))
+    silent.requests.clear()
+    silent.frozen = True
+    for name in "abcd":
+        assert [result.status for result in client.put_records("t", records(name))] == ["stored"]
+    assert ["seen" in request.body for request in silent.requests] == [True]
+
+
 def test_a_slow_call_is_not_sent_again_while_its_node_answers_probes(node, connect, monkeypatch):
     def answer(_):
         probes = sum(each.probes for each in nodes)

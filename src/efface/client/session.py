@@ -29,9 +29,10 @@ from efface.client.transport import Transport
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0
 WRITE_PATIENCE_S = 15.0
-# How long it waits for a node that answers no probe either, if a late copy of the call can do no harm. Two copies of a
-# write would do its work twice, so a write waits out its patience.
+# How long it waits for a node that answers no probe either, if a late copy of the call can do no harm. `seen` makes
+# that true of a write, but two copies would do its work twice, so it waits until the cluster too gives the node up.
 SILENCE_S = 0.4
+WRITE_SILENCE_S = 2.0
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
@@ -67,11 +68,13 @@ class Session:
         patience_s: float = WRITE_PATIENCE_S,
         is_partial: Callable[[T], bool] | None = None,
         may_overlap: bool = False,
+        is_fenced: bool = False,
         outlasts_crowds: bool = False,
     ) -> T:
         """A partial reply is asked for again on other nodes, and returned only if none of them does better.
 
         `may_overlap` says that two copies of the call may run at once or out of order, as those of any GET may.
+        `is_fenced` says that it carries `seen`.
         """
         if tenant is not None and self._router.wants_route(tenant):
             await self._look_up(tenant)
@@ -83,7 +86,7 @@ class Session:
         untrusted: set[Node] = set()
         partial: T | None = None
         maybe_done, rounds = False, 0
-        silence_s = SILENCE_S if may_overlap or method == b"GET" else math.inf
+        silence_s = SILENCE_S if may_overlap or method == b"GET" else WRITE_SILENCE_S if is_fenced else math.inf
         try:
             node = await self._router.choose(tenant, tried)
             while True:
@@ -139,7 +142,9 @@ class Session:
             seen = None if tenant is None else self._seen.get(tenant, "")
             more = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
             body = b'{"%b":[%b]%b}' % (field, b",".join(part), more)
-            reply = await self.call(b"POST", path, _results_of(result), body, tenant=tenant, outlasts_crowds=True)
+            reply = await self.call(
+                b"POST", path, _results_of(result), body, tenant=tenant, is_fenced=bool(more), outlasts_crowds=True
+            )
             if tenant is not None:
                 self._seen[tenant] = reply.seen
             return reply.results, seen not in (None, reply.seen)
