@@ -2,11 +2,14 @@
 
 import asyncio
 import multiprocessing
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from efface import AsyncClient, Client
+from efface.api.schemas import WriteResult
+from efface.client import HasErasedSubject, Refused
 
 FORK = multiprocessing.get_context("fork")
 
@@ -32,6 +35,14 @@ def test_forked_workers_get_their_own_replies(cluster):
         for worker in workers:
             worker.join()
         assert [worker.exitcode for worker in workers] == [0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "error", [Refused(409, "code", "why"), HasErasedSubject([WriteResult("t", "has_erased_subject")])]
+)
+def test_a_refusal_crosses_to_another_process(error):
+    copy = pickle.loads(pickle.dumps(error))
+    assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
 
 
 def test_an_async_client_moves_on_from_a_closed_loop(cluster):

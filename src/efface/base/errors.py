@@ -8,6 +8,10 @@ class Refused(Exception):
         super().__init__(message)
         self.status, self.code, self.message = status, code, message
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Task queues and process pools pickle what a call raises, and `args` alone cannot make one again."""
+        return Exception.__new__, (type(self), *self.args), vars(self)
+
 
 class Unavailable(Exception):
     """No answer now; try again. A write may or may not have happened."""
