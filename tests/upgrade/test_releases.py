@@ -10,6 +10,8 @@ from efface.base.errors import Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
+from efface.engine.storage import layout
+from efface.engine.storage.cipher import Cipher
 from efface.node.databases import Databases
 from tests.snapshots.living import checked, erase, until
 from tests.snapshots.test_restore import efface, restored
@@ -42,6 +44,12 @@ def check_certificates(client, folder, certificates):
         assert now["completed_at"] == before["completed_at"]
 
 
+def unsealed_slots(folder) -> int:
+    segments = {path: layout.capacity_of(int(path.stem, 16)) for path in folder.glob("n?/data/shards/**/*.seg")}
+    tables = (path.read_bytes()[layout.slot_offset(0) : layout.slot_offset(slots)] for path, slots in segments.items())
+    return sum(len(layout.unsealed_slots(table, Cipher(bytes(32)))) for table in tables)
+
+
 def test_the_log_replays_to_its_checkpoint_and_on(tmp_path, answers):
     stored = local_log.LocalLog(Databases(tmp_path / "n1/data").open(local_log.DATABASE))
     checkpoint, state = stored.last_checkpoint(), ClusterState()
@@ -59,6 +67,7 @@ def test_the_log_replays_to_its_checkpoint_and_on(tmp_path, answers):
 def test_the_cluster_opens_whole_and_goes_on(tmp_path, answers):
     for path in (tmp_path / "n2/data/control").glob("ledger.db*"):
         path.unlink()  # this node derives every past completion again
+    assert unsealed_slots(tmp_path)
     with sample.running(tmp_path) as group, Client(group.client_toml) as client:
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
         assert {"n3", "snapshots"} <= checked(client.certificate(answers["waiting"]), tmp_path).keys()
@@ -107,6 +116,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, answers):
         assert client.rebuild(answers["accounts"]["snapshots"][0]["id"]).state == "done"
         assert client.create_snapshot().state == "ready"
         group.stop()
+        assert not unsealed_slots(tmp_path)
         for node in range(3):
             group.start(node)
         group.wait_healthy()
