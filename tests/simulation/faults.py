@@ -44,7 +44,7 @@ class Faults:
             *(self.fill_disk, self.fail_syncs, self.flip_bits, self.empty_disk, self.old_disk, self.corrupt_database),
             *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
             *(self.strike_a_minority, self.rotate_a_data_key),
-            *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks),
+            *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks, self.lose_a_shard),
             *(self.run_out_of_memory, self.old_shards),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
@@ -365,6 +365,16 @@ class Faults:
         else:
             with self.cut(lambda sender, to: machine.name in (sender.node, to.node)):
                 await asyncio.sleep(away_s)
+
+    async def lose_a_shard(self, _: Machine) -> None:
+        """All its nodes stay away until their other replicas may be revoked, and then come back one by one."""
+
+        async def stay_off(name: str) -> None:
+            async with self.down(self._world.machines[name]):
+                await asyncio.sleep(self._random.uniform(12, 25))
+
+        if shards := self._world.etcd.state.shards:
+            await asyncio.gather(*map(stay_off, self._random.choice(shards).trusted))
 
     async def leave_for_good(self, machine: Machine) -> None:
         shape = self._world.shape
