@@ -120,3 +120,12 @@ def test_filters_by_range_and_shows_meta(efface, client, tenant):
 def test_a_cursor_past_the_end_stops_the_feed_and_says_how_to_start_again(efface):
     Path("cursor").write_text("999999999999-0123456789abcdef\n")
     assert "delete cursor and run this again" in efface("events", "--cursor-file", "cursor", code=Exit.FAILED)
+
+
+def test_a_typo_that_was_blocked_is_not_later_called_erased(efface, client, tenant):
+    client.put_records(tenant, [Record("T-1", ["ada"], [Chunk("receipt")])])
+    client.erase(tenant, "ada", "adda").wait()
+    assert [reach.found for reach in client.preview(tenant, "ada", "adda", "ben")] == [True, False, None]
+    assert "erased already" in efface("erase", tenant, "ada", "--dry-run")
+    shown = efface("erase", tenant, "adda", "--dry-run")
+    assert "blocked already, and matched nothing" in shown and "erased already" not in shown

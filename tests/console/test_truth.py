@@ -111,3 +111,10 @@ def test_through_a_proxy_no_id_is_logged_and_its_loss_shows(browser, cluster, ap
         expect(page.get_by_text("Healthy")).to_have_count(0)
     logged = front.log.read_text()
     assert "lookup/lineage" in logged and "ines" not in logged
+
+
+def test_a_typo_that_was_blocked_is_not_later_called_erased(erasing, api, tenant):
+    api.ok("POST", path(tenant, "erasures"), {"targets": [{"subject": "omar"}, {"subject": "omra"}]})
+    preview(erasing, tenant, "omar\nomra")
+    expect(erasing.get_by_text("already blocked, no match")).to_have_count(1)
+    expect(erasing.get_by_text("already erased")).to_have_count(1)

@@ -549,7 +549,8 @@ class Preview(Request):
 
 
 class Reach(Reply, omit_defaults=True, kw_only=True):
-    """What erasing one target would remove now, and what it would leave. `erased`: it already has an erasure.
+    """What erasing one target would remove now, and what it would leave. `erased`: it already has an erasure,
+    and `found` then says whether that matched a record.
 
     `other_subjects` are on its records and are not targets. `near` are stored subjects that look like the target and
     would stay. `mentions` are records that would stay and hold its e-mail address, and `named_artifacts` have the
@@ -560,6 +561,7 @@ class Reach(Reply, omit_defaults=True, kw_only=True):
     artifacts: int
     other_subjects: int
     erased: bool
+    found: bool | None = None
     near: list[str] | None = None
     near_count: int
     mentions: list[str] | None = None

@@ -143,4 +143,6 @@ def _spelled_out(name: str) -> str:
 
 
 def _note(reach: Reach) -> str:
+    if reach.found is False:
+        return "blocked already, and matched nothing"
     return "erased already" if reach.erased else "" if is_known(reach) else "matches nothing"

@@ -36,7 +36,13 @@ class Previewing(Front):
             for target in targets:
                 self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
                 questions.append(self._question(key, target))
-        return await self.survey(at, key, questions, lists=grant.role != "audit")
+        reaches = await self.survey(at, key, questions, lists=grant.role != "audit")
+        pairs = zip(questions, reaches.results, strict=True)
+        if erased := [(question.target, reach) for question, reach in pairs if reach.erased]:
+            found = await self.matched(key, [target for target, _ in erased])
+            for (_, reach), matched in zip(erased, found, strict=True):
+                reach.found = matched
+        return reaches
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
         question = calls.Question(self.names.digest(tenant, target.kind, target.name))

@@ -59,6 +59,7 @@ const isMiss = (reach) => !reach.erased && !reach.records && !reach.artifacts;
 const label = (target) => target.subject ?? target.record ?? TARGETS.everything;
 
 function remark(id, reach) {
+  if (reach.found === false) return badge("already blocked, no match", "warn");
   if (reach.erased) return badge("already erased", "plain");
   return isMiss(reach) && badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
 }
