@@ -10,6 +10,7 @@ from efface.base.errors import Internal, Unavailable
 from efface.engine.index.reader import IndexReader
 from efface.engine.slice import Slice
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.view import View
 from tests.simulation.clients import Clients
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
@@ -18,6 +19,8 @@ RECORDS = s.WriteRecords([s.Record("r", ["ada"], [s.Chunk("hello")])])
 REQUESTS = {
     "a primary": ([(Slice, "admit")], ("write_records", "t", RECORDS)),
     "every replica": ([(SegmentStore, "get")], ("get_record", "t", None, "r")),
+    "a suggestion": ([(View, "suggest")], ("suggest", "t", s.Suggest("h"))),
+    "a preview": ([(View, "tagged")], ("preview", "t", s.Preview([s.Target(subject="ada@example.com")]))),
     "another node's search": (
         [(IndexReader, "search"), (IndexReader, "gather")],
         ("search", "t", s.Search(text="hello")),

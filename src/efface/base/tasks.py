@@ -94,6 +94,10 @@ async def attempt_all(work: Iterable[Awaitable[T]]) -> list[T | None]:
     return list(await asyncio.gather(*map(attempt, pending)))
 
 
+async def attempt_all_for_client(work: Iterable[Awaitable[T]]) -> list[T | None]:
+    return list(await asyncio.gather(*map(attempt_for_client, work)))
+
+
 async def together(*work: Coroutine[Any, Any, object]) -> None:
     """Runs all side by side. The first to fail cancels the rest, and its own exception is raised."""
     caller = cast("asyncio.Task[object]", asyncio.current_task())

@@ -30,7 +30,6 @@ class SearchView(Struct, gc=False):
 class LocalIndex:
     def __init__(self, gate: Gate, reader: IndexReader) -> None:
         self.gate, self._reader = gate, reader
-        self.wipe, self.unwiped_buffers = reader.wipe, reader.unwiped_buffers
 
     def view(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
         opened = self.gate.opened(at, tenant, shards)
@@ -55,6 +54,12 @@ class LocalIndex:
     def writes(self, view: SearchView) -> int:
         """A number that changes with any write to these slices."""
         return sum([self._reader.generation(shard, view.key) for shard in view.shards])
+
+    def wipe(self) -> None:
+        self._reader.wipe()
+
+    def unwiped_buffers(self) -> int:
+        return self._reader.unwiped_buffers()
 
 
 def merged(parts: Sequence[Gathered], query: Query) -> bytes:

@@ -8,7 +8,7 @@ import msgspec
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt_all
+from efface.base.tasks import attempt_all_for_client
 from efface.server.front import Front, group
 from efface.shard import calls
 from efface.shard.routing import across_moves
@@ -29,7 +29,7 @@ async def add_meta(front: Front, at: ReadIndex, tenant: bytes, reply: bytes | as
 
     def read_all() -> Awaitable[object]:
         metas.clear()
-        return attempt_all(read(*each) for each in group(list(map(known.shard_of, records))).items())
+        return attempt_all_for_client(read(*each) for each in group(list(map(known.shard_of, records))).items())
 
     await across_moves(front.mirror, known, read_all)
     if records and not metas:

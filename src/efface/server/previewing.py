@@ -12,7 +12,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
 from efface.base.read_index import ReadIndex
 from efface.base.spellings import address_of, near_forms
-from efface.base.tasks import attempt, attempt_all, paced
+from efface.base.tasks import attempt, attempt_all_for_client, paced
 from efface.cluster.control.model import Tenant
 from efface.erasure.calls import ListWithRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
@@ -123,7 +123,7 @@ class Previewing(Front):
 
     async def _ask_all(self, at: ReadIndex, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
         def ask() -> Awaitable[list[T | None]]:
-            return attempt_all(
+            return attempt_all_for_client(
                 self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards
             )
 

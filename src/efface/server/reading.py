@@ -10,7 +10,7 @@ from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.items import record_detail
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt_all
+from efface.base.tasks import attempt_all_for_client
 from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
 from efface.server.front import Front, not_found
@@ -62,7 +62,7 @@ class Reading(Front):
         shards = list(known.shards)
         depth, asked = request.k if len(shards) == 1 else 2 * request.k, len(shards)
         while True:
-            tops = await attempt_all(
+            tops = await attempt_all_for_client(
                 self.readers.read(at, n, calls.TopPhrases, key, request.prefix, depth) for n in shards
             )
             answered = {shard: top for shard, top in zip(shards, tops, strict=True) if top is not None}
@@ -82,7 +82,9 @@ class Reading(Front):
         """Exact counts of the phrases that any shard has named. A shard that fails is taken out of `tops`."""
         phrases = list(dict.fromkeys(phrase for top in tops.values() for phrase, _ in top))
         cut = [shard for shard, top in tops.items() if len(top) == depth and len(tops) > 1]
-        recounts = await attempt_all(self.readers.read(at, shard, calls.CountPhrases, key, phrases) for shard in cut)
+        recounts = await attempt_all_for_client(
+            self.readers.read(at, shard, calls.CountPhrases, key, phrases) for shard in cut
+        )
         totals: Counter[str] = Counter()
         for shard, top in tops.items():
             if shard not in cut:
