@@ -6,6 +6,9 @@ takes over 250 ms. The outage runs from the fault to the start of the last faile
 whichever is later. `calm` is the same with no fault, and shows what the machine adds. Writes to a shard with one
 replica left wait for a copy, and are given apart as `put_records_after_copy`.
 
+One slow probe late in the window makes a long outage. So it also gives the longest `wait`: from the start of a probe
+until it, or a later one of its kind for its tenant, has succeeded.
+
     python benchmarks/failover.py --rate 3000
     python benchmarks/failover.py --rate 3000 --nodes 9 --victims 4
 """
@@ -51,9 +54,21 @@ def probes(tenant: str) -> list[requests.Request]:
     ]
 
 
+def succeeded(call: Call) -> bool:
+    reply = call.json() if call.status == 200 else {"partial": True}
+    return not reply.get("partial") and all(result["status"] == "stored" for result in reply.get("results", []))
+
+
+def wait_s(call: Call, calls: list[Call]) -> float:
+    """If none succeeded, it lasted at least until the last has ended."""
+    if succeeded(call) and call.end - call.start <= SLOW_S:
+        return call.end - call.start
+    later = [one for one in calls if (one.op, one.tenant) == (call.op, call.tenant) and one.start >= call.start]
+    return min([one.end for one in later if succeeded(one)] or [max(one.end for one in later)]) - call.start
+
+
 def disturbed_until(call: Call) -> float:
-    reply = call.json() if call.status == 200 else None
-    if not reply or reply.get("partial") or any(result["status"] != "stored" for result in reply.get("results", [])):
+    if not succeeded(call):
         return call.start
     return call.end if call.end - call.start > SLOW_S else 0
 
@@ -68,9 +83,11 @@ async def outages_s(
             sent += [asyncio.create_task(nodes.send(node, [one], WINDOW_S)) for one in probes(rng.choice(list(left)))]
         await asyncio.sleep(every_s)
     outages: dict[str, float] = {}
-    for (call,) in await asyncio.gather(*sent):
+    calls = [call for (call,) in await asyncio.gather(*sent)]
+    for call in calls:
         op = AFTER_COPY if call.op == "put_records" and left[call.tenant] < 2 else call.op
         outages[op] = max(outages.get(op, 0.0), disturbed_until(call) - began)
+        outages[f"{op} wait"] = max(outages.get(f"{op} wait", 0.0), wait_s(call, calls))
     return outages
 
 
@@ -143,10 +160,10 @@ def main() -> None:
     summary = {
         name: {"median_s": round(statistics.median(s), 2), "worst_s": round(max(s), 2)} for name, s in found.items()
     }
-    is_met = all(max(outages) < TARGETS_S.get(name.split()[1], math.inf) for name, outages in found.items())
+    missed = [name for name, outages in found.items() if max(outages) >= TARGETS_S.get(name.split()[1], math.inf)]
     print(
         json.dumps(
-            {"nodes": options.nodes, "victims": options.victims, "rate": options.rate, "targets_met": is_met, **summary}
+            {"nodes": options.nodes, "victims": options.victims, "rate": options.rate, "missed": missed, **summary}
         )
     )
 

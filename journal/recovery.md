@@ -29,6 +29,8 @@ attempt's claim from a restore's, and would either be refused for ever or shut o
 
 - A node restarts when it sees the bundle taken over. That ended the recovery in the node that had just claimed it.
   A node that has seceded now stays up.
+- An attempt lives in memory, and a node that has been out of touch for long restarts to drop its key. With a short
+  `evict_after_s` that fell into the wait, and the command hung. It now asks again when no node says that it is at work.
 - The command first asked any node. On the smaller side of a partition that gives a refusal, so it now asks each in turn.
 
 ## Measured

@@ -1,8 +1,11 @@
 """A data key is rotated, and a lost control store made anew, on real nodes by the operator's commands."""
 
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from efface import Client
+from efface.cluster.recovery import SECEDED
 from efface.node.local import LocalCluster
 from tests.cluster.test_membership import SMALL, TENANTS, command
 from tests.cluster.traffic import Traffic, record, wait_for
@@ -18,7 +21,7 @@ def test_a_data_key_is_rotated_under_traffic(tmp_path):
         assert "nothing to recover" in command(cluster, "recover", "--yes", exit_code=1)
 
 
-def test_a_lost_control_store_is_made_anew(tmp_path):
+def test_a_lost_control_store_is_made_anew_although_the_node_that_was_asked_restarts(tmp_path):
     with LocalCluster(tmp_path, shards=2, **SMALL) as cluster, Client(cluster.client_toml) as client:
         cluster.wait_healthy()
         client.put_records("a", [record(1), record(2), record(3)])
@@ -36,7 +39,13 @@ def test_a_lost_control_store_is_made_anew(tmp_path):
             with Client(cluster.client_toml, urls=[cluster.urls[node]]) as restarted:
                 assert not restarted.cluster().healthy
 
-        assert "The control store is back" in command(cluster, "recover", "--yes")
+        with ThreadPoolExecutor() as threads:
+            recovering = threads.submit(command, cluster, "recover", "--yes")
+            wait_for((cluster.data(0) / SECEDED).exists, "the recovery to begin")
+            time.sleep(1)
+            cluster.kill(0)
+            cluster.start(0)
+            assert "The control store is back" in recovering.result()
         assert [bool(client.get_record("a", f"r{number}")) for number in (1, 2, 3)] == [False, False, True]
         assert client.certificate(proved)["custodians"] == before["custodians"]
         wait_for(lambda: client.erasure(blocked).state == "complete", "the erasure that was open")

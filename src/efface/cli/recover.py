@@ -1,5 +1,6 @@
 """`efface cluster recover`."""
 
+import contextlib
 import time
 from pathlib import Path
 
@@ -15,10 +16,11 @@ from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import remark, say
 from efface.client import Client
 from efface.client.access import read_config
-from efface.cluster.recovery import FAILED
+from efface.cluster.recovery import FAILED, MAKING, WAITING
 
 POLL_S = 0.5
 PATIENCE_S = 600.0
+STALLED_POLLS = 8  # longer than a node's notices take to show
 NO_BUNDLE = (
     "The nodes share no recovery bundle. Erasures that only the missing nodes had are lost: send those of the last"
     " minutes before the failure again. Nothing shuts the missing nodes out either, so make sure that they are off."
@@ -67,7 +69,7 @@ def _begin(folder: Path) -> tuple[str, s.Recovering]:
 
 def _await_voters(client: Client, count: int) -> list[str]:
     """A new store has one voter at first, and is left only once it could lose some."""
-    deadline, told = time.monotonic() + PATIENCE_S, ""
+    deadline, told, stalled = time.monotonic() + PATIENCE_S, "", 0
     while time.monotonic() < deadline:
         time.sleep(POLL_S)
         try:
@@ -76,10 +78,16 @@ def _await_voters(client: Client, count: int) -> list[str]:
             continue
         if failed := [problem for problem in now.problems if FAILED in problem]:
             raise Unavailable(failed[0])
+        problems = " ".join(now.problems)
+        stalled = stalled + 1 if WAITING in problems and MAKING not in problems else 0
+        if stalled >= STALLED_POLLS:  # the node has restarted, and forgotten what it was asked
+            stalled = 0
+            with contextlib.suppress(Refused, Unavailable):
+                client.recover()
         voters = [node.name for node in now.nodes if node.control]
         if not _serves(client):
             line = "Waiting until the former voters have stopped serving."
-        elif len(voters) < count or any("etcd" in problem for problem in now.problems):
+        elif len(voters) < count or "etcd" in problems:
             line = "The nodes serve again. Waiting until more of them vote."
         else:
             return voters

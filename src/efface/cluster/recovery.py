@@ -40,6 +40,8 @@ BUNDLE_S = 3.0
 OUTSET_S = APPEND_S + BUNDLE_S + NODE_S + 1
 INVITE_S = 1.0
 NOTICE = "recovering"
+WAITING = "it waits for a new control store. If that lasts, run `efface cluster recover` again"
+MAKING = "it is making a new control store"
 FAILED = "the recovery failed, and must be run again"
 
 
@@ -87,9 +89,7 @@ class Recovery:
     def _stand_still(self) -> None:
         if self._seceded_for > self._env.era.number:
             self._log.has_seceded = True
-            self._env.notices.problem(
-                NOTICE, "it waits for a new control store. If that lasts, run `efface cluster recover` again"
-            )
+            self._env.notices.problem(NOTICE, WAITING)
 
     def _secede(self, call: Secede) -> Stance:
         if call.era:
@@ -132,6 +132,7 @@ class Recovery:
             if self._shortfall(stances) or me not in stances:
                 raise Unavailable("too few nodes agreed, as when another recovery is under way")
             self._attempts.put_nowait((era, stances))
+            self._env.notices.problem(NOTICE, MAKING)
         missing = [name for name in state.members if name not in stances]
         return Outset(refusal, list(stances), missing, state.bundle.shared)
 
