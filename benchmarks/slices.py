@@ -20,10 +20,12 @@ import click
 import psutil
 from msgspec.structs import replace
 
+from efface.base.digests import Digests
 from efface.base.disk import RealDisk
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload, record_id
+from efface.cluster.control.state import ClusterState
 from efface.engine.door import Door
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
 from efface.engine.index.arena import create_arena
@@ -71,9 +73,9 @@ class Rig:
     def __init__(self, root: Path) -> None:
         self.erased: set[bytes] = set()
         self.tenant = SimpleNamespace(erased_at=0, gone=False, move=None)
-        state = SimpleNamespace(tenants=defaultdict(lambda: self.tenant), position=0, links={})
+        state = ClusterState(tenants=defaultdict(lambda: self.tenant))
         board = SimpleNamespace(unsettle=lambda _: None)
-        env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board)
+        env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board, digests=Digests(bytes(32)))
         door = Door(state, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests)))
         heap = IndexHeap(create_arena(1, 1, 0), 0, asyncio.to_thread)
         self.context = EngineContext(
@@ -142,7 +144,7 @@ async def measure(root: Path, workload: Workload, shards: int, phrases: bool) ->
     with rig.timing("load"):
         for slice_ in copies:
             await slice_.load()
-            await slice_.doom_orphans()
+            await slice_.hide_orphans()
     own, index = (private_bytes() - before) / chunks, again.context.heap.used_bytes / chunks
     print(f"resident bytes a chunk: {own:.1f} in the process, {index:.1f} in the shared index")
     for name, cpu_s in rig.cpu_s.items():

@@ -22,7 +22,7 @@ from tests.simulation.storage import Databases, Drive
 # The steps of dealings, erasures, replication, catch-up and snapshots, at which a fault may be aimed.
 STEPS = (
     *("KeepShare", "GetShare", "Propose", "Forward", "DischargeReplica", "DischargeCache", "DropReplica", "GetStates"),
-    *("WriteRecords", "WriteArtifacts", "CompleteJobs", "SettleLinks", "Describe", "Marks", "Fetch", "Fingerprints"),
+    *("WriteRecords", "WriteArtifacts", "CompleteJobs", "SettleLinks", "Describe", "States", "Fetch", "Fingerprints"),
     *("Flush", "ReadInputs", "Export", "ListErased", "Load", "SaveSlices", "PurgeSlices", "VerifySlices", "LoadSlices"),
 )
 

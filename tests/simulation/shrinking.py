@@ -12,7 +12,7 @@ TINY = {
     "PAGE_BYTES": 200,
     "ENTRY_BYTES": 200,
     "RECORDS_A_SUMMARY": 2,
-    "STAMPS_A_PAGE": 4,
+    "SEQNOS_A_PAGE": 4,
     "SEGMENT_BYTES": 1500,
     "TAIL_BYTES": 300,
     "PART_BYTES": 3000,

@@ -100,7 +100,7 @@ async def test_damage_that_cannot_be_repaired_yet_makes_the_cluster_unhealthy(cl
     await take(clients)
     content, _ = stores_of(clients.world)
     await content.delete(files_of(content))
-    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "ListStamps"))
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "ListSeqnos"))
     erasure = await clients.erase(record)
     await asyncio.sleep(5)
     assert "is missing" in (await clients.follow(erasure)).waiting_on[0].reason

@@ -177,7 +177,7 @@ async def test_no_plain_file_arrives_late_from_a_task_that_was_given_up(clients)
         assert not content.holds(record)
 
 
-@scenario(shrunk=("STAMPS_A_PAGE",))
+@scenario(shrunk=("SEQNOS_A_PAGE",))
 async def test_dead_artifacts_are_listed_in_pages(clients):
     record = await write(clients)
     for _ in range(12):

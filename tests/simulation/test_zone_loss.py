@@ -162,7 +162,7 @@ async def test_erasures_that_never_stop_hold_balancing_up_only_once(clients):
 async def test_a_node_that_is_catching_up_is_not_revoked_for_the_receipt_that_it_owes(clients):
     world = clients.world
     await write(clients)
-    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Marks") or is_a(call, "Buckets"))
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "States") or is_a(call, "Buckets"))
     shard = world.etcd.state.shards[0]
     await insist(lambda: clients.read("remove_node", id=shard.in_sync[-1]))
     await world.until(lambda: not world.etcd.state.shards[0].joining, 30)

@@ -47,7 +47,7 @@ class Buckets(FromPrimary[tuple[list[int], int]]):
     tenant: bytes
 
 
-class Marks(FromPrimary[tuple[bytes, dict[bytes, int]]]):
+class States(FromPrimary[tuple[bytes, dict[bytes, int]]]):
     """Which cells of these buckets have other fingerprints than the primary's, and the states of the keys in them."""
 
     tenant: bytes

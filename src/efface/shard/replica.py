@@ -256,7 +256,7 @@ class Replica:
         slice_ = self._slices.get(call.tenant)
         return (slice_.catalog.fingerprints, len(slice_.catalog.heads)) if slice_ else ([0] * BUCKETS, 0)
 
-    async def states(self, call: calls.Marks) -> tuple[bytes, dict[bytes, int]]:
+    async def states(self, call: calls.States) -> tuple[bytes, dict[bytes, int]]:
         await self.follow(call)
         cells = await differing_cells(self._slices.get(call.tenant), call.buckets, call.cell_prints)
         found = await states_in(self._slices.get(call.tenant), call.buckets, cells)

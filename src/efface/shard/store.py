@@ -77,7 +77,7 @@ class Store:
         net.handle(calls.Replicate, self._replicate)
         net.handle(calls.Fingerprints, lambda call: self.replicas[call.shard].fingerprints(call))
         net.handle(calls.Buckets, lambda call: self.replicas[call.shard].buckets(call))
-        net.handle(calls.Marks, lambda call: self.replicas[call.shard].states(call))
+        net.handle(calls.States, lambda call: self.replicas[call.shard].states(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
         net.handle(calls.Probe, self._probe)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)

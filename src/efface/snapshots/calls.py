@@ -137,12 +137,12 @@ class AwaitTasks(ToShard[None]):
 # To a store
 
 
-class Stamps(Struct, array_like=True):
+class SeqnoPage(Struct, array_like=True):
     seqnos: dict[bytes, int]
     next_bucket: int  # 0 after the last page
 
 
-class ListStamps(Read[Stamps]):
+class ListSeqnos(Read[SeqnoPage]):
     first_bucket: int
 
 

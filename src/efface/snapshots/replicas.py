@@ -12,14 +12,14 @@ from efface.engine.view import View
 from efface.shard.store import Store
 from efface.snapshots import calls
 
-STAMPS_A_PAGE = 200_000
+SEQNOS_A_PAGE = 200_000
 SCAN_HEADS = 4096
 
 
 class SnapshotService:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
-        store.as_reader(calls.ListStamps, _list_seqnos, lambda _: calls.Stamps({}, 0))
+        store.as_reader(calls.ListSeqnos, _list_seqnos, lambda _: calls.SeqnoPage({}, 0))
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
         store.as_reader(calls.ListErased, _list_erased, lambda _: [])
         store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
@@ -75,15 +75,15 @@ def _is_current(slice_: Slice, item: Item) -> bool:
 
 
 def _page_end(first_bucket: int, items: int) -> int:
-    return min(BUCKETS, first_bucket + max(1, STAMPS_A_PAGE * BUCKETS // max(items, 1)))
+    return min(BUCKETS, first_bucket + max(1, SEQNOS_A_PAGE * BUCKETS // max(items, 1)))
 
 
-async def _list_seqnos(view: View, call: calls.ListStamps) -> calls.Stamps:
+async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.SeqnoPage:
     size = max(len(view.catalog.heads), 1)
     end, seqnos = _page_end(call.first_bucket, size), dict[bytes, int]()
     async for buckets in paced(range(call.first_bucket, end), max(1, SCAN_HEADS * BUCKETS // size)):
         seqnos |= {key: seqno_in(state) for key, state in view.catalog.states(buckets).items()}
-    return calls.Stamps(seqnos, end % BUCKETS)
+    return calls.SeqnoPage(seqnos, end % BUCKETS)
 
 
 async def _list_erased(view: View, call: calls.ListErased) -> list[Head]:

@@ -131,10 +131,10 @@ class SnapshotWorker:
             await settle_links(self._mirror, tenant)
 
     async def _seqnos(self, brief: calls.Brief, tenant: bytes) -> dict[bytes, int]:
-        page = await self._ask(brief, calls.ListStamps, tenant, 0)
+        page = await self._ask(brief, calls.ListSeqnos, tenant, 0)
         seqnos = page.seqnos
         while page.next_bucket:
-            page = await self._ask(brief, calls.ListStamps, tenant, page.next_bucket)
+            page = await self._ask(brief, calls.ListSeqnos, tenant, page.next_bucket)
             seqnos |= page.seqnos
         return seqnos
 

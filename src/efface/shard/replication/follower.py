@@ -120,7 +120,7 @@ class Follower:
             for at in range(0, len(differing), step):
                 buckets = differing[at : at + step]
                 prints = await cell_prints(replica.find(tenant), buckets, cells_a_bucket(items))
-                cells, their_states = await self._call(calls.Marks, tenant, buckets, prints)
+                cells, their_states = await self._call(calls.States, tenant, buckets, prints)
                 yield tenant, await states_in(replica.find(tenant), buckets, cells), their_states
 
     async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
