@@ -80,7 +80,7 @@ class DataKeyHolder:
         env, node, disk = self._env, self._node, self._env.disk
         incarnation, secret, kept = node.incarnation, node.secret, dict(node.kept)
         for path in self._unreadable():
-            await disk.run(partial(disk.remove_tree, path))
+            await disk.run(partial(disk.remove_tree if disk.is_folder(path) else disk.remove, path))
         try:
             keys = {shard: (await self._vault.open(node.secret_of(shard)), of) for shard, of in kept.items()}
             key = await self._vault.key(secret) if env.settings.encrypt else None
