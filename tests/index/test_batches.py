@@ -39,7 +39,7 @@ async def test_fusion_that_scores_fewer_rows_keeps_the_fused_scores(node, rng, w
     await node.load([record(str(n), chunk) for n, chunk in enumerate(zip(texts, vectors, strict=False))])
     for vector in clustered(rng, 30, 64):
         alone, merged = (node.search(vector, shards, text="w1", candidates=candidates) for shards in ([0], [0, 1]))
-        # The codes may misjudge a row now and then, which moves a audit rank by one.
+        # The codes may misjudge a row now and then, which moves a deep rank by one.
         assert [hit["score"] for hit in alone] == pytest.approx([hit["score"] for hit in merged], abs=5e-5)
 
 

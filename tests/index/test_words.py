@@ -124,11 +124,16 @@ async def test_the_kernel_and_the_merge_fuse_alike(node, rng):
         assert alone[0]["record"] == merged[0]["record"]
 
 
-async def test_a_filter_keeps_every_chunk_of_a_record_and_costs_once(node):
-    meta = {f"field{n}": {"n": n * 1e300} for n in range(2000)}
+@pytest.mark.parametrize(
+    ("value", "most_bytes"),
+    [(lambda number: {"n": number}, 400_000), (float, 450_000)],
+    ids=["one tag a value", "numbers, which have tags for ranges too"],
+)
+async def test_a_filter_keeps_every_chunk_of_a_record_and_costs_once(node, value, most_bytes):
+    meta = {f"field{n}": value(n * 1e300) for n in range(2000)}
     for n in range(9):
         node.add([record(f"r{n}", *[("ticket", None)] * (100 + n), meta=meta if n in (3, 4) else None)])
     node.hide("r4")
     await node.index.purge()
-    assert node.ids(text="ticket", meta={"field7": {"n": 7e300}}, k=1000) == ["r3"] * 103
-    assert node.heap.used_bytes < 400_000
+    assert node.ids(text="ticket", meta={"field7": value(7e300)}, k=1000) == ["r3"] * 103
+    assert node.heap.used_bytes < most_bytes

@@ -174,7 +174,7 @@ class Clients:
         post = Post(s.Artifact(name, "summary", parents, recipe, text, text and vector_of(text)), sources)
         posts, began = history.posts.setdefault(name, []), history.tick()
         posts.append(post)
-        history.attempts[name] += 1
+        history.attempts[name].append(post)
         with self.order.calling([(name, text or "")]) as call:
             reply = await self._write("write_artifacts", tenant, s.WriteArtifacts([post.artifact]), call, "", held_s)
         [result] = reply.results
@@ -297,16 +297,17 @@ class Clients:
                 raise Violation(f"certificate: {invalid}") from invalid
             for custodian in certificate.custodians:
                 if custodian.outcome == "revoked" and custodian.name in self.world.machines:
-                    self._check_revoked(custodian.name)
+                    self._check_revoked(custodian.name, custodian.shards)
             self._check_disks_taken_out(erasure, certificate)
         erasure.proved = claim
 
-    def _check_revoked(self, name: str) -> None:
+    def _check_revoked(self, name: str, shards: list[int]) -> None:
         world, node = self.world, self.world.etcd.state.nodes[name]
         self.counts["revoked"] += 1
         # It may have been revoked a second time, and that key may not be destroyed yet.
         last = node.incarnation - (not node.revoked_at or node.incarnation > 1)
-        inspection.check_unopenable(world.machines[name], f"node/{name}/{last}", self._sound_machines())
+        vouched = shards if last == 1 else []  # the certificate may be about an earlier key than a later one
+        inspection.check_unopenable(world.machines[name], f"node/{name}/{last}", self._sound_machines(), vouched)
 
     def _sound_machines(self) -> list[Machine]:
         """Also those that stay away, unless on an old image of their disk: no sweep can reach such a copy."""

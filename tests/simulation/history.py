@@ -4,7 +4,7 @@ A request that got no answer may take effect at any later time, or never, so mos
 surely, perhaps and surely not.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from itertools import count
@@ -60,7 +60,7 @@ class History:
         self.records: dict[str, Record] = {}
         self._restored = 0
         self.posts: dict[str, list[Post]] = {}  # those that may be an artifact's last
-        self.attempts: Counter[str] = Counter()  # how many posts of each artifact may have been stored
+        self.attempts: defaultdict[str, list[Post]] = defaultdict(list)  # all that may have been stored
         self.tenants: dict[str, str] = {}  # of each word
         self.origins: dict[str, frozenset[str]] = {}  # the records, subjects and tenant that each word derives from
 
@@ -106,15 +106,14 @@ class History:
         No erasure has taken the `living` records, whatever subjects failed writes may have brought them.
         """
 
-        def keeps_lineage(post: Post) -> bool:
-            """An edit has it rebuilt from its parents as they are then, and one that was posted again has others."""
-            parents = [parent.artifact for parent in post.artifact.parents if parent.artifact]
-            return not post.artifact.recipe or all(
-                self.attempts[parent] == 1 and all(map(keeps_lineage, self.posts[parent])) for parent in parents
-            )
+        def lineage(post: Post, above: frozenset[str] = frozenset()) -> frozenset[str]:
+            """An edit has it rebuilt from its parents as they are then, which may be any post of theirs."""
+            parents = {parent.artifact for parent in post.artifact.parents if parent.artifact} - above
+            others = [other for parent in parents if post.artifact.recipe for other in self.attempts[parent]]
+            return post.sources.union(*(lineage(other, above | parents) for other in others))
 
         def survives(post: Post, above: frozenset[str]) -> bool:
-            if post.artifact.text and keeps_lineage(post) and not self.perhaps_erased(post.sources, living):
+            if post.artifact.text and not self.perhaps_erased(lineage(post), living):
                 return True
             return bool(post.artifact.recipe) and any(
                 not self.perhaps_erased(self.origins[parent.record], living)
@@ -128,7 +127,8 @@ class History:
             if name in above or all(post.acknowledged == NEVER for post in posts):
                 return False
             # A parent that was gone for a while may have taken its children with it for good.
-            return (not above or self.attempts[name] == 1) and all(survives(post, above | {name}) for post in posts)
+            was_never_gone = not above or len(self.attempts[name]) == 1
+            return was_never_gone and all(survives(post, above | {name}) for post in posts)
 
         return exists(artifact, frozenset())
 

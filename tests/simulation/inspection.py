@@ -19,6 +19,8 @@ from tests.simulation.world import World
 
 MOST_SHARDS = 16
 
+_splits: dict[bytes, bytes] = {}  # by each share's value, the first value that was made with it
+
 
 def items_on(machine: Machine, shard: int, tenant: bytes) -> dict[bytes, Item]:
     """What would be left of a slice after the worst power loss."""
@@ -75,6 +77,18 @@ def arena_words(machine: Machine) -> Iterator[str]:
         yield from words_in(os.pread(machine.arena, end - start, start))
 
 
+def note_splits() -> None:
+    """Nothing in a share tells a dealing from an earlier try at it, and a mixture of the two would open nothing."""
+    split = vault.split
+
+    def noting(secret: bytes, threshold: int, count: int) -> list[bytes]:
+        values = split(secret, threshold, count)
+        _splits.update(dict.fromkeys(values, values[0]))
+        return values
+
+    vault.split = noting
+
+
 def shares_on(disk: Drive) -> list[keeper.Share]:
     """Those that are whole."""
     shares = []
@@ -89,21 +103,22 @@ def shares_on(disk: Drive) -> list[keeper.Share]:
 
 def keys_from(disks: Iterable[Drive], secret: str, but: Container[str] = ()) -> Iterator[bytes]:
     """What each dealing's shares on these disks combine to, and its replicas' keys, for each secret that begins so."""
-    dealings: dict[tuple[str, int], dict[keeper.Share, None]] = {}
+    dealings: dict[tuple[str, bytes], dict[int, keeper.Share]] = {}
     for share in (share for disk in disks for share in shares_on(disk) if f"{share.secret}/".startswith(f"{secret}/")):
-        dealings.setdefault((share.secret, share.replaces), {})[share] = None
+        dealings.setdefault((share.secret, _splits[share.value]), {})[share.index] = share
     for (name, _), shares in dealings.items():
         if name not in but:
-            yield (key := vault.combine(list({share.index: share for share in shares}.values())))
+            yield (key := vault.combine(list(shares.values())))
             yield from (replica_keys.derive(key, shard) for shard in range(MOST_SHARDS))
 
 
-def check_unopenable(revoked: Machine, secret: str, machines: Iterable[Machine]) -> None:
-    """Not with any minority, and not with all the disks there are."""
+def check_unopenable(revoked: Machine, secret: str, machines: Iterable[Machine], shards: Iterable[int]) -> None:
+    """Not with any minority, and not with all the disks there are. A certificate has vouched for these shards."""
     state = revoked.world.etcd.state
     node = state.nodes[revoked.name]
     # The keys of lost shards' replicas outlive their node's, and no certificate speaks of them before they have gone.
     kept = {*map(node.secret_of, node.kept), *(old.secret for old in state.obsolete if old.secret.count("/") == 3)}
+    kept -= {f"{secret}/{shard}" for shard in shards}
     if any(key in revoked.keys for key in keys_from((machine.disk for machine in machines), secret, kept)):
         raise Violation(f"revocation: the shares that are left open the disk of {revoked.name}")
 

@@ -24,6 +24,7 @@ from tests.simulation.clients import Clients
 from tests.simulation.disasters import Disasters
 from tests.simulation.edits import await_refresh
 from tests.simulation.faults import Faults
+from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.settling import settle, unwhole
 from tests.simulation.shrinking import TINY, shrink
@@ -114,6 +115,7 @@ def run_here(seed: int, script: Script, shape: Shape, tell: bool) -> Outcome:
     gc.disable()
     os.urandom = random._urandom = SecretSharing.rng = random.Random(seed).randbytes
     shrink(shape.shrunk)
+    note_splits()
     loop = VirtualLoop()
     world = World(loop, seed, shape)
     clients, failure = Clients(world), None

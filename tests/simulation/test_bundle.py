@@ -166,6 +166,8 @@ async def test_a_swap_whose_answer_is_lost_or_that_loses_a_race_is_not_taken_for
 @scenario(shrunk=("TAIL_BYTES", "PART_BYTES"))
 async def test_older_entries_move_to_few_parts_and_leave_nothing_behind(clients):
     world, store = clients.world, bundle_store(clients.world)
+    written, write_part = [], Bundle.write_part
+    Bundle.write_part = lambda bundle, entries, last: written.extend(entries) or write_part(bundle, entries, last)
     for _ in range(60):
         await clients.erase(await write(clients))
         assert (log := await bundled_log(world)) == world.etcd.entries.raw[: len(log)]
@@ -174,6 +176,7 @@ async def test_older_entries_move_to_few_parts_and_leave_nothing_behind(clients)
     assert await bundled_log(world) == world.etcd.entries.raw
     assert sum(map(len, tail.entries)) <= 300 and len(tail.parts) < sum(part.size for part in tail.parts) / 1000
     assert sorted(await store.names(PARTS)) == [part.name for part in tail.parts]
+    assert 0 < sum(map(len, written)) < 12 * sum(map(len, world.etcd.entries.raw))
 
 
 @scenario(shrunk=("TAIL_BYTES", "PART_BYTES"))

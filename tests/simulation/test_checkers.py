@@ -1,0 +1,39 @@
+"""Cases that the simulation's own judges must not overlook."""
+
+import msgspec
+import pytest
+
+from efface.api import schemas as s
+from efface.cluster.keys import keeper, vault
+from tests.simulation import inspection
+from tests.simulation.history import Erasure, History, Post
+from tests.simulation.scenarios import scenario
+from tests.simulation.storage import Drive
+
+
+@scenario()
+async def test_shares_of_another_try_do_not_hide_a_key_that_lives(_):
+    key, disk = bytes(range(32)), Drive(1)
+    first, second = vault.split(key, 2, 3), vault.split(key, 2, 3)
+    for index, value in (1, first[0]), (2, first[1]), (3, second[2]):
+        share = keeper.Share(1, "node/n1/1", 7, index, value)
+        disk.write_file(f"{keeper.FOLDER}/{share.hash.hex()}", msgspec.msgpack.encode(share))
+    assert key in inspection.keys_from([disk], "node/n1")
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_summary_is_excused_only_by_an_erasure_in_some_post_of_its_parent(erased):
+    history = History()
+    first, second = history.word("r", "t"), history.word("r", "t")
+
+    def post(name: str, parent: s.Parent, record: str, recipe: str | None = None) -> None:
+        made = Post(s.Artifact(name, "summary", [parent], recipe, "text"), history.origins[record], history.tick())
+        history.posts[name] = [made]
+        history.attempts[name].append(made)
+
+    post("parent", s.Parent(record=first), first)
+    post("child", s.Parent(artifact="parent", version=1), first, "summary")
+    post("parent", s.Parent(record=second), second)
+    if erased:
+        history.erasures[second] = Erasure("t", s.Target(record=second))
+    assert history.must_exist("child", ()) != erased
