@@ -76,7 +76,7 @@ class Erasing(Previewing, Noting):
     async def _earlier(self, digests: list[bytes], position: int) -> dict[bytes, tuple[s.State, bool | None]]:
         earlier: list[bytes] = []
         async for some in paced(digests, 1024):
-            earlier += self.tombstones.among(some, position - 1)
+            earlier += sorted(self.tombstones.among(some, position - 1))
         states = await self.ask_steward(calls.GetStates(position, None, earlier)) if earlier else []
         return dict(zip(earlier, states, strict=True))
 
