@@ -53,8 +53,8 @@ class Door:
         if known.gone:
             return digests
         erased, links = self.logged.among(list(digests), self._state.position), self._state.links.get(tenant)
-        if self._state.losses.latest_at or self.has_old_files:
-            erased |= self.logged.reached([head.key for head in heads], self._state.position)
+        if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
+            erased |= self.logged.reached([head.key for head in heads], through)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
     def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head]) -> set[bytes]:

@@ -6,7 +6,7 @@ An erased id stays erased. A replica knows that from the record's stub, which a 
 import asyncio
 from collections import defaultdict
 
-from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.digests import unpack
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
@@ -23,36 +23,41 @@ class ReachedRecords:
 
     def __init__(self, store: Store) -> None:
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._proposing = asyncio.Lock()  # or the entries of all shards would become one large one
         self._through: dict[int, int] = {}  # by shard: a position up to which all is logged
         store.as_primary(calls.LogReached, self._log)
 
     async def _log(self, primary: Primary, call: calls.LogReached) -> None:
         async with self._turns[call.shard]:
-            if call.through > self._through.get(call.shard, 0):
+            if call.through > (done := self._through.get(call.shard, 0)):
                 await primary.writable()
                 await primary.committed()  # a write that is then lost must not leave an id erased
                 commands, size = list[c.Command](), 0
                 for tenant, targets in call.erasures.items():
-                    async for records in paced(await _unlogged(primary, tenant, targets), RECORDS_AN_ENTRY):
+                    async for records in paced(await _reached(primary, tenant, targets, done), RECORDS_AN_ENTRY):
                         commands.append(c.LogReached(tenant, b"".join(records)))
                         if (size := size + len(records) + 2) >= RECORDS_AN_ENTRY:
-                            await primary.mirror.propose(*commands)
+                            await self._propose(primary, commands)
                             commands, size = [], 0
                 if commands:
-                    await primary.mirror.propose(*commands)
+                    await self._propose(primary, commands)
                 primary.check()
                 self._through[call.shard] = call.through
 
+    async def _propose(self, primary: Primary, commands: list[c.Command]) -> None:
+        async with self._proposing:
+            await primary.mirror.propose(*commands)
 
-async def _unlogged(primary: Primary, tenant: bytes, targets: bytes) -> list[bytes]:
+
+async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> list[bytes]:
+    """By those of the targets that were erased after the position `done`. A record that is a target needs no more."""
     found: dict[bytes, None] = {}
-    named, step = set(unpack(targets)), TARGETS_A_STEP * DIGEST_BYTES
     if slice_ := primary.replica.find(tenant):
-        heads, logged = slice_.catalog.heads, slice_.context.door.logged
-        for at in range(0, len(targets), step):
-            async for keys in paced(heads.covered(targets[at : at + step], True), RECORDS_AN_ENTRY):
-                records = [k for k in keys if k not in named and (head := heads.get(k)) and head.kind is Kind.RECORD]
-                known = logged.reached(records, primary.state.position)
-                found |= dict.fromkeys(record for record in records if record not in known)
-            await asyncio.sleep(0)
+        heads, logged, named = slice_.catalog.heads, slice_.context.door.logged, set(unpack(targets))
+        async for some in paced(unpack(targets), TARGETS_A_STEP):
+            earlier = logged.among(some, done)
+            covered = heads.covered(b"".join(target for target in some if target not in earlier), True)
+            async for keys in paced(covered, RECORDS_AN_ENTRY):
+                records = (k for k in keys if k not in named and (head := heads.get(k)) and head.kind is Kind.RECORD)
+                found |= dict.fromkeys(records)
     return list(found)

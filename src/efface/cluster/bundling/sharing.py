@@ -65,7 +65,11 @@ class Sharing:
             return
         seen, blind = await self._ask(list(state.keepers), tail.origin)
         if marker or (not blind and len(seen) >= majority(len(state.control))):  # snapshots have shown it already
-            await self._log.propose([c.ShareBundle(decided_at, tail.origin, seen)])
+            commands: list[c.Command] = [c.ShareBundle(decided_at, tail.origin, seen)]
+            if state.snapshots.kept and not state.snapshots.taking and env.settings.snapshot_interval_s:
+                # Subjects that were added until now, as by an earlier release, are in no log and perhaps no snapshot.
+                commands.append(c.TakeSnapshot(f"auto-{state.snapshots.taken + 1}", env.wall_ms(), None))
+            await self._log.propose(commands)
         elif blind:
             await self._do_without(decided_at, f"{', '.join(blind)} cannot see what it wrote to {bundle.store.place}")
             await self._empty(bundle, tail)

@@ -125,11 +125,11 @@ class Tombstones:
         return self._among("tombstones", digests, through)
 
     def reached(self, records: Sequence[bytes], through: int) -> set[bytes]:
-        """Those of the records that an erasure of one of their subjects had reached by then.
-
-        It is whole only up to the latest loss (losses.py), and may lag by some seconds after that.
-        """
-        return self._among("reached", records, through)
+        """Those of the records that an erasure of one of their subjects had reached by then."""
+        # In this order, since the log process moves ids from the one table to the other meanwhile.
+        waiting = self._db.execute("SELECT digests FROM unindexed WHERE position <= ?", (through,))
+        found = set(records).intersection(digest for (packed,) in waiting for digest in unpack(packed))
+        return found | self._among("reached", records, through)
 
     def subjects(self, records: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
         """Each record with each of its logged subjects, and the position of that.

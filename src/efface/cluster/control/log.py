@@ -69,6 +69,7 @@ class Log:
         self._behind = Signal()
         self._queue: deque[tuple[list[c.Command], asyncio.Future[int]]] = deque()
         self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
+        self._erasures_taken_s = deque([-math.inf] * BURST_CALLS, BURST_CALLS)
         self._queued = Signal()
         self.hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
@@ -134,6 +135,7 @@ class Log:
             for entry, raw in taken:
                 self._apply(entry)
                 self._unsynced_bytes += len(raw)
+                self._erasures_taken_s += (now_s() for command in entry.commands if isinstance(command, c.Erase))
                 if any(isinstance(command, c.Progress | c.Receipted) for command in entry.commands):
                     self._purged_s = now_s()
             if self.state.losses.latest_at >= taken[0][0].position:
@@ -142,12 +144,13 @@ class Log:
         return bool(taken)
 
     def _index_all_reached(self) -> None:
-        """After a loss the doors go by them, from the moment that they hear of it."""
+        """After a loss the doors look every record up, and would have to search whatever is not indexed."""
         while self.state.losses.latest_at and self.archive.index_reached(1000):
             pass
 
     async def _index_reached(self) -> None:
-        while self.archive.index_reached(1):
+        """Not during a burst: its scattered writes cost each erasure tens of milliseconds."""
+        while now_s() > self._erasures_taken_s[0] + 1 and self.archive.index_reached(1):
             await asyncio.sleep(INDEX_PAUSE_S)
 
     async def _watch(self) -> None:
