@@ -24,6 +24,11 @@ With three of seven frozen, an erasure took 2.04 s in the simulation, against a 
 its own time-out: 0.4 s for the hub, and then 0.8 s for each node that was asked to write the bundle. When one hub fails,
 a node now looks at all the others at once. `tests/simulation/test_minorities.py` holds the limits.
 
+An upgraded cluster of seven grew to seven voters and was healthy. We then destroyed three nodes and killed the rest, and
+those four never elected a leader. Their write-ahead logs showed the seventh still as a learner: etcd syncs that an entry
+is committed only with the next entry, and nothing had been written since. Each member now writes once after it sees the
+voters change, before it reports them. Three members show the same fault.
+
 Five new nodes on busy cores could fail to start at all; [etcd.md](etcd.md#a-fixed-wait-collapses) has that.
 
 ## Versions

@@ -18,6 +18,20 @@ async def check_left(node):
     await eventually(is_gone)
 
 
+async def test_a_new_vote_survives_a_crash_of_all_members_with_no_write_since(make_rig):
+    rig = make_rig(1, spares=2)
+    await rig.start()
+    for _ in range(2):
+        await rig.add_node().start()
+        await rig.settle(list(rig.nodes))
+    for node in rig.nodes:
+        node.signal(signal.SIGSTOP)
+    await asyncio.gather(*(node.kill() for node in rig.nodes))
+    for node in rig.nodes[1:]:
+        await node.start()
+    await asyncio.wait_for(rig.append(), 20)
+
+
 async def test_the_set_grows_to_five_and_shrinks_to_a_node_that_is_no_founder(make_rig):
     rig = make_rig(1, spares=4)
     await rig.start()

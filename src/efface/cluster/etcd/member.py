@@ -227,6 +227,10 @@ class EtcdMember:
                     log.info("this node's etcd member has caught up, and votes")
                 else:
                     roster = await registrar.glance([url])
+                    if _voters_of(roster) != self._voters:
+                        # A member syncs that an entry is committed only with the next entry. Until then a crash
+                        # makes it forget a change of voters, and a bare majority could elect no leader.
+                        roster = await registrar.current([url])
                     self._note_voters(roster)
                     await self._program.note()
                     is_settled = self._voters == self._wanted()
@@ -278,7 +282,7 @@ class EtcdMember:
         return runs_etcd and peer_url(self._config.me) not in self._voters
 
     def _note_voters(self, roster: Roster) -> None:
-        self._voters = {member.peer_url for member in roster.members if not member.is_learner}
+        self._voters = _voters_of(roster)
 
     def _remind(self, message: str) -> None:
         if self._loop.time() >= self._remind_at:
@@ -295,3 +299,7 @@ class EtcdMember:
         """Where to find etcd without this node's member."""
         known = (*self._notes.control.members, *self._notes.former)
         return [client_url(member) for member in known if member.name != self._config.me.name]
+
+
+def _voters_of(roster: Roster) -> set[str]:
+    return {member.peer_url for member in roster.members if not member.is_learner}
