@@ -60,7 +60,7 @@ def unwhole(world: World) -> str | None:
         whole = len(wanted) == min(REPLICAS, len(present)) and wanted.issubset(present)
         if not whole or any(set(nodes) != wanted for nodes in (shard.trusted, shard.members, shard.holders)):
             return f"shard {number} is {shard}"
-    if state.former_control or state.obsolete or len(state.keepers) < min(len(state.control), len(present)):
+    if state.former_control or state.obsolete or len(state.usable_voters) < min(len(state.control), len(present)):
         return f"the control nodes are {state.control}, after {state.former_control}, with {state.obsolete} to destroy"
     if pending := [links.pending for links in state.links.values() if links.pending]:
         return f"links are pending: {pending}"

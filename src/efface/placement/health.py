@@ -110,7 +110,11 @@ class Health:
 
     @property
     def leader(self) -> str | None:
-        return next((name for name in self._state.keepers if name not in self.away_s), None) if self.in_touch else None
+        return (
+            next((name for name in self._state.usable_voters if name not in self.away_s), None)
+            if self.in_touch
+            else None
+        )
 
     @property
     def leads(self) -> bool:

@@ -40,7 +40,11 @@ class Probe:
             await asyncio.sleep(ASK_S)
             living = await attempt(self.ask())
             asks += 1
-            if living is not None and asks >= ASKS_A_CANARY and self._service.state.keepers[:1] == (self._env.node,):
+            if (
+                living is not None
+                and asks >= ASKS_A_CANARY
+                and self._service.state.usable_voters[:1] == (self._env.node,)
+            ):
                 asks = 0
                 await attempt(self.replace(living))
 

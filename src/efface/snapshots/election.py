@@ -102,7 +102,7 @@ class Election:
             await store.delete([name for name in ours if name not in kept])
 
     async def _ask(self, call: calls.SeesArchive) -> dict[str, calls.Sight | None]:
-        keepers = self._state.keepers
+        keepers = self._state.usable_voters
         answers = await attempt_all(self._env.net.call(Address(keeper, "steward"), call, ASK_S) for keeper in keepers)
         return dict(zip(keepers, answers, strict=True))
 

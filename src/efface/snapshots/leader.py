@@ -84,7 +84,7 @@ class SnapshotLeader:
         self._outlook.update(self._founded_ms)
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
         due = schedule.due(snapshots, env.settings, since_s, env.wall_ms())
-        if env.node not in self._state.keepers or not (due or self._has_duties or snapshots.abandoned):
+        if env.node not in self._state.usable_voters or not (due or self._has_duties or snapshots.abandoned):
             election.leads = False
             return
         led = election.leads

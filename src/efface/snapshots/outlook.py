@@ -18,7 +18,7 @@ class Outlook:
         age_s = self._age.seconds(whole_ms[-1] if whole_ms else founded_ms, env.wall_ms())
         env.metrics["efface_snapshot_age_seconds"] = age_s if whole_ms or env.settings.snapshot_interval_s else 0
         env.metrics["efface_snapshots_damaged"] = len(self._damaged())
-        is_control = env.node in self._state.keepers
+        is_control = env.node in self._state.usable_voters
         for post, found in ((notices.problem, self._problems()), (notices.warning, self._warnings())):
             for name, text in found.items():
                 if text and is_control:

@@ -37,13 +37,13 @@ class Sharing:
         while True:
             urgent = state.needs_bundle and not state.bundle.shared
             await (self._log.grown.wait(0.1) if urgent else asyncio.sleep(TURN_S))
-            unseen = [node for node in state.keepers if node not in state.bundle.seen_by]
+            unseen = [node for node in state.usable_voters if node not in state.bundle.seen_by]
             if state.bundle.shared:
                 self.trouble = ""
                 self._env.notices.clear(UNSHARED)
-            if me not in state.keepers or not self._site.booted or not unseen:
+            if me not in state.usable_voters or not self._site.booted or not unseen:
                 since_s = now_s()
-            elif now_s() >= since_s + TURN_S * state.keepers.index(me) + AGAIN_S * (not urgent):
+            elif now_s() >= since_s + TURN_S * state.usable_voters.index(me) + AGAIN_S * (not urgent):
                 await attempt(self._welcome(unseen) if state.bundle.shared else self._try_to_share())
                 await asyncio.sleep(TURN_S * bool(self.trouble))
                 since_s = now_s()
@@ -63,7 +63,7 @@ class Sharing:
             else:
                 env.notices.problem(UNSHARED, f"cannot begin the recovery bundle: {failure}")
             return
-        seen, blind = await self._ask(list(state.keepers), tail.origin)
+        seen, blind = await self._ask(list(state.usable_voters), tail.origin)
         if marker or (not blind and len(seen) >= majority(len(state.control))):  # snapshots have shown it already
             commands: list[c.Command] = [c.ShareBundle(decided_at, tail.origin, seen)]
             if state.snapshots.kept and not state.snapshots.taking and env.settings.snapshot_interval_s:

@@ -25,7 +25,7 @@ class Hubs:
 
     def _before_me(self) -> tuple[list[str], bool]:
         """The control nodes that rank before this node, and whether it is one itself."""
-        hubs, me = list(self._state.keepers or self._env.config.control), self._env.node
+        hubs, me = list(self._state.usable_voters or self._env.config.control), self._env.node
         hubs.sort(key=self._env.notices.unfit.__contains__)
         return (hubs[: hubs.index(me)], True) if me in hubs else (hubs, False)
 

@@ -29,7 +29,7 @@ class Membership(Struct):
         return 3 if self.size >= 5 else min(self.size, 2)
 
     @property
-    def keepers(self) -> tuple[str, ...]:
+    def usable_voters(self) -> tuple[str, ...]:
         return tuple(name for name in self.control if not self.nodes[name].revoked_at)
 
     def usable(self, name: str) -> bool:

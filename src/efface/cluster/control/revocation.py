@@ -16,7 +16,7 @@ def can_revoke(state: "ClusterState", name: str, absent: Container[str]) -> bool
     """No key is destroyed while it may guard the last copies, or while the other keys need its keeper."""
     if not state.usable(name) or not state.can_spare_shares_of(name):
         return False
-    if name in state.control and len(state.keepers) - 1 < majority(len(state.control)):
+    if name in state.control and len(state.usable_voters) - 1 < majority(len(state.control)):
         return False
     return not state.nodes[name].shed_at and not guarded(state, name, absent)
 
