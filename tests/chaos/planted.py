@@ -30,6 +30,8 @@ HUNTS = {
     "a skipped door": (["pause_child"], {"no_resurrection", "no_leak_after_blocked"}),
     "a missed nested summary": (["pause_child"], {"no_leak_after_blocked"}),
     "an acknowledgement before fsync": (["power_loss_all"], {"no_lost_write", "searchable_within_60_s"}),
+    "no fence for late writes": (["pause_child"], {"no_late_write_lands"}),
+    "a revoked token that is remembered": (["pause_child"], {"revoked_tokens_stay_revoked"}),
     "a status that goes back": (["partition", "pause_child", "cut_from_etcd"], {"status_is_monotonic"}),
 }
 

@@ -56,9 +56,10 @@ class Story:
         self.calls: list[Call] = []
         self.events: list[Event] = []
         self.now = 0.0
+        self.first = 0  # of the nodes that are called
 
     def call(self, request: requests.Request, reply: Any, status: int = 200, node: int = 0) -> Call:
-        self.now += 2
+        self.now, node = self.now + 2, self.first + node
         answer = msgspec.json.encode(reply)
         call = Call(
             request.op, node, self.now - 1, self.now, request.tenant, request.about, request.body, status, answer
@@ -68,7 +69,12 @@ class Story:
 
     def event(self, kind: str, name: str = "", lasts_s: float = 0, node: int = 0, **more: Any) -> None:
         self.now += 0.5
-        self.events.append(Event(kind, name, self.now, self.now + lasts_s, [node], **more))
+        self.events.append(Event(kind, name, self.now, self.now + lasts_s, [self.first + node], **more))
+
+    def restore(self, snapshot_at: float) -> None:
+        """Later calls go to n4, n5 and n6."""
+        self.now, self.first = self.now + 0.5, 3
+        self.events.append(Event("restore", "restore_lost", snapshot_at, self.now, [0, 1, 2]))
 
     def put(
         self, record: str, subject: str, revision: int = 1, result: str = "stored", status: int = 200, version: int = 0
@@ -76,6 +82,14 @@ class Story:
         item = {"id": record, "subjects": [subject], "chunks": [{"text": text(record, revision)}], "suggest": [subject]}
         reply = {"results": [{"id": record, "status": result, "version": version or revision}]}
         return self.call(requests.put_records(T, [item]), reply, status)
+
+    def write(self, record: str, subject: str, revision: int, result: dict[str, Any], **fields: Any) -> Call:
+        """With `merge` or `seen`. The reply's token is named after the revision."""
+        seen = fields.pop("seen", None)
+        item = {"id": record, "subjects": [subject], "chunks": [{"text": text(record, revision)}], "suggest": []}
+        request = requests.put_records(T, [item | fields])
+        reply = {"results": [result], "seen": f"after{revision}"}
+        return self.call(request if seen is None else requests.with_seen(request, seen), reply)
 
     def post(
         self,

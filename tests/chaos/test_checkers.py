@@ -1,17 +1,19 @@
 """Shows each checker a bad history, and beside it the nearest one that is allowed."""
 
 import hashlib
+import random
 from collections.abc import Callable
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from efface.chaos import requests
+from efface.chaos import canaries, probes, requests
 from efface.chaos.checks import proof
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
 from tests.chaos.story import A1, A2, ADA, BEN, R1, R2, Story, T, certificate, chunk, custodian, erasure_id, signed
 
-CY = "zqs000000007"
+CY, R3 = "zqs000000007", "zqr000000008"
+PROBES = probes.Probes("probes", 1)
 Case = Callable[[Story, bool], object]
 CASES: list[tuple[str, Case]] = []
 
@@ -472,6 +474,241 @@ def supervisor_exits(story, bad):
 def never_healthy_again(story, bad):
     story.event("stuck" if bad else "fault")
     story.event("healed")
+
+
+@breaks("no_late_write_lands")
+def try_that_got_503_or_no_reply_lands_over_the_next_write(story, bad):
+    story.put(R1, ADA, revision=2, status=503 if bad else 0)
+    story.put(R1, ADA, revision=3)
+    story.get(R1, ADA, revision=2, version=4)
+
+
+@breaks("no_late_write_lands")
+def try_that_got_503_is_sent_again(story, bad):
+    story.put(R1, ADA, revision=2, status=503)
+    story.put(R1, ADA, revision=3)
+    if not bad:
+        story.put(R1, ADA, revision=2, status=503)
+    story.get(R1, ADA, revision=2, version=4)
+
+
+@breaks("no_late_write_lands")
+def try_with_seen_and_no_reply_lands(story, bad):
+    story.write(R1, ADA, 2, {}, **{"seen": ""} if bad else {}).status = 0
+    story.put(R1, ADA, revision=3)
+    story.get(R1, ADA, revision=2, version=4)
+
+
+@breaks("no_late_write_lands")
+def held_try_is_stored(story, bad):
+    story.write(R1, ADA, 2, {"status": "stored", "version": 2})
+    story.write(R1, ADA, 4, {"status": "stored", "version": 3})
+    story.write(R1, ADA, 3, {"status": "stored", "version": 4}, seen="after2" if bad else "after4")
+
+
+@breaks("refusals_are_truthful")
+def living_record_is_called_erased(story, bad):
+    story.erase(BEN)
+    story.put(R1, BEN, revision=2, result="erased" if bad else "has_erased_subject")
+
+
+@breaks("refusals_are_truthful")
+def erased_record_is_called_living(story, bad):
+    story.erase(BEN)
+    story.put(R2, BEN, revision=2, result="has_erased_subject" if bad else "erased")
+
+
+@breaks("refusals_are_truthful")
+def new_record_is_called_living(story, bad):
+    story.erase(BEN)
+    story.put(R3, BEN, result="has_erased_subject" if bad else "erased")
+
+
+@breaks("refusals_are_truthful")
+def subject_that_nobody_erased(story, bad):
+    story.erase(CY if bad else BEN, status=0)
+    story.put(R1, BEN, revision=2, result="has_erased_subject")
+
+
+@breaks("refusals_are_truthful")
+def merge_without_its_erasure(story, bad):
+    story.erase(BEN)
+    story.write(R1, BEN, 2, {"status": "erased", "erasure": None if bad else erasure_id(R1)}, merge=True)
+
+
+@breaks("no_leak_after_blocked")
+def summary_of_a_merged_record(story, bad):
+    story.post(A1, [R1])
+    story.erase(BEN)
+    result = {"status": "erased", "erasure": erasure_id(R1)} if bad else {"status": "has_erased_subject"}
+    story.write(R1, BEN, 2, result, merge=bad)
+    story.get_artifact(A1, R1)
+
+
+@breaks("no_lost_write")
+def refusal_that_raced_the_erasure_takes_the_record(story, bad):
+    story.erase(BEN, status=503)
+    story.put(R1, BEN, revision=2, result="has_erased_subject" if bad else "unavailable")
+    story.event("healed")
+    story.get(R1)
+
+
+@breaks("no_leak_after_blocked")
+def erased_under_another_spelling(story, bad):
+    story.put(R3, f"Zoe <{canaries.subject_id(CY)}>")
+    story.erase(f" {canaries.subject_id(CY)}")
+    story.search(R3, *[chunk(R3)] * bad)
+
+
+@breaks("one_person_has_one_spelling")
+def two_spellings_are_read_back(story, bad):
+    story.get(R1, canaries.subject_id(ADA), *[canaries.subject_id(ADA).capitalize()] * bad)
+
+
+@breaks("no_lost_write")
+def restore_loses_a_write_from_before_its_snapshot(story, bad):
+    last = story.put(R1, ADA, revision=2)
+    story.restore(last.end + (0.1 if bad else -0.1))
+    settle(story, (R1, ADA), (R2, BEN))
+
+
+@breaks("no_leak_after_blocked")
+def restore_takes_back_an_erasure(story, bad):
+    snapshot_at = story.now + 0.1
+    story.erase(ADA, status=200 if bad else 503)
+    story.restore(snapshot_at)
+    story.get(R1, ADA)
+
+
+@breaks("no_leak_after_blocked")
+def restore_takes_back_a_link(story, bad):
+    snapshot_at = story.now + 0.1
+    story.put(R1, CY, revision=2, status=200 if bad else 503)
+    story.restore(snapshot_at)
+    story.erase(CY)
+    story.get(R1, ADA)
+
+
+@breaks("no_resurrection")
+def update_that_listed_only_the_other_person_is_sent_again(story, bad):
+    snapshot_at = story.now + 0.1
+    story.put(R3, CY)
+    story.put(R3, BEN, revision=2, status=200 if bad else 503)
+    story.restore(snapshot_at)
+    story.erase(CY)
+    story.put(R3, BEN, revision=2)
+
+
+@breaks("no_resurrection")
+def id_that_a_complete_erasure_reached_is_free_again(story, bad):
+    snapshot_at = story.now + 0.1
+    story.put(R3, CY)
+    story.erase(CY)
+    story.state(CY, "complete" if bad else "purging")
+    story.restore(snapshot_at)
+    story.put(R3, BEN, revision=2)
+
+
+@breaks("status_is_monotonic")
+def restore_takes_back_a_status(story, bad):
+    story.erase(ADA)
+    story.state(ADA, "verifying")
+    story.restore(0)
+    story.state(ADA, "blocked" if bad else "verifying")
+
+
+@breaks("revoked_tokens_stay_revoked")
+def restore_takes_back_a_revocation(story, bad):
+    story.call(requests.revoke_token("id"), {}, 200 if bad else 503)
+    story.restore(0)
+    story.call(requests.use_token(T, "id", "secret"), {})
+
+
+@breaks("revoked_tokens_stay_revoked")
+def restore_loses_a_token(story, bad):
+    use = story.call(requests.use_token(T, "id", "secret"), {})
+    story.restore(use.end + (0.1 if bad else -0.1))
+    story.call(requests.use_token(T, "id", "secret"), {}, 401)
+
+
+@breaks("closed_nodes_serve_nothing")
+def closed_node_says_that_there_is_no_such_record(story, bad):
+    story.event("closed", lasts_s=10)
+    story.call(requests.get_record(T, R3), {}, 404 if bad else 503)
+
+
+@breaks("closed_nodes_serve_nothing")
+def closed_node_is_healthy(story, bad):
+    story.event("closed", lasts_s=10)
+    story.call(requests.CLUSTER, {"healthy": bad})
+
+
+@breaks("the_bundle_comes_first")
+def erasure_is_acknowledged_without_the_bundle(story, bad):
+    story.event("fault", "absent_bundle", lasts_s=10)
+    story.erase(ADA, status=200 if bad else 503)
+
+
+@breaks("the_bundle_comes_first")
+def revocation_is_acknowledged_without_the_bundle(story, bad):
+    story.event("fault", "absent_bundle", lasts_s=10 if bad else 1.5)
+    story.call(requests.revoke_token("id"), {})
+
+
+@breaks("the_bundle_comes_first")
+def nobody_is_hidden_without_the_bundle(story, bad):
+    story.call(PROBES.erase("r"), {"error": {"message": "the recovery bundle is away"}}, 503)
+    story.call(PROBES.get("r"), {}, 200 if bad else 404)
+
+
+def abandoned(*names):
+    return [custodian(name, "abandoned") for name in names]
+
+
+@breaks("lost_nodes_are_abandoned")
+def lost_node_is_left_out(story, bad):
+    story.restore(0)
+    story.erase(ADA)
+    story.certify(ADA, certificate(ADA, custodian("n4"), *abandoned("n1", "n2", *["n3"] * (not bad))))
+
+
+@breaks("lost_nodes_are_abandoned")
+def living_node_is_abandoned(story, bad):
+    story.erase(ADA)
+    story.certify(ADA, certificate(ADA, custodian("n1"), *abandoned("n2") * bad))
+
+
+@breaks("a_majority_serves")
+def majority_stores_only_some_records(story, bad):
+    story.event("outage", lasts_s=60, detail=probes.WRITE)
+    story.call(PROBES.write, {"results": [{"status": "stored"}, {"status": "unavailable" if bad else "stored"}]})
+
+
+@breaks("a_majority_serves")
+def majority_erases_too_late(story, bad):
+    story.event("outage", lasts_s=70, detail=probes.ERASE)
+    story.now += 60 if bad else 50
+    story.call(PROBES.erase(), {})
+
+
+@breaks("healthy_is_truthful")
+def healthy_while_searches_are_partial(story, bad):
+    for _ in range(4 if bad else 3):
+        health = story.call(requests.CLUSTER, {"healthy": True})
+        story.call(PROBES.search(), {"partial": True}).start = health.start
+
+
+@breaks("healthy_is_truthful")
+def healthy_without_the_bundle(story, bad):
+    story.event("fault", "absent_bundle", lasts_s=20)
+    story.now += 12
+    story.call(requests.CLUSTER, {"healthy": bad})
+
+
+def test_an_address_is_sent_in_several_spellings_that_all_hold_its_canary():
+    spellings = {canaries.spelling(ADA, random.Random(seed)) for seed in range(100)}
+    assert len(spellings) == 7
+    assert set(map(canaries.named_by, spellings)) == {ADA}
 
 
 @pytest.mark.parametrize("bad", [True, False], ids=["bad", "good"])

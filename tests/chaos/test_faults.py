@@ -65,11 +65,12 @@ print(passes(0, 1))
     assert in_sandbox(tmp_path, script) == ["False", "True", "True"]
 
 
-@pytest.mark.parametrize("room", [1, 2])
+@pytest.mark.parametrize("room", [1, 2, 4])
 def test_a_round_harms_no_more_nodes_than_it_may(room):
     rng = random.Random(1)
     rounds = [draw(rng, dict.fromkeys(FAULTS, 1.0), room) for _ in range(2000)]
     harms = [[FAULTS[name].harms for name in names if FAULTS[name].harms != "none"] for names in rounds]
     assert max(map(len, harms)) == room
     assert all(harm == ["all"] for harm in harms if "all" in harm)
+    assert all(len(names) == 1 for names in rounds if any(FAULTS[name].alone for name in names))
     assert set(itertools.chain(*rounds)) == set(FAULTS)

@@ -19,6 +19,18 @@ def chaos(*options):
     return json.loads(done.stdout.splitlines()[-1])
 
 
+def load_until(cluster, complete_erasures, *options):
+    """Ends the load when it has done that much, however long a busy machine takes. Returns the summary."""
+    command = [sys.executable, "-m", "efface", "chaos", f"--cluster={cluster.client_toml}", "--seconds=9999", *options]
+    with Client(cluster.client_toml) as client, subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        while client.count_erasures(state="complete") < complete_erasures and process.poll() is None:
+            time.sleep(0.1)
+        process.send_signal(signal.SIGTERM)
+        output = process.communicate()[0]
+    print(output)
+    return json.loads(output.splitlines()[-1])
+
+
 def test_the_promises_hold_under_faults():
     faults = [f"--fault={name}" for name in ("kill", "kill_child", "pause", "partition", "power_loss_all", "old_disk")]
     settings = [f"--set={pair}" for pair in ("encrypt=false", "builtin_workers=false", "workers=1", "stores=1")]
@@ -30,7 +42,8 @@ def test_the_promises_hold_under_faults():
 def test_a_running_cluster_is_loaded_over_tls_and_judged_again_later(tmp_path):
     settings = {"tls": True, "purge_interval_s": 1, "builtin_workers": False, "workers": 1, "stores": 1}
     with LocalCluster(tmp_path / "cluster", **settings) as cluster:
-        first = chaos("--cluster", cluster.client_toml, "--seconds=8", "--rate=1000", "--history", tmp_path / "history")
+        first = load_until(cluster, 150, "--rate=1000", f"--history={tmp_path / 'history'}")
+    assert first["passed"]
     assert chaos("--judge", tmp_path / "history") == first
 
 
@@ -40,14 +53,8 @@ def test_a_rebuild_makes_its_own_snapshot():
 
 
 def test_sigterm_ends_the_load_on_a_running_cluster_and_gives_a_verdict(tmp_path):
-    local = LocalCluster(tmp_path / "cluster", 1, workers=1, stores=1, purge_interval_s=1)
-    with local as cluster, Client(cluster.client_toml) as client:
-        command = [sys.executable, "-m", "efface", "chaos", f"--cluster={cluster.client_toml}", "--seconds=9999"]
-        with subprocess.Popen([*command, "--rate=300"], stdout=subprocess.PIPE) as process:
-            while client.count_erasures(state="complete") < 10 and process.poll() is None:
-                time.sleep(0.1)
-            process.send_signal(signal.SIGTERM)
-            summary = json.loads(process.communicate()[0].splitlines()[-1])
+    with LocalCluster(tmp_path / "cluster", 1, workers=1, stores=1, purge_interval_s=1) as cluster:
+        summary = load_until(cluster, 10, "--rate=300")
     assert summary["replies_checked"] > 0
     assert summary["violations"].keys() <= {"too_idle"}
 

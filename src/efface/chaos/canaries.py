@@ -2,12 +2,15 @@
 
 `zqs…` is a subject, `zqr…` a record and `zqa…` an artifact. An id followed by `v2` is the *word* of that item's second
 revision. A chunk begins with its record's word, and a summary holds the words of all the records behind it.
+Every second subject is sent as an e-mail address that holds its canary, each time in some other spelling.
 """
 
 import base64
 import hashlib
+import random
 import re
 import struct
+import unicodedata
 
 SUBJECT, RECORD, ARTIFACT = "zqs", "zqr", "zqa"
 DIMENSIONS = 16
@@ -20,6 +23,32 @@ in_text = re.compile(_PATTERN).findall
 
 def name(kind: str, client: int, serial: int) -> str:
     return f"{kind}{client:02}{serial:07}"
+
+
+def subject_id(subject: str) -> str:
+    """The id as the cluster has to show it."""
+    return f"zo\N{LATIN SMALL LETTER E WITH ACUTE}.{subject}@example.com" if int(subject[-1]) % 2 else subject
+
+
+def spelling(item: str, rng: random.Random) -> str:
+    """Some way to write an id. Only an address has more than one."""
+    if not item.startswith(SUBJECT) or (address := subject_id(item)) == item:
+        return item
+    ways = [
+        address,
+        item.join(part.upper() for part in address.split(item)),
+        unicodedata.normalize("NFD", address),
+        f" {address}\N{NO-BREAK SPACE}",
+        address.replace("@", "\N{ZERO WIDTH SPACE}@"),
+        f"Zoe Lee <{address.capitalize()}>",
+        f'"Lee, Zoe" <{address}>',
+    ]
+    return rng.choice(ways)
+
+
+def named_by(sent: str) -> str:
+    """The canary that an id stands for, however it is spelt."""
+    return in_text(sent)[0] if "@" in sent else sent
 
 
 def word(item: str, revision: int) -> str:

@@ -8,7 +8,7 @@ import random
 import shutil
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from efface.chaos import canaries
@@ -90,6 +90,25 @@ class Disk:
         self.empty()
         run("cp", "-a", "--sparse=always", self._copy, self.data)
         run("sync", "--file-system", self.data)
+
+    def put_back_shards(self) -> None:
+        shutil.rmtree(self.data / "shards")
+        run("cp", "-a", "--sparse=always", self._copy / "shards", self.data / "shards")
+        run("sync", "--file-system", self.data)
+
+    @contextlib.contextmanager
+    def set_aside(self) -> Iterator[None]:
+        """Meanwhile the data folder is empty, as a mount point is without its volume."""
+        aside = self.data.rename(self.folder / "aside")
+        self.data.mkdir()
+        yield
+        self.empty()
+        aside.rename(self.data)
+        run("sync", "--file-system", self.data)
+
+    def shards(self) -> set[str]:
+        """Those of which it holds anything, whether in sync or not."""
+        return {path.name for path in (self.data / "shards").glob("*/*") if path.is_dir()}
 
     def flip_bytes(self, rng: random.Random) -> str:
         harmed = []

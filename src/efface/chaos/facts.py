@@ -2,6 +2,8 @@
 
 A call that timed out or got 429 or 503 may have taken effect at any time after it started, or never. So only an
 acknowledgement makes an item surely erased, while a mere attempt is enough to make it doubtful.
+
+A restore may lose the writes since its snapshot. It may take back nothing else.
 """
 
 import math
@@ -18,17 +20,24 @@ from efface.chaos.history import Call, Event, Setup
 NEVER = math.inf
 STATES = ("blocked", "purging", "verifying", "complete")
 SEARCHABLE_S = 60.0
+SERVED_S = 60.0  # for a majority to serve without the rest
+UNHEALTHY_S = 10.0  # for `healthy` to follow: 5 s to find a process stuck, about 2 s to tell every node
 
 
 @dataclass(slots=True)
 class Write:
-    """One attempt to store one record or artifact. `status` is None if no result came back."""
+    """One attempt to store one record or artifact. `status` is None if no result came back.
+
+    The item's subjects are canaries, however they were spelt.
+    """
 
     call: Call
     item: dict[str, Any]
     word: str
     status: str | None
     version: int | None
+    erasure: str | None
+    seen: str | None
     is_first_attempt: bool = False
 
 
@@ -52,6 +61,8 @@ class Facts:
         for call in self.calls:
             self.by_op[call.op].append(call)
         self.healed = next((event for event in events if event.kind == "healed"), None)
+        self.restore = next((event for event in events if event.kind == "restore"), None)
+        self.closed = [event for event in events if event.kind == "closed"]
 
         self.records = self._writes("put_records", "records")
         self.artifacts = self._writes("put_artifacts", "artifacts")
@@ -68,6 +79,7 @@ class Facts:
         self.erasure_ids: defaultdict[str, set[str]] = defaultdict(set)
         self.sightings: defaultdict[str, list[Sighting]] = defaultdict(list)
         self._read_erasures()
+        self._read_merges()
         self.completed = {
             target: min((s.call.end for i in ids for s in self.sightings[i] if s.state == "complete"), default=NEVER)
             for target, ids in self.erasure_ids.items()
@@ -91,12 +103,27 @@ class Facts:
     def write_doubt(self, write: Write) -> float:
         """When an erasure was first asked for that may have taken the record because of this write.
 
-        A write that starts after one of its subjects is blocked must be refused whole, and so adds no subject.
+        A write that starts after one of its subjects is blocked must be refused whole, and so adds no subject. A merge
+        counts as a request to erase the record itself.
         """
         call, subjects = write.call, write.item["subjects"]
-        refused = any(self.blocked.get(subject, NEVER) < call.start for subject in subjects)
+        refused = write.status == "has_erased_subject" or self.names_the_blocked(write)
         targets = [write.item["id"], call.tenant, *([] if refused else subjects)]
         return min(self.asked.get(target, NEVER) for target in targets)
+
+    def names_the_blocked(self, write: Write) -> bool:
+        return any(self.blocked.get(subject, NEVER) < write.call.start for subject in write.item["subjects"])
+
+    def faults(self, *names: str) -> list[Event]:
+        return [event for event in self.events if event.kind == "fault" and event.name in names]
+
+    def is_lost(self, call: Call) -> bool:
+        """Whether it went to a cluster that a restore then replaced."""
+        return self.restore is not None and call.node in self.restore.nodes
+
+    def is_forfeit(self, call: Call) -> bool:
+        """Whether it came too late to be surely in the snapshot that was restored."""
+        return self.restore is not None and self.is_lost(call) and call.end > self.restore.start
 
     def tenants_left(self) -> set[str]:
         """Not surely erased. An erasure that found no connection is not even recorded, so the writes say which."""
@@ -105,10 +132,14 @@ class Facts:
     def stored(self, item: str) -> list[Write]:
         return [write for write in self.records.get(item) or self.artifacts.get(item, []) if write.status == "stored"]
 
+    def owed(self, item: str, to: Call | None = None) -> list[Write]:
+        """The acknowledged writes that the cluster has to keep: the one that got this call, or else the last."""
+        return [write for write in self.stored(item) if (to and self.is_lost(to)) or not self.is_forfeit(write.call)]
+
     def lasts(self, item: str) -> bool:
         """Whether a record or artifact has to be there when the cluster has settled."""
         if item not in self._lasts:
-            self._lasts[item] = bool(self.stored(item)) and self._is_spared(item)
+            self._lasts[item] = bool(self.owed(item)) and self._is_spared(item)
         return self._lasts[item]
 
     def _is_spared(self, item: str) -> bool:
@@ -143,9 +174,20 @@ class Facts:
     def _writes(self, op: str, field: str) -> dict[str, list[Write]]:
         writes: defaultdict[str, list[Write]] = defaultdict(list)
         for call in self.by_op[op]:
+            seen = msgspec.json.decode(call.sent).get("seen")
             for item, result in _with_results(call, field, "results"):
+                if "subjects" in item:
+                    item["subjects"] = list(map(canaries.named_by, item["subjects"]))
                 text = item["chunks"][0]["text"] if "chunks" in item else item.get("text", item["id"])
-                write = Write(call, item, text.split()[0], result.get("status"), result.get("version"))
+                write = Write(
+                    call,
+                    item,
+                    text.split()[0],
+                    result.get("status"),
+                    result.get("version"),
+                    result.get("erasure"),
+                    seen,
+                )
                 write.is_first_attempt = all(earlier.word != write.word for earlier in writes[item["id"]])
                 writes[item["id"]].append(write)
         return dict(writes)
@@ -153,7 +195,7 @@ class Facts:
     def _read_erasures(self) -> None:
         for call in self.by_op["erase"]:
             for target, result in _with_results(call, "targets", "erasures"):
-                name = target.get("subject") or target.get("record") or call.tenant
+                name = canaries.named_by(target.get("subject") or target.get("record") or call.tenant)
                 _lower(self.asked, name, call.start)
                 if result:
                     _lower(self.blocked, name, call.end)
@@ -170,6 +212,30 @@ class Facts:
                 # A 409 only says "not complete". It is weighed as the latest such state, and never as progress.
                 self.sightings[call.about].append(Sighting(call, state))
 
+    def _read_merges(self) -> None:
+        for record, writes in self.records.items():
+            for write in (write for write in writes if write.item.get("merge")):
+                if (asked := min(self.asked.get(subject, NEVER) for subject in write.item["subjects"])) < NEVER:
+                    _lower(self.asked, record, max(asked, write.call.start))
+                if write.erasure:
+                    _lower(self.asked, record, write.call.end)
+                    _lower(self.blocked, record, write.call.end)
+                    self.erasure_ids[record].add(write.erasure)
+
+    def _loose_subjects(self, record: str) -> set[str]:
+        """Those that a restore may have parted from the record, which was new and is lost with its only list of them.
+
+        The bundle has all of a record's subjects once two writes have listed different ones. It has the record's id
+        once an erasure that reached it is complete.
+        """
+        if self.restore is None:
+            return set()
+        lists = {frozenset(write.item["subjects"]) for write in self.stored(record) if self.is_lost(write.call)}
+        if len(lists) != 1:
+            return set()
+        subjects = set(lists.pop()) - {subject for write in self.owed(record) for subject in write.item["subjects"]}
+        return set() if any(self.completed.get(subject, NEVER) < self.restore.end for subject in subjects) else subjects
+
     def _spread(self, targets: dict[str, float]) -> dict[str, float]:
         """Carries a time from each target to every canary that the target takes with it."""
         times = dict(targets)
@@ -177,14 +243,15 @@ class Facts:
             whole = min(targets.get(record, NEVER), targets.get(writes[0].call.tenant, NEVER))
             for subject in set.intersection(*(set(write.item["subjects"]) for write in writes)):
                 whole = min(whole, targets.get(subject, NEVER))
+            loose = self._loose_subjects(record)
             for write in self.stored(record):
-                for subject in write.item["subjects"]:
+                for subject in set(write.item["subjects"]) - loose:
                     whole = min(whole, max(write.call.end, targets.get(subject, NEVER)))
             times[record] = whole
             for write in writes:
                 subjects = write.item["subjects"]
                 # Whoever shows this revision has taken its subjects too, acknowledged or not.
-                times[write.word] = min(whole, *(targets.get(subject, NEVER) for subject in subjects))
+                times[write.word] = min([whole, *(targets.get(subject, NEVER) for subject in set(subjects) - loose)])
                 for subject in subjects:
                     _lower(times, subject, targets.get(write.call.tenant, NEVER))
         for artifact, writes in self.artifacts.items():

@@ -66,7 +66,12 @@ STAMP_LOST = "stamp_lost"  # in the detail of a fault that damaged files
 
 
 class Event(msgspec.Struct):
-    """What the run did or saw outside HTTP: a `fault`, an `exit`, being `stuck`, a `scan`, or being `healed`."""
+    """What the run did or saw outside HTTP: a `fault`, an `exit`, being `stuck`, a `scan`, or being `healed`.
+
+    Three kinds are spans in which more is owed, or less. In an `outage` the nodes are the majority, which must pass the
+    probes named in `detail`. While `closed`, the nodes must serve nothing. A `restore` runs from the request for its
+    snapshot to the end of the command, and its nodes are the lost ones.
+    """
 
     kind: str
     name: str

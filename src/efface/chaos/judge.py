@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from efface.chaos import canaries
-from efface.chaos.checks import erased, kept, proof, running, status
+from efface.chaos.checks import erased, kept, lasting, proof, running, status, writes
 from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import BULK, CALLS, UNDECIDED, Block, Call, History
 
@@ -18,6 +18,8 @@ REPLY_CHECKERS: list[Callable[[Facts, Call], Iterator[str]]] = [
     erased.no_leak_after_blocked,
     kept.searchable_within_60_s,
     kept.only_written_data_is_served,
+    writes.one_person_has_one_spelling,
+    lasting.closed_nodes_serve_nothing,
     proof.certificates_verify,
     running.no_500_and_no_false_refusal,
 ]
@@ -32,12 +34,19 @@ HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
     kept.versions_only_rise,
     kept.repeating_changes_nothing,
     kept.stale_parents_are_refused,
+    writes.no_late_write_lands,
+    writes.refusals_are_truthful,
     status.status_is_monotonic,
     status.waiting_is_explained,
     status.every_erasure_completes,
     proof.one_consistent_log,
     proof.custodians_are_truthful,
     proof.swapped_disks_are_revoked,
+    lasting.revoked_tokens_stay_revoked,
+    lasting.the_bundle_comes_first,
+    lasting.lost_nodes_are_abandoned,
+    running.a_majority_serves,
+    running.healthy_is_truthful,
     running.nodes_keep_running,
     running.cluster_recovers,
 ]
@@ -51,6 +60,11 @@ LEAST_EVIDENCE = {
     "nested summaries hit": 1,
     "subjects added, then erased": 1,
     "late writes": 3,
+    "overtaken tries": 1,
+    "merges": 1,
+    "writes that name an erased subject": 1,
+    "addresses erased": 1,
+    "uses of revoked tokens": 1,
 }
 _EXAMPLES = 5
 _MAX_PROCESSES = 8
@@ -88,6 +102,8 @@ def read_facts(history: History) -> Facts:
 def judge_replies(facts: Facts, calls: Iterable[Call]) -> Verdict:
     verdict = Verdict()
     for call in calls:
+        if facts.closed and lasting.is_to_a_closed_node(facts, call):
+            verdict.evidence["calls to closed nodes"] += 1
         if call.status in UNDECIDED:
             verdict.undecided += 1
             continue
@@ -117,6 +133,8 @@ def _evidence(facts: Facts) -> Counter[str]:
     hit = list(filter(is_hit, facts.artifacts))
     outcomes = [c["outcome"] for call in facts.answered("certificate") for c in call.json()["custodians"]]
     on_disk = {canary for event in facts.events for found in event.found.values() for canary in found}
+    of_records = [write for each in facts.records.values() for write in each]
+    waits_s = [took_s for *_, took_s in running.served_after_s(facts) if took_s < NEVER]
     return Counter(
         {
             "erasures": len(facts.blocked),
@@ -125,8 +143,8 @@ def _evidence(facts: Facts) -> Counter[str]:
             "summaries rebuilt": sum(map(facts.lasts, hit)),
             "nested summaries hit": sum(any(parent in facts.artifacts for parent in facts.parents(a)) for a in hit),
             "subjects added, then erased": sum(
-                subject in facts.blocked and subject not in writes[0].item["subjects"]
-                for record, writes in facts.records.items()
+                subject in facts.blocked and subject not in each[0].item["subjects"]
+                for record, each in facts.records.items()
                 for write in facts.stored(record)
                 for subject in write.item["subjects"]
             ),
@@ -137,6 +155,20 @@ def _evidence(facts: Facts) -> Counter[str]:
             "late job results": sum(is_late(call.about.encode(), call) for call in facts.answered("complete")),
             "records taken without a reply": len(erased.taken_without_a_reply(facts)),
             "certificates of swapped disks": sum(1 for _ in proof.erased_during_swaps(facts)),
+            "overtaken tries": sum(1 for _ in writes.overtaken_tries(facts)),
+            "merges": sum(bool(write.erasure) for write in of_records),
+            "writes that name an erased subject": sum(write.status == "has_erased_subject" for write in of_records),
+            "addresses erased": sum(
+                t.startswith(canaries.SUBJECT) and "@" in canaries.subject_id(t) for t in facts.blocked
+            ),
+            "uses of revoked tokens": len(lasting.uses_of_revoked_tokens(facts)),
+            "probes passed in outages": len(waits_s),
+            "longest outage in ms": round(1000 * max(waits_s, default=0)),
+            "health asked while a shard was silent": sum(1 for _ in running.health_during_silence(facts)),
+            "writes that the restore could lose": sum(
+                w.status == "stored" and facts.is_forfeit(w.call) for w in of_records
+            ),
+            "certificates since the restore": sum(1 for _ in lasting.certificates_since_the_restore(facts)),
             "revoked custodians": outcomes.count("revoked"),
             "live records on disk": sum(canary in facts.records and facts.lasts(canary) for canary in on_disk),
         }
@@ -147,6 +179,10 @@ def too_idle(facts: Facts, verdict: Verdict) -> Iterator[str]:
     least = dict(LEAST_EVIDENCE)
     if facts.setup.own_cluster and not facts.setup.encrypted:
         least["live records on disk"] = verdict.evidence["records kept"]
+    if facts.closed:
+        least["calls to closed nodes"] = 1
+    if facts.restore:
+        least |= {"writes that the restore could lose": 1, "certificates since the restore": 1}
     for what, count in least.items():
         if verdict.evidence[what] < count:
             yield f"{what}: {verdict.evidence[what]}, and at least {count} are needed"

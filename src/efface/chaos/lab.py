@@ -11,18 +11,21 @@ import tempfile
 import time
 import tomllib
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import psutil
 
 from efface.chaos import disks, sandbox
 from efface.chaos.disks import Disk
 from efface.chaos.sandbox import Sandbox
+from efface.chaos.wire import Target
 from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 from efface.node.local import LocalCluster
 
 SETTINGS = {"workers": "2", "stores": "2", "purge_interval_s": "1", "evict_after_s": "12", "builtin_workers": "true"}
+_PLACES = ("snapshot_dir", "bundle_path")
+_INHERITED = ("encrypt", "builtin_workers", "purge_interval_s", "snapshot_keep")
 # libfaketime 0.9.10 shifts the deadline of time.sleep() although it leaves the monotonic clock alone.
 _SLEEP = "import select, time\n\ndef sleep(seconds):\n    select.select((), (), (), seconds)\n\ntime.sleep = sleep\n"
 
@@ -35,7 +38,9 @@ class Lab:
         self.client_toml = folder / "cluster" / "client.toml"
         self.lacks: dict[str, str] = {}
         self.sandbox: Sandbox | None = None
-        self.disks = [Disk(folder / "disks" / f"n{node + 1}") for node in self.nodes]
+        self.disks: list[Disk] = []
+        self._addresses: list[str] = []
+        self._homes: list[Path] = []
         self._asked_settings, self._efface = SETTINGS | settings, efface
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._faketime = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
@@ -48,51 +53,82 @@ class Lab:
             (self.folder / "clocks" / "sitecustomize.py").write_text(_SLEEP)
             if not self._faketime:
                 self.lacks["clock"] = "needs libfaketime"
-            self._addresses = self._wire()
-            options = [f"--node={address}" for address in self._addresses]
-            options += [f"--set={key}={value}" for key, value in self._asked_settings.items()]
+            self._wire()
+            options = self._add_machines(self.client_toml.parent, self._asked_settings)
             sandbox.run(*self._efface, "init", self.client_toml.parent, *options)
-            written = tomllib.loads((self._node_folder(0) / "node.toml").read_text())
-            self.settings, self._cluster_id = written["settings"], written["cluster_id"]
-            for node in self.nodes:
-                self._undo.callback(self.forget_memory, node)
-                self._undo.callback(self.kill, node)
-                self.start(node)
+            self.settings = self._node_toml(0)["settings"]
+            self._snapshots, self.bundle = (self._place(name) for name in _PLACES)
+            if "://" in self.settings["snapshot_dir"] + self.settings["bundle_path"]:
+                self.lacks["folders"] = "needs the snapshots and the bundle in folders"
+            self._start_first()
             self._undo = self._undo.pop_all()
         return self
 
     def __exit__(self, *_: object) -> None:
         self._undo.close()
 
-    def _wire(self) -> list[str]:
+    def _wire(self) -> None:
         if obstacle := sandbox.obstacle():
             self.lacks |= {"network": obstacle, "file system": obstacle}
-            blocks = [ports.reserve_block() for _ in self.nodes]
-            for _, marker in blocks:
-                self._undo.callback(marker.close)
-            return [f"127.0.0.1:{port}" for port, _ in blocks]
+            return
         if "etcd_bin" not in self._asked_settings and not shutil.which("etcd"):
             # A node fetches etcd the first time that it needs it, and in the sandbox it could not.
             with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder) / "c", 1, workers=1, stores=1):
                 pass
         self._asked_settings.setdefault("tls", "false")
-        self.sandbox = self._undo.enter_context(contextlib.closing(Sandbox(self.folder, len(self.nodes))))
-        try:
-            self._format_disks()
-        except OSError as error:
-            self.lacks["file system"] = f"needs loop devices and mkfs.ext4 ({error})"
-        return [f"{sandbox.host(node)}:{sandbox.PORT}" for node in self.nodes]
+        self.sandbox = self._undo.enter_context(contextlib.closing(Sandbox(self.folder, 2 * len(self.nodes))))
+        (self.folder / "images").mkdir()
+        self._undo.callback(shutil.rmtree, self.folder / "images")
 
-    def _format_disks(self) -> None:
-        images = self.folder / "images"
-        images.mkdir()
-        self._undo.callback(shutil.rmtree, images)
-        for node, disk in enumerate(self.disks):
-            disk.format(images / str(node))
-            self._undo.callback(disk.close)
+    def _add_machines(self, home: Path, settings: dict[str, str]) -> list[str]:
+        """Enough for one cluster, whose folder is `home`. Returns the options that found it on them."""
+        for node in range(len(self.disks), len(self.disks) + len(self.nodes)):
+            self._homes.append(home)
+            self.disks.append(disk := Disk(self.folder / "disks" / f"n{node + 1}"))
+            if self.sandbox:
+                self._addresses.append(f"{sandbox.host(node)}:{sandbox.PORT}")
+            else:
+                port, marker = ports.reserve_block()
+                self._undo.callback(marker.close)
+                self._addresses.append(f"127.0.0.1:{port}")
+            try:
+                if "file system" not in self.lacks:
+                    disk.format(self.folder / "images" / str(node))
+                    self._undo.callback(disk.close)
+            except OSError as error:
+                self.lacks["file system"] = f"needs loop devices and mkfs.ext4 ({error})"
+        options = [f"--node={address}" for address in self._addresses[-len(self.nodes) :]]
+        return options + [f"--set={key}={value}" for key, value in settings.items()]
+
+    def _start_first(self) -> None:
+        for node in self.nodes:
+            self._undo.callback(self.forget_memory, node)
+            self._undo.callback(self.kill, node)
+            self.start(node)
+
+    def restore(self, *flags: str) -> None:
+        """Runs `efface restore` for as many new machines, once in a run. It blocks, and starts nothing."""
+        given = {key: value for key, value in self._asked_settings.items() if key not in (*_INHERITED, *_PLACES)}
+        home, key = self.folder / "restored", self.client_toml.with_name("recovery.key")
+        source = f"--snapshots={self._snapshots}", f"--bundle={self.bundle}", f"--key={key}"
+        sandbox.run(*self._efface, "restore", home, *source, *flags, *self._add_machines(home, given))
+
+    def start_restored(self) -> None:
+        self.nodes = [node + len(self.nodes) for node in self.nodes]
+        self.client_toml = self._homes[-1] / "client.toml"
+        self._start_first()
+
+    def target(self) -> Target:
+        return Target.load(self.client_toml, self.nodes[0])
 
     def _node_folder(self, node: int) -> Path:
-        return self.client_toml.parent / f"n{node + 1}"
+        return self._homes[node] / f"n{node + 1}"
+
+    def _node_toml(self, node: int) -> dict[str, Any]:
+        return tomllib.loads((self._node_folder(node) / "node.toml").read_text())
+
+    def _place(self, name: str) -> Path:
+        return Path(self._node_folder(0), self.settings[name]).resolve()
 
     def log(self, node: int) -> Path:
         return self.folder / "logs" / f"n{node + 1}.log"
@@ -133,11 +169,16 @@ class Lab:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._processes[node].pid, number)
 
-    def children(self, node: int) -> list[psutil.Process]:
+    def processes(self, node: int) -> list[psutil.Process]:
+        """The supervisor comes first."""
         try:
-            return psutil.Process(self._processes[node].pid).children(recursive=True)
+            supervisor = psutil.Process(self._processes[node].pid)
+            return [supervisor, *supervisor.children(recursive=True)]
         except psutil.NoSuchProcess:
             return []
+
+    def children(self, node: int) -> list[psutil.Process]:
+        return self.processes(node)[1:]
 
     def etcd_leader(self, nodes: list[int]) -> int | None:
         """Asks each node's etcd, with the certificate that `efface init` made for that node."""
@@ -170,10 +211,10 @@ class Lab:
 
     def forget_memory(self, node: int) -> None:
         """What a reboot does to the note that a node keeps in shared memory."""
-        memory_path(self._cluster_id, f"n{node + 1}").unlink(missing_ok=True)
+        memory_path(self._node_toml(node)["cluster_id"], f"n{node + 1}").unlink(missing_ok=True)
 
     def scan(self, nodes: list[int]) -> dict[str, list[str]]:
-        shared = [self.folder / name for name in ("logs", "tmp", "cluster")]
+        shared = [self.folder / name for name in ("logs", "tmp", "cluster", "restored")]
         return disks.scan(self.folder, [*shared, *(self.disks[node].data for node in nodes)])
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import functools
 import multiprocessing
 import os
@@ -16,9 +17,11 @@ from typing import Self
 import uvloop
 
 from efface.base.errors import Unavailable
-from efface.chaos import worker
+from efface.chaos import requests, worker
 from efface.chaos.history import Recorder
+from efface.chaos.probes import Probes
 from efface.chaos.reader import Reader
+from efface.chaos.tokens import TokenUser
 from efface.chaos.wire import PATIENCE_S, Nodes, Target
 from efface.chaos.worker import Tenant
 from efface.chaos.writer import Writer
@@ -26,6 +29,7 @@ from efface.chaos.writer import Writer
 NO_NODE = -1
 _TENANT_SHARDS = (1, 4, 8)
 _WRITERS = 3
+_PATH_BYTES = 4096
 _FORK = multiprocessing.get_context("fork")
 
 
@@ -36,6 +40,7 @@ class Load:
         self.tenants: list[Tenant] = []
         self.flooded = _FORK.RawValue("i", NO_NODE)
         self._stopping = _FORK.RawValue("b", False)
+        self._successor = _FORK.Array(ctypes.c_char, _PATH_BYTES)
         self._target, self._history, self._seed = target, history, seed
         self._rate_per_s = rate_per_s / clients / len(target.urls)
         self._parent = os.getpid()
@@ -56,11 +61,16 @@ class Load:
         if not failure and any(process.exitcode for process in self._processes):
             raise Unavailable("a client process failed, so the history is not whole")
 
+    def turn_to(self, client_toml: Path) -> None:
+        """The clients go over to a restored cluster, and send their last calls again. They still read the old one."""
+        self._successor.value = bytes(client_toml)
+
     async def _open_tenants(self) -> None:
         # The names are not seeded: a cluster may have seen this seed before, and erased tenants stay erased.
         run = secrets.token_hex(4)
         with contextlib.closing(Nodes(self._target, None, random.Random(self._seed))) as nodes:
             self.tenants = [await worker.open_tenant(nodes, f"chaos-{run}-{n}", n) for n in _TENANT_SHARDS]
+            self.probes = await Probes.open(nodes, f"chaos-{run}-probes")
 
     def _main(self, number: int) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -83,6 +93,31 @@ class Load:
         async with asyncio.TaskGroup() as tasks:
             reader = Reader(nodes, tasks, rng)
             writer = Writer(number, self.tenants, nodes, unrecorded, reader, rng)
+            tokens = TokenUser(self.tenants[0].name, nodes, unrecorded, reader, rng)
+
+            async def feel_pulse(node: int) -> None:
+                await nodes.send(node, [requests.CLUSTER, self.probes.search()])
+
+            async def watch(watched: list[int]) -> None:
+                await asyncio.gather(
+                    *(self._repeat(functools.partial(reader.read, node, self._rate_per_s), 0) for node in watched),
+                    *(self._repeat(functools.partial(feel_pulse, node), 0.5) for node in watched if number == 0),
+                )
+
+            async def follow_a_restore() -> None:
+                while self._running() and not self._successor.value:
+                    await asyncio.sleep(0.1)
+                if client_toml := self._successor.value:
+                    successor = Target.load(Path(os.fsdecode(client_toml)), len(nodes.all))
+                    nodes.turn_to(successor)
+                    unrecorded.turn_to(successor)
+                    await asyncio.gather(watch(nodes.all), catch_up())
+
+            async def catch_up() -> None:
+                with contextlib.suppress(Unavailable):
+                    await unrecorded.insist(self.probes.write)
+                    await tokens.use_all()
+                    await writer.send_again()
 
             async def flood() -> None:
                 if (node := self.flooded.value) != NO_NODE:
@@ -94,7 +129,12 @@ class Load:
 
             await asyncio.gather(
                 *(self._repeat(writer.step, 0.05) for _ in range(_WRITERS)),
-                *(self._repeat(functools.partial(reader.read, node, self._rate_per_s), 0) for node in nodes.all),
+                watch(nodes.all),
+                follow_a_restore(),
+                self._repeat(writer.rewrite, 0.2),
+                self._repeat(writer.merge, 0.7),
+                self._repeat(writer.erase_a_namesake, 3),
+                self._repeat(tokens.step, 1),
                 self._repeat(lambda: reader.poll_erasures(rng.choice(self.tenants).name), 0.05),
                 self._repeat(replace_tenant, 6 + 2 * number),
                 self._repeat(flood, 0.02),

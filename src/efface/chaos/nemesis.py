@@ -9,7 +9,9 @@ import random
 import time
 from collections.abc import Callable
 
-from efface.chaos.faults import FAULTS, Scene
+from efface.chaos.faults import FAULTS
+from efface.chaos.faults.outages import REPLICAS
+from efface.chaos.faults.scene import Scene
 from efface.chaos.history import Event, Recorder
 from efface.chaos.lab import Lab
 from efface.chaos.load import Load
@@ -18,7 +20,8 @@ from efface.chaos.wire import Nodes
 
 _SCAN_EVERY_S = 30.0
 _GONE_AFTER_SHARE = 0.75
-_REPLICAS = 3  # that many lost disks could be all of a shard's
+_RESTORE_AFTER_SHARE = 0.2
+_LONG_ROUNDS_SHARE = 0.5  # of the time, so that brief faults keep the rest
 
 
 def left_out(lab: Lab, wanted: list[str]) -> dict[str, str]:
@@ -33,12 +36,16 @@ def draw(rng: random.Random, weights: dict[str, float], room: int) -> list[str]:
     """The faults of one round, which may harm `room` nodes."""
     drawn: list[str] = []
     for name in rng.choices(list(weights), list(weights.values()), k=4) if weights else []:
+        if FAULTS[name].alone:
+            if not drawn:
+                return [name]
+            continue
         harms = FAULTS[name].harms
         cost = {"none": 0, "one": 1, "all": max(1, room)}[harms]
         is_first = all(FAULTS[earlier].harms == "none" for earlier in drawn)
         can_repeat = harms == "one" and name not in ("gone", "pause_etcd_leader")
         lost_disks = sum(FAULTS[each].loses_disk for each in (*drawn, name))
-        if lost_disks >= _REPLICAS:
+        if lost_disks >= REPLICAS:  # they could be all of a shard's
             continue
         if cost <= room and (harms != "all" or is_first) and (name not in drawn or can_repeat):
             drawn.append(name)
@@ -57,14 +64,28 @@ class Nemesis:
         self._scanned_at = time.monotonic()
 
     async def run(self, names: list[str], seconds: float) -> None:
-        started = time.monotonic()
+        started, long_s = time.monotonic(), 0.0
         watching = asyncio.create_task(self._watch_for_exits())
         await asyncio.sleep(2)
         while (share := (time.monotonic() - started) / seconds) < 1:
-            may_go = share > _GONE_AFTER_SHARE and self.up == self._lab.nodes
-            if not await self._round(self._draw([name for name in names if name != "gone" or may_go])):
+            began = time.monotonic()
+            due = [name for name in names if self._is_due(name, share)]
+            brief = [name for name in due if not FAULTS[name].alone]
+            drawn = self._draw(brief if brief and long_s > _LONG_ROUNDS_SHARE * (began - started) else due)
+            if not await self._round(drawn):
                 break
+            long_s += (time.monotonic() - began) * any(FAULTS[name].alone for name in drawn)
         watching.cancel()
+
+    def _is_due(self, name: str, share: float) -> bool:
+        """A run has at most one restore and one node that goes for good, and no long round without that node."""
+        is_whole = self.up == self._lab.nodes
+        if name.startswith("restore"):
+            is_first = not any(drawn.startswith("restore") for drawn in self._drawn)
+            return is_whole and is_first and share > _RESTORE_AFTER_SHARE
+        if name == "gone":
+            return is_whole and share > _GONE_AFTER_SHARE
+        return is_whole or not FAULTS[name].alone
 
     def _draw(self, names: list[str]) -> list[str]:
         room = (len(self._lab.nodes) - 1) // 2 - (len(self._lab.nodes) - len(self.up))

@@ -44,6 +44,9 @@ class Reader:
     def ask_everywhere(self, probes: Sequence[Request]) -> list[asyncio.Task[list[Call]]]:
         return [self._tasks.create_task(self._nodes.send(node, probes or [requests.HEAD])) for node in self._nodes.all]
 
+    async def fill_caches(self, probes: Sequence[Request]) -> None:
+        await asyncio.wait(self.ask_everywhere(probes), timeout=0.1)
+
     def _batch(self, size: int) -> list[Request]:
         pools = (self._just_erased, self._just_erased, self._just_written, self._old)
         return [probe for pool in pools if pool for probe in self._rng.choices(pool, k=size // len(pools))]

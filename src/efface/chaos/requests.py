@@ -1,6 +1,7 @@
 """The calls of the public API that the run makes, each encoded once so that it is cheap to repeat."""
 
 from typing import Any, NamedTuple
+from urllib.parse import quote
 
 import msgspec
 
@@ -53,6 +54,11 @@ def put_artifact(tenant: str, artifact: Json) -> Request:
     return _post("put_artifacts", tenant, "artifacts", {"artifacts": [artifact]}, artifact["id"])
 
 
+def with_seen(write: Request, seen: str) -> Request:
+    line, body = write.head.partition(b" HTTP/")[0].decode(), msgspec.json.decode(write.body) | {"seen": seen}
+    return call(write.op, line, body, write.tenant, write.about)
+
+
 def erase(tenant: str, names: list[str]) -> Request:
     """Each name is a subject, a record or the tenant itself."""
     targets = [{"everything": True} if name == tenant else {_kind(name): name} for name in names]
@@ -60,7 +66,7 @@ def erase(tenant: str, names: list[str]) -> Request:
 
 
 def _kind(name: str) -> str:
-    return "subject" if name.startswith(canaries.SUBJECT) else "record"
+    return "subject" if canaries.SUBJECT in name else "record"
 
 
 def get_record(tenant: str, record: str) -> Request:
@@ -76,7 +82,8 @@ def suggest(tenant: str, prefix: str) -> Request:
 
 
 def lineage(tenant: str, name: str) -> Request:
-    return _get("lineage", tenant, f"lineage?{_kind(name)}=", name)
+    line = f"GET /v1/tenants/{tenant}/lineage?{_kind(name)}={quote(name)}"
+    return call("lineage", line, None, tenant, canaries.named_by(name))
 
 
 def search_words(tenant: str, canary: str) -> Request:
@@ -101,6 +108,18 @@ def certificate(erasure_id: str) -> Request:
 
 def erasures(tenant: str) -> Request:
     return call("erasures", f"GET /v1/erasures?tenant={tenant}&limit=20", tenant=tenant)
+
+
+def issue_token(tenant: str, role: str) -> Request:
+    return call("token", "POST /v1/tokens", {"role": role, "tenant": tenant})
+
+
+def revoke_token(token_id: str) -> Request:
+    return call("revoke_token", f"DELETE /v1/tokens/{token_id}", about=token_id)
+
+
+def use_token(tenant: str, token_id: str, token: str) -> Request:
+    return call("use_token", f"GET /v1/tenants/{tenant}/suggest?prefix=none", None, tenant, token_id, token)
 
 
 def consistency(first: int, second: int) -> Request:

@@ -59,7 +59,7 @@ def _sleep_unless_terminated(seconds: float) -> None:
 
 def prepare(plan: Plan, lab: Lab, left_out: dict[str, str]) -> Target:
     """Starts the history, and waits for the lab's first start."""
-    target = Target.load(lab.client_toml)
+    target = lab.target()
     setup = _setup(plan, target, lab.client_toml.with_name("cluster.pub"), True, lab.settings["evict_after_s"])
     setup.encrypted, setup.left_out = lab.settings["encrypt"], left_out
     history.create(plan.history, setup)
@@ -90,6 +90,6 @@ def on_own_cluster(plan: Plan, lab: Lab, faults: list[str], say: Callable[[str],
         with plan.load(target) as load:
             harmer = uvloop.run(harm(load, recorder))
         say("The faults are over. Reading everything back.")
-        uvloop.run(sweep(target, plan.history, load.tenants, harmer.up))
+        uvloop.run(sweep(lab.target(), plan.history, load.tenants, harmer.up))
         harmer.note_exits()
         uvloop.run(harmer.scan())

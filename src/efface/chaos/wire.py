@@ -9,7 +9,7 @@ import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self, cast
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 import httptools
 
@@ -26,12 +26,20 @@ class Target(NamedTuple):
     urls: list[str]
     token: str
     ca: Path | None
+    first: int = 0  # the nodes of a restored cluster are counted on from the lost one's
 
     @classmethod
-    def load(cls, client_toml: Path) -> Self:
+    def load(cls, client_toml: Path, first: int = 0) -> Self:
         settings = tomllib.loads(client_toml.read_text())
         ca = client_toml.parent / settings["ca"] if "ca" in settings else None
-        return cls(settings["urls"], settings["token"], ca)
+        return cls(settings["urls"], settings["token"], ca, first)
+
+
+class _Endpoint(NamedTuple):
+    address: SplitResult
+    tls: ssl.SSLContext | None
+    admin: bytes
+    idle: list["_Connection"]
 
 
 class _Connection(asyncio.Protocol):
@@ -72,22 +80,28 @@ class Nodes:
     """Connections to every node of a cluster, counted from 0. With no recorder, nothing is recorded."""
 
     def __init__(self, target: Target, recorder: Recorder | None, rng: random.Random) -> None:
-        self.all = list(range(len(target.urls)))
-        self._addresses = [urlsplit(url) for url in target.urls]
-        self._tls = ssl.create_default_context(cafile=target.ca) if target.urls[0].startswith("https") else None
-        self._admin = _credentials(target.token)
+        self._endpoints: dict[int, _Endpoint] = {}
         self._recorder = recorder
         self._rng = rng
-        self._idle: list[list[_Connection]] = [[] for _ in self.all]
-        self._answering = set(self.all)
         self.heard: set[int] = set()  # Those that have ever replied.
+        self.turn_to(target)
+
+    def turn_to(self, target: Target) -> None:
+        """From now on `all` and `pick` mean this cluster. The nodes of an earlier one can still be called by number."""
+        tls = ssl.create_default_context(cafile=target.ca) if target.urls[0].startswith("https") else None
+        self.all = list(range(target.first, target.first + len(target.urls)))
+        for node, url in zip(self.all, target.urls, strict=True):
+            self._endpoints[node] = _Endpoint(urlsplit(url), tls, _credentials(target.token), [])
+        self._answering = set(self.all)
 
     def pick(self) -> int:
         """Mostly a node that answered its last call, so that one frozen node does not stall the load."""
-        return self._rng.choice(sorted(self._answering) if self._answering and self._rng.random() < 0.97 else self.all)
+        answering = [node for node in self.all if node in self._answering]
+        return self._rng.choice(answering if answering and self._rng.random() < 0.97 else self.all)
 
     async def send(self, node: int, requests: Sequence[Request], timeout_s: float = TIMEOUT_S) -> list[Call]:
-        payload = b"".join(r.head + (_credentials(r.token) if r.token else self._admin) + r.body for r in requests)
+        admin = self._endpoints[node].admin
+        payload = b"".join(r.head + (_credentials(r.token) if r.token else admin) + r.body for r in requests)
         connection, start = None, time.monotonic()
         with contextlib.suppress(OSError):
             async with asyncio.timeout(timeout_s):
@@ -124,27 +138,27 @@ class Nodes:
             await asyncio.sleep(0.1)
 
     def close(self) -> None:
-        for idle in self._idle:
-            while idle:
-                idle.pop().transport.abort()
+        for endpoint in self._endpoints.values():
+            while endpoint.idle:
+                endpoint.idle.pop().transport.abort()
 
     async def _connection(self, node: int) -> _Connection:
         # The longest idle goes first, so that calls reach every serving process of a node.
-        while self._idle[node]:
-            if not (connection := self._idle[node].pop(0)).transport.is_closing():
+        address, tls, _, idle = self._endpoints[node]
+        while idle:
+            if not (connection := idle.pop(0)).transport.is_closing():
                 return connection
-        address = self._addresses[node]
-        port = address.port or (443 if self._tls else 80)
+        port = address.port or (443 if tls else 80)
         loop = asyncio.get_running_loop()
-        _, connection = await loop.create_connection(_Connection, address.hostname or "", port, ssl=self._tls)
+        _, connection = await loop.create_connection(_Connection, address.hostname or "", port, ssl=tls)
         if connection.transport.is_closing():
             raise ConnectionResetError
         return connection
 
     def _release(self, node: int, connection: _Connection, wanted: int) -> list[tuple[int, bytes, float]]:
         replies, connection.replies = connection.replies, []
-        if len(replies) == wanted and len(self._idle[node]) < _IDLE_CONNECTIONS:
-            self._idle[node].append(connection)
+        if len(replies) == wanted and len(idle := self._endpoints[node].idle) < _IDLE_CONNECTIONS:
+            idle.append(connection)
         else:
             connection.transport.abort()
         return replies

@@ -23,12 +23,12 @@ async def open_tenant(nodes: Nodes, name: str, shards: int) -> Tenant:
 
 
 async def issue_token(nodes: Nodes, name: str) -> Tenant:
-    made = await nodes.insist(requests.call("token", "POST /v1/tokens", {"role": "worker", "tenant": name}))
+    made = await nodes.insist(requests.issue_token(name, "worker"))
     return Tenant(name, made["token"], made["id"])
 
 
 async def revoke_token(nodes: Nodes, tenant: Tenant) -> None:
-    await nodes.send(nodes.pick(), [requests.call("token", f"DELETE /v1/tokens/{tenant.worker_token_id}")])
+    await nodes.send(nodes.pick(), [requests.revoke_token(tenant.worker_token_id)])
 
 
 async def lease(nodes: Nodes, tenant: Tenant) -> list[Request]:

@@ -19,6 +19,7 @@ from efface.chaos.wire import Nodes
 from efface.chaos.worker import Tenant
 
 _RECENT = 24
+_RESENDERS = 4
 _Item = TypeVar("_Item")
 
 
@@ -49,6 +50,8 @@ class Writer:
         self._outlines: dict[str, tuple[str | None, list[str]]] = {}
         self._below: defaultdict[str, list[str]] = defaultdict(list)
         self._sent: deque[Request] = deque(maxlen=400)
+        self._seen: defaultdict[str, str] = defaultdict(str)
+        self._registers: deque[tuple[Plot, str, str]] = deque(maxlen=2)
         self._held: list[tuple[set[str], Request]] = []
         self._actions: dict[Callable[[Plot], Awaitable[None]], int] = {
             self._add_records: 22,
@@ -69,6 +72,57 @@ class Writer:
         if len(self._held) > 20:
             await self._write(self._held.pop(0)[1])
 
+    async def merge(self) -> None:
+        """Names an erased person in a record, which may be stored or new, with `merge` or without."""
+        plot = self._rng.choice(self._plots)
+        for person in self._some(plot.erased_people, 1):
+            for record in self._some(plot.records, 1) if self._rng.random() < 0.8 else [self._name(canaries.RECORD)]:
+                await self._put(plot, {record: [person]})
+                item = self._record(record, self._next_word(record), [person]) | {"merge": True}
+                for result in await self._write(requests.put_records(plot.tenant.name, [item])):
+                    probes = [probe for name in self._reach([record]) for probe in self._probes(plot, name)]
+                    self._reader.ask_everywhere(probes[:12])
+                    self._reader.watch_erased(probes)
+                    self._reader.follow([result["erasure"]] if result.get("erasure") else [])
+                    plot.erased_records.append(record)
+                    plot.records = [other for other in plot.records if other != record]
+
+    async def erase_a_namesake(self) -> None:
+        """An address with a `+tag` is somebody else's. The judge knows of no erasure, so the person has to stay."""
+        for plot, _, person in list(self._registers)[-1:]:
+            local, at, domain = canaries.subject_id(person).partition("@")
+            request = requests.erase(plot.tenant.name, [f"{local}+tag{at}{domain}"])
+            await self._nodes.ask(request._replace(op="erase_namesake"))
+
+    async def rewrite(self) -> None:
+        """Writes one record over and over, never waiting for a try that has failed, and holds some tries up."""
+        if not self._registers or self._rng.random() < 0.05:
+            names = self._name(canaries.RECORD), self._name(canaries.SUBJECT)
+            self._registers.append((self._rng.choice(self._plots), *names))
+        plot, record, person = self._rng.choice(self._registers)
+        tenant = plot.tenant.name
+        first, second = (
+            requests.put_records(tenant, [self._record(record, self._next_word(record), [person])]) for _ in range(2)
+        )
+        if is_held := self._rng.random() < 0.3:
+            first = requests.with_seen(first, self._seen[tenant])
+        else:
+            await self._write(first, tries=1)
+        await self._write(second)
+        if is_held:
+            await self._nodes.ask(first)
+        await self._nodes.ask(requests.get_record(tenant, record))
+
+    async def send_again(self) -> None:
+        """What a source does after a restore, and badly: only some of its last calls, and in any order."""
+        calls = self._rng.sample(self._sent, len(self._sent) * 4 // 5)
+
+        async def send_some() -> None:
+            while calls:
+                await self._write(calls.pop())
+
+        await asyncio.gather(*(send_some() for _ in range(_RESENDERS)))
+
     async def replace_own_tenant(self) -> None:
         """A tenant that no other client writes to is quiet enough for its searches to be cached. It ends erased."""
         name = f"{self._plots[0].tenant.name}-{self._number}-{next(self._serials)}"
@@ -88,8 +142,12 @@ class Writer:
     async def _write(self, request: Request, tries: int = 3) -> list[Any]:
         """The results, or nothing if the outcome stays unknown."""
         self._sent.append(request)
+        is_fenced = request.op.startswith("put_") and self._rng.random() < 0.5
         for _ in range(tries):
-            reply = await self._nodes.ask(request)
+            seen = self._seen[request.tenant]
+            reply = await self._nodes.ask(requests.with_seen(request, seen) if is_fenced else request)
+            if reply and "seen" in reply:
+                self._seen[request.tenant] = reply["seen"]
             results = reply.get("results", reply.get("erasures")) if reply else []
             if results and all(result.get("status") != "unavailable" for result in results):
                 return results
@@ -131,7 +189,10 @@ class Writer:
         if self._rng.random() < 0.8:
             for part, chunk in enumerate(chunks):
                 chunk["vector"] = canaries.vector(record + "+" * part)
-        return {"id": record, "subjects": subjects, "chunks": chunks, "suggest": [record, subjects[0]]}
+        return {"id": record, "subjects": self._spelt(subjects), "chunks": chunks, "suggest": [record, subjects[0]]}
+
+    def _spelt(self, names: list[str]) -> list[str]:
+        return [canaries.spelling(name, self._rng) for name in names]
 
     async def _add_records(self, plot: Plot) -> None:
         def subjects() -> list[str]:
@@ -241,13 +302,12 @@ class Writer:
         """
         if not targets:
             return False
-        reached = list(roots)
-        for name in reached:
-            reached += [below for below in dict.fromkeys(self._below[name]) if below not in reached]
+        reached = self._reach(roots)
         probes = [probe for name in reached for probe in self._probes(plot, name)]
         sample = self._rng.sample(probes, min(len(probes), 24))
-        await asyncio.wait(self._reader.ask_everywhere(sample), timeout=0.1)
-        erasures = await self._write(requests.erase(plot.tenant.name, targets), tries=self._rng.choice([1, 20, 20]))
+        await self._reader.fill_caches(sample)
+        request = requests.erase(plot.tenant.name, self._spelt(targets))
+        erasures = await self._write(request, tries=self._rng.choice([1, 20, 20]))
         if not erasures:
             return False
         self._reader.ask_everywhere(sample)
@@ -263,14 +323,21 @@ class Writer:
         await asyncio.gather(*map(self._write, late), self._work(plot))
         return True
 
+    def _reach(self, roots: list[str]) -> list[str]:
+        reached = list(roots)
+        for name in reached:
+            reached += [below for below in dict.fromkeys(self._below[name]) if below not in reached]
+        return reached
+
     def _probes(self, plot: Plot, name: str) -> list[Request]:
         """Every way to read an item."""
         tenant = plot.tenant.name
         if name.startswith(canaries.ARTIFACT):
             return [requests.get_artifact(tenant, name), requests.search_vector(tenant, name, kinds=["summary"])]
-        probes = [requests.search_words(tenant, name), requests.suggest(tenant, name), requests.lineage(tenant, name)]
+        spelt = canaries.spelling(name, self._rng)
+        probes = [requests.search_words(tenant, name), requests.suggest(tenant, name), requests.lineage(tenant, spelt)]
         if name.startswith(canaries.SUBJECT):
-            return [*probes, requests.search_vector(tenant, name, filter={"subject": name})]
+            return [*probes, requests.search_vector(tenant, name, filter={"subject": spelt})]
         word = self._words.get(name, name)
         return [
             *probes,

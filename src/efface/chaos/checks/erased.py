@@ -64,7 +64,7 @@ def taken_without_a_reply(facts: Facts) -> dict[str, float]:
         call.about: call.end
         for call in reversed(facts.by_op["get_record"])
         if facts.healed and call.start >= facts.healed.end and call.status == 404
-        if call.about not in facts.hidden_from and facts.stored(call.about) and not facts.lasts(call.about)
+        if call.about not in facts.hidden_from and facts.owed(call.about) and not facts.lasts(call.about)
     }
 
 

@@ -34,7 +34,7 @@ def is_decided(call: Call) -> bool:
 
 def shortfall(facts: Facts, call: Call, due: float) -> str | None:
     """What a decided read of a record lacks of the writes that were acknowledged before `due`."""
-    writes = [write for write in facts.stored(call.about) if write.call.end < due]
+    writes = [write for write in facts.owed(call.about, call) if write.call.end < due]
     if not writes:
         return None
     last = max(writes, key=lambda write: write.version or 0)
@@ -50,7 +50,8 @@ def shortfall(facts: Facts, call: Call, due: float) -> str | None:
     record = call.json()
     if record["version"] < last.version:
         return f"{acknowledged}, is replaced by an older one"
-    if dropped := {subject for write in writes for subject in write.item["subjects"]} - set(record["subjects"]):
+    shown = set(map(canaries.named_by, record["subjects"]))
+    if dropped := {subject for write in writes for subject in write.item["subjects"]} - shown:
         return f"{acknowledged}, has lost the subjects {sorted(dropped)}"
     return None
 
@@ -151,7 +152,7 @@ def only_written_data_is_served(facts: Facts, call: Call) -> Iterator[str]:
                 yield f"nobody wrote {hit.text!r} in {hit.artifact}: {call}"
 
 
-def _versions(facts: Facts) -> dict[str, list[tuple[int, str, Call]]]:
+def shown_versions(facts: Facts) -> dict[str, list[tuple[int, str, Call]]]:
     """Each item's versions as replies showed them, with the text that each stood for."""
     seen = defaultdict(list)
     for item in (*facts.records, *facts.artifacts):
@@ -167,7 +168,7 @@ def _versions(facts: Facts) -> dict[str, list[tuple[int, str, Call]]]:
 
 def versions_only_rise(facts: Facts) -> Iterator[str]:
     """A read may lag, so it proves that a version existed, and not that it was the latest."""
-    versions = _versions(facts)
+    versions = shown_versions(facts)
     for item, seen in versions.items():
         texts: dict[int, tuple[str, Call]] = {}
         for version, text, call in seen:
@@ -185,7 +186,8 @@ def versions_only_rise(facts: Facts) -> Iterator[str]:
 def repeating_changes_nothing(facts: Facts) -> Iterator[str]:
     for record, writes in facts.records.items():
         stored = facts.stored(record)
-        if len({write.word for write in writes}) == 1 and len({write.version for write in stored}) > 1:
+        by_cluster = {(facts.is_lost(write.call), write.version) for write in stored}
+        if len({write.word for write in writes}) == 1 and len(by_cluster) > len(dict(by_cluster)):
             yield f"one write of {record} got the versions {[(w.version, round(w.call.end, 4)) for w in stored]}"
     for target, ids in facts.erasure_ids.items():
         if len(ids) > 1:
@@ -193,11 +195,12 @@ def repeating_changes_nothing(facts: Facts) -> Iterator[str]:
 
 
 def stale_parents_are_refused(facts: Facts) -> Iterator[str]:
-    versions = _versions(facts)
+    versions = shown_versions(facts)
     for artifact in facts.artifacts:
         for write in (write for write in facts.stored(artifact) if write.is_first_attempt):
             for parent in write.item["parents"]:
                 for version, _, call in versions.get(parent.get("artifact"), []):
-                    if call.end < write.call.start and version > parent["version"]:
+                    is_kept = facts.is_lost(write.call) or not facts.is_forfeit(call)
+                    if is_kept and call.end < write.call.start and version > parent["version"]:
                         yield f"{parent} had been replaced: {call}; yet it was taken as a parent: {write.call}"
                         break

@@ -26,7 +26,8 @@ _AWAY_WITH_UNKNOWN_LIMIT_S = 1.0
 _REJOIN_S = 10.0
 _STOP_S = 0.1
 _DISK_LOSING = ("empty_disk", "old_disk")
-_SILENCING = ("kill", "power_loss", "pause", "away", "gone")
+_MINORITIES = ("kill_minority", "pause_minority", "destroy_minority", "bare_majority")
+_SILENCING = ("kill", "power_loss", "pause", "away", "gone", *_MINORITIES)
 
 
 def canonical(value: object) -> bytes:
@@ -115,6 +116,9 @@ def _flaws(certificate: Json, erasure: str, cluster_key: bytes) -> Iterator[str]
         if custodian["outcome"] == "revoked":
             if not custodian["keepers"]:
                 yield f"{custodian['name']} is revoked with no keepers"
+        elif custodian["outcome"] == "abandoned":
+            if custodian["receipts"]:
+                yield f"{custodian['name']} is abandoned with a receipt"
         elif not custodian["receipts"] or set(custodian["shards"]) - {
             shard for receipt in custodian["receipts"] for shard in receipt["shards"]
         }:
@@ -179,9 +183,9 @@ def _absences(facts: Facts, node: int) -> list[tuple[float, float]]:
 
 def custodians_are_truthful(facts: Facts) -> Iterator[str]:
     """`revoked` only for a node that was away, and `verified` never for one that was down all along."""
-    names = facts.setup.nodes
+    names = [f"n{number + 1}" for number in range(len(facts.setup.nodes) * (2 if facts.restore else 1))]
     absences = functools.cache(functools.partial(_absences, facts))
-    silent = [event for event in facts.events if event.kind == "fault" and event.name in _SILENCING]
+    silent = facts.faults(*_SILENCING)
     targets = {erasure: target for target, ids in facts.erasure_ids.items() for erasure in ids}
     for call in facts.answered("certificate"):
         asked, completed = facts.asked[targets[call.about]], facts.completed[targets[call.about]]
@@ -190,7 +194,9 @@ def custodians_are_truthful(facts: Facts) -> Iterator[str]:
             if custodian["outcome"] == "revoked":
                 if not any(start < completed and end > asked - _REJOIN_S for start, end in absences(node)):
                     yield f"{names[node]} is called revoked, but was up from {asked:.3f} to {completed:.3f}: {call}"
-            elif any(node in f.nodes and f.start + _STOP_S < asked and completed < f.end for f in silent):
+            elif custodian["outcome"] == "verified" and any(
+                node in f.nodes and f.start + _STOP_S < asked and completed < f.end for f in silent
+            ):
                 yield f"{names[node]} is called verified, but was down from {asked:.3f} to {completed:.3f}: {call}"
 
 
@@ -201,13 +207,13 @@ def erased_during_swaps(facts: Facts) -> Iterator[tuple[str, Call]]:
     """
     if len(facts.setup.nodes) != 3 or not facts.setup.encrypted:
         return
-    swaps = [event for event in facts.events if event.kind == "fault" and event.name in _DISK_LOSING]
+    swaps = facts.faults(*_DISK_LOSING)
     targets = {erasure: target for target, ids in facts.erasure_ids.items() for erasure in ids}
     for call in facts.answered("certificate"):
         target = targets[call.about]
         for swap in swaps:
             if swap.start + _STOP_S < facts.asked[target] and facts.blocked[target] < swap.end:
-                yield facts.setup.nodes[swap.nodes[0]], call
+                yield f"n{swap.nodes[0] + 1}", call
 
 
 def swapped_disks_are_revoked(facts: Facts) -> Iterator[str]:
@@ -215,5 +221,5 @@ def swapped_disks_are_revoked(facts: Facts) -> Iterator[str]:
     for name, call in erased_during_swaps(facts):
         certificate = call.json()
         outcomes = [custodian["outcome"] for custodian in certificate["custodians"] if custodian["name"] == name]
-        if certificate["shards"] and "revoked" not in outcomes:
+        if certificate["shards"] and not {"revoked", "abandoned"} & set(outcomes):
             yield f"the disk of {name} was swapped, but it is called {outcomes}: {call}"

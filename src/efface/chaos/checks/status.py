@@ -36,8 +36,9 @@ def every_erasure_completes(facts: Facts) -> Iterator[str]:
     certified = {call.about for call in facts.answered("certificate")}
     for target, ids in facts.erasure_ids.items():
         for erasure in ids:
-            last = max(facts.sightings[erasure], key=lambda s: (s.call.op == "erasure", s.call.end))
+            calls = (sighting.call for sighting in facts.sightings[erasure])
+            last = max(calls, key=lambda call: (call.op == "erasure", call.end), default=None)
             if facts.completed[target] == NEVER:
-                yield f"the erasure of {target}, blocked at {facts.blocked[target]:.3f}, is still open: {last.call}"
+                yield f"the erasure of {target}, blocked at {facts.blocked[target]:.3f}, is still open: {last}"
             elif erasure not in certified:
-                yield f"the erasure of {target} is complete, but gave no certificate: {last.call}"
+                yield f"the erasure of {target} is complete, but gave no certificate: {last}"

@@ -1,84 +1,17 @@
-"""The faults. Each does its harm, holds it for a while and undoes it; the cluster has to do the rest."""
+"""Faults that do their harm, hold it for a drawn time and undo it. The cluster has to do the rest."""
 
 import asyncio
 import contextlib
-import random
 import signal
 import time
-from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass, replace
 
 import psutil
 
 from efface.chaos import requests, sandbox
-from efface.chaos.history import Event, Recorder
-from efface.chaos.lab import Lab
-from efface.chaos.load import NO_NODE, Load
-from efface.chaos.wire import PATIENCE_S, Nodes
-
-
-@dataclass
-class Scene:
-    """What one fault may use. `victim` is its own; `up` are all the nodes that have not gone for good."""
-
-    lab: Lab
-    nodes: Nodes
-    recorder: Recorder
-    load: Load
-    rng: random.Random
-    name: str
-    victim: int
-    up: list[int]
-
-    @property
-    def others(self) -> list[int]:
-        return [node for node in self.up if node != self.victim]
-
-    @contextlib.contextmanager
-    def recorded(self, nodes: list[int], detail: str = "") -> Iterator[Event]:
-        event = Event("fault", self.name, time.monotonic(), 0, nodes, f"{time.strftime('%T', time.gmtime())} {detail}")
-        yield event
-        event.end = event.end or time.monotonic()
-        self.recorder.note(event)
-
-    async def hold(self) -> None:
-        """Mostly about as long as a failover takes, since that is when the order of events matters."""
-        await asyncio.sleep(self.rng.uniform(*self.rng.choices([(0, 0.5), (0.5, 2.5), (2.5, 7)], [7, 11, 2])[0]))
-
-    async def hold_past_eviction(self) -> None:
-        await asyncio.sleep(self.lab.settings["evict_after_s"] + self.rng.uniform(0, 6))
-
-    @contextlib.contextmanager
-    def down(self, nodes: list[int], reboot: bool = False) -> Iterator[Event]:
-        with self.recorded(nodes, "reboot " * reboot) as event:
-            for node in nodes:
-                self.lab.signal(node, signal.SIGKILL)
-            for node in nodes:
-                self.lab.kill(node)
-                if reboot:
-                    self.lab.forget_memory(node)
-            yield event
-        for node in nodes:
-            self.lab.start(node)
-
-    @contextlib.contextmanager
-    def frozen(self) -> Iterator[None]:
-        with self.recorded([self.victim]):
-            self.lab.signal(self.victim, signal.SIGSTOP)
-            yield
-        self.lab.signal(self.victim, signal.SIGCONT)
-
-    @contextlib.contextmanager
-    def cut(self, links: list[tuple[int, int]], ports: str | None = None) -> Iterator[None]:
-        if self.lab.sandbox is None:
-            raise ValueError("links can be cut only in a sandbox")
-        with self.recorded([self.victim], f"{[(a + 1, b + 1) for a, b in links]} {ports or ''}"):
-            rules = self.lab.sandbox.cut(links, ports)
-            yield
-            self.lab.sandbox.mend(rules)
-
-    def both_ways(self, others: list[int]) -> list[tuple[int, int]]:
-        return [link for other in others for link in ((self.victim, other), (other, self.victim))]
+from efface.chaos.disks import Disk
+from efface.chaos.faults.scene import Scene
+from efface.chaos.load import NO_NODE
+from efface.chaos.wire import PATIENCE_S
 
 
 async def kill(scene: Scene) -> None:
@@ -93,13 +26,13 @@ async def kill_all(scene: Scene) -> None:
 
 async def power_loss(scene: Scene) -> None:
     with scene.down([scene.victim], reboot=True):
-        await asyncio.to_thread(scene.lab.disks[scene.victim].lose_power)
+        await scene.cut_power([scene.victim])
         await scene.hold()
 
 
 async def power_loss_all(scene: Scene) -> None:
     with scene.down(scene.up, reboot=True):
-        await asyncio.gather(*(asyncio.to_thread(scene.lab.disks[node].lose_power) for node in scene.up))
+        await scene.cut_power(scene.up)
 
 
 async def _signal_child(scene: Scene, number: int, only_etcd: bool = False) -> None:
@@ -130,7 +63,7 @@ async def pause_etcd_leader(scene: Scene) -> None:
 
 
 async def pause(scene: Scene) -> None:
-    with scene.frozen():
+    with scene.frozen([scene.victim]):
         await scene.hold()
 
 
@@ -161,9 +94,7 @@ async def cut_from_peers(scene: Scene) -> None:
 
 async def split(scene: Scene) -> None:
     """The largest minority on one side, the rest on the other."""
-    few = scene.rng.sample(scene.up, (len(scene.up) - 1) // 2)
-    links = [link for a in few for b in scene.up if b not in few for link in ((a, b), (b, a))]
-    with scene.cut(links):
+    with scene.apart(scene.rng.sample(scene.up, (len(scene.up) - 1) // 2)):
         await scene.hold()
 
 
@@ -173,15 +104,32 @@ async def empty_disk(scene: Scene) -> None:
         await scene.hold()
 
 
-async def old_disk(scene: Scene) -> None:
+async def _with_a_copy(scene: Scene) -> Disk:
     """A copy is kept from one such fault to the next, so it is between two seconds and a whole run old."""
     disk = scene.lab.disks[scene.victim]
     if not disk.has_copy or scene.rng.random() < 0.3:
-        scene.lab.signal(scene.victim, signal.SIGSTOP)
-        await asyncio.sleep(0.05)
-        await asyncio.to_thread(disk.take_copy)
-        scene.lab.signal(scene.victim, signal.SIGCONT)
+        await scene.copy_disks([scene.victim])
         await asyncio.sleep(2)
+    return disk
+
+
+async def old_shards(scene: Scene) -> None:
+    """Only the folder of the replicas is old."""
+    disk = await _with_a_copy(scene)
+    with scene.down([scene.victim], reboot=scene.rng.random() < 0.5):
+        await asyncio.to_thread(disk.put_back_shards)
+        await scene.hold()
+
+
+async def old_shards_at_start(scene: Scene) -> None:
+    """The same while all nodes are down, so that none has seen the others go on without it."""
+    disk = await _with_a_copy(scene)
+    with scene.down(scene.up, reboot=scene.rng.random() < 0.5):
+        await asyncio.to_thread(disk.put_back_shards)
+
+
+async def old_disk(scene: Scene) -> None:
+    disk = await _with_a_copy(scene)
     with scene.down([scene.victim], reboot=scene.rng.random() < 0.5):
         await asyncio.to_thread(disk.put_back_copy)
         await scene.hold()
@@ -210,7 +158,7 @@ async def full_disk(scene: Scene) -> None:
 
 
 async def away(scene: Scene) -> None:
-    with scene.down([scene.victim]) if scene.rng.random() < 0.5 else scene.frozen():
+    with scene.down([scene.victim]) if scene.rng.random() < 0.5 else scene.frozen([scene.victim]):
         await scene.hold_past_eviction()
 
 
@@ -267,7 +215,7 @@ async def snapshot(scene: Scene) -> None:
 async def rebuild(scene: Scene) -> None:
     listed = (await _snapshots(scene, "GET /v1/snapshots")).get("snapshots", [])
     if not (ready := [found["id"] for found in listed if found["state"] == "ready"]):
-        await snapshot(replace(scene, name="snapshot"))  # for the next rebuild
+        await snapshot(scene.as_("snapshot"))  # for the next rebuild
         return
     chosen = scene.rng.choice(ready)
     if started := await _snapshots(scene, f"POST /v1/snapshots/{chosen}/rebuild"):
@@ -287,49 +235,3 @@ async def _follow_rebuild(scene: Scene, path: str, cancels: bool) -> set[str]:
         seen = await _snapshots(scene, f"{'DELETE' if cancels else 'GET'} {path}") or seen
     later = await asyncio.gather(*(scene.nodes.ask(requests.call("snapshot", f"GET {path}"), n) for n in scene.up))
     return {told["detail"] if told["state"] == "failed" else told["state"] for told in (seen, *later) if told}
-
-
-@dataclass(frozen=True)
-class Fault:
-    """`harms` is how many nodes it takes out: `none`, `one`, or `all` that the failure model allows."""
-
-    inject: Callable[[Scene], Awaitable[None]]
-    weight: float
-    harms: str = "one"
-    needs: str = ""
-    loses_disk: bool = False
-
-
-FAULTS = {
-    fault.inject.__name__: fault
-    for fault in (
-        Fault(kill, 8),
-        Fault(kill_child, 10),
-        Fault(kill_etcd, 4),
-        Fault(kill_all, 2, "all"),
-        Fault(power_loss, 5, needs="file system"),
-        Fault(power_loss_all, 3, "all", "file system"),
-        Fault(pause, 10),
-        Fault(pause_child, 8),
-        Fault(pause_etcd_leader, 5),
-        Fault(partition, 8, needs="network"),
-        Fault(partition_one_way, 6, needs="network"),
-        Fault(partition_one_link, 5, needs="network"),
-        Fault(cut_from_etcd, 6, needs="network"),
-        Fault(cut_from_peers, 5, needs="network"),
-        Fault(split, 2, "all", "network"),
-        Fault(empty_disk, 2.5, loses_disk=True),
-        Fault(old_disk, 2.5, loses_disk=True),
-        Fault(torn_tail, 2.5, loses_disk=True),
-        Fault(flipped_bytes, 3, loses_disk=True),
-        Fault(full_disk, 3, needs="file system"),
-        Fault(away, 0.8, loses_disk=True),
-        Fault(cut_off_past_eviction, 0.4, needs="network", loses_disk=True),
-        Fault(gone, 1, needs="spare node", loses_disk=True),
-        Fault(clock, 4, needs="clock"),
-        Fault(overload, 3, "none"),
-        Fault(spread, 4, "none"),
-        Fault(snapshot, 3, "none"),
-        Fault(rebuild, 2, "none"),
-    )
-}
