@@ -470,6 +470,11 @@ def supervisor_exits(story, bad):
     story.event("exit" if bad else "fault")
 
 
+@breaks("no_error_goes_unhandled")
+def traceback_in_a_log(story, bad):
+    story.event("unhandled" if bad else "fault")
+
+
 @breaks("cluster_recovers")
 def never_healthy_again(story, bad):
     story.event("stuck" if bad else "fault")
@@ -504,6 +509,14 @@ def held_try_is_stored(story, bad):
     story.write(R1, ADA, 2, {"status": "stored", "version": 2})
     story.write(R1, ADA, 4, {"status": "stored", "version": 3})
     story.write(R1, ADA, 3, {"status": "stored", "version": 4}, seen="after2" if bad else "after4")
+
+
+@breaks("no_late_write_lands")
+def restored_version_is_lower_than_a_lost_one(story, bad):
+    story.write(R1, ADA, 2, {"status": "stored", "version": 2}, seen="after1")
+    if not bad:
+        story.restore(4.1)
+    story.put(R1, ADA)
 
 
 @breaks("refusals_are_truthful")

@@ -66,7 +66,8 @@ STAMP_LOST = "stamp_lost"  # in the detail of a fault that damaged files
 
 
 class Event(msgspec.Struct):
-    """What the run did or saw outside HTTP: a `fault`, an `exit`, being `stuck`, a `scan`, or being `healed`.
+    """What the run did or saw outside HTTP: a `fault`, an `exit`, an `unhandled` error, a `scan`, being `stuck`
+    or being `healed`.
 
     Three kinds are spans in which more is owed, or less. In an `outage` the nodes are the majority, which must pass the
     probes named in `detail`. While `closed`, the nodes must serve nothing. A `restore` runs from the request for its

@@ -48,6 +48,7 @@ HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
     running.a_majority_serves,
     running.healthy_is_truthful,
     running.nodes_keep_running,
+    running.no_error_goes_unhandled,
     running.cluster_recovers,
 ]
 LEAST_EVIDENCE = {
@@ -137,7 +138,7 @@ def _evidence(facts: Facts) -> Counter[str]:
     waits_s = [took_s for *_, took_s in running.served_after_s(facts) if took_s < NEVER]
     return Counter(
         {
-            "erasures": len(facts.blocked),
+            "erasures": len(facts.blocked.keys() - {write.item["id"] for write in of_records if write.erasure}),
             "tenants erased": sum(not canaries.in_text(target) for target in facts.blocked),
             "records kept": sum(map(facts.lasts, facts.records)),
             "summaries rebuilt": sum(map(facts.lasts, hit)),

@@ -132,7 +132,7 @@ class Load:
                 watch(nodes.all),
                 follow_a_restore(),
                 self._repeat(writer.rewrite, 0.2),
-                self._repeat(writer.merge, 0.7),
+                self._repeat(writer.merge, 1.5),
                 self._repeat(writer.erase_a_namesake, 3),
                 self._repeat(tokens.step, 1),
                 self._repeat(lambda: reader.poll_erasures(rng.choice(self.tenants).name), 0.05),

@@ -154,6 +154,12 @@ class Nemesis:
         self._scanned_at = time.monotonic()
         self._recorder.note(Event("scan", "", start, self._scanned_at, self.up, found=found))
 
+    def note_unhandled_errors(self) -> None:
+        for node in range(self._lab.nodes[-1] + 1):
+            lines = self._lab.log(node).read_text(errors="replace").splitlines()
+            if unhandled := [line for line in lines if "unhandled error" in line]:
+                self._recorder.note_now("unhandled", "", [node], f"{len(unhandled)} such as {unhandled[0]}")
+
     async def _watch_for_exits(self) -> None:
         while True:
             self.note_exits()

@@ -92,4 +92,5 @@ def on_own_cluster(plan: Plan, lab: Lab, faults: list[str], say: Callable[[str],
         say("The faults are over. Reading everything back.")
         uvloop.run(sweep(lab.target(), plan.history, load.tenants, harmer.up))
         harmer.note_exits()
+        harmer.note_unhandled_errors()
         uvloop.run(harmer.scan())

@@ -48,6 +48,12 @@ def nodes_keep_running(facts: Facts) -> Iterator[str]:
             yield f"n{event.nodes[0] + 1} had ended by itself at {event.start:.3f}: {event.detail}"
 
 
+def no_error_goes_unhandled(facts: Facts) -> Iterator[str]:
+    for event in facts.events:
+        if event.kind == "unhandled":
+            yield f"n{event.nodes[0] + 1} logged {event.detail}"
+
+
 def served_after_s(facts: Facts) -> Iterator[tuple[Event, int, str, Call | None, float]]:
     """For each probe that a node owed in an outage: its first pass, or else its last try, and how long that took."""
     for outage in (event for event in facts.events if event.kind == "outage"):

@@ -97,4 +97,5 @@ async def stuck_stores(scene: Scene) -> None:
     """The same store process on every node, so that shards cannot answer although every node is up."""
     stores = [child for node in scene.up for child in scene.lab.children(node) if child.name() == "efface-store0"]
     with _stuck(scene, scene.up, stores):
+        await scene.nodes.ask(scene.load.probes.erase())  # searches need no store until there is a tombstone to apply
         await asyncio.sleep(UNHEALTHY_S + scene.rng.uniform(4, 6))
