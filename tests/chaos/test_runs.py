@@ -47,6 +47,13 @@ def test_a_running_cluster_is_loaded_over_tls_and_judged_again_later(tmp_path):
     assert chaos("--judge", tmp_path / "history") == first
 
 
+def test_a_restore_takes_nothing_back_and_shuts_the_thawed_cluster_out():
+    summary = chaos(
+        "--seconds=30", "--seed=1", "--rate=600", "--fault=restore_frozen", "--set=workers=1", "--set=stores=1"
+    )
+    assert summary["faults_by_kind"] == {"restore_frozen": 1}
+
+
 def test_a_rebuild_makes_its_own_snapshot():
     summary = chaos("--seconds=20", "--seed=1", "--rate=1000", "--fault=rebuild", "--set=workers=1", "--set=stores=1")
     assert summary["faults_by_kind"].keys() == {"snapshot", "rebuild"}
