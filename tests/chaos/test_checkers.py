@@ -404,6 +404,18 @@ def revoked_after_a_short_absence(story, bad):
 
 
 @breaks("custodians_are_truthful")
+def revoked_in_two_short_absences_after_one_loss_that_was_told_of(story, bad):
+    story.setup.lost_disks = ["n2", "n3" if bad else "n2"]
+    for person, story.now in (ADA, 10), (BEN, 50):
+        story.erase(person)
+        story.certify(person, certificate(person, custodian("n1"), custodian("n2", "revoked")))
+    for tenth in range(900):
+        if not 100 < tenth % 400 < 130:
+            answer = story.get(R2, BEN)
+            answer.node, answer.start, answer.end = 1, tenth / 10, tenth / 10
+
+
+@breaks("custodians_are_truthful")
 def revoked_for_a_torn_file_that_does_not_date_the_disk(story, bad):
     story.event(
         "fault", "torn_tail", node=1, detail="reboot etcd/notes:zeros:410/131294" + ("" if bad else " stamp_lost")

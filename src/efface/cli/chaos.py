@@ -34,6 +34,13 @@ _POSITIVE = click.FloatRange(0, min_open=True)
 @click.option("--efface", metavar="COMMAND", help="Runs the nodes with another build.")
 @click.option("--cluster", type=_FILE, metavar="CLIENT.TOML", help="Loads a running cluster, and injects no faults.")
 @click.option("--key", type=_FILE, help="That cluster's public key.  [default: cluster.pub beside CLIENT.TOML]")
+@click.option(
+    "--lost-disk",
+    "lost_disks",
+    multiple=True,
+    metavar="NODE",
+    help="With --cluster or --judge: you emptied or swapped its disk. Once for each time.",
+)
 @click.option("--history", type=click.Path(dir_okay=False, path_type=Path), help="Keeps the history in this new file.")
 @click.option("--judge", "recorded", type=_FILE, metavar="HISTORY", help="Only judges a history.")
 def chaos(
@@ -47,12 +54,15 @@ def chaos(
     efface: str | None,
     cluster: Path | None,
     key: Path | None,
+    lost_disks: tuple[str, ...],
     history: Path | None,
     recorded: Path | None,
 ) -> None:
     """Run a cluster under load and faults, and check every promise. Exit 0 only if all were kept."""
     if recorded:
-        sys.exit(0 if _report(recorded, None) else 1)
+        sys.exit(0 if _report(recorded, None, lost_disks) else 1)
+    if lost_disks and not cluster:
+        raise click.UsageError("--lost-disk goes with --cluster or --judge, since a run knows its own faults")
     if history and history.exists():
         raise click.BadParameter(f"{history} exists already", param_hint="--history")
     if cluster and (faults or efface):
@@ -69,7 +79,7 @@ def chaos(
         command = shlex.split(efface) if efface else [sys.executable, "-P", "-m", "efface"]
         with Lab(folder, nodes, chosen, command) as lab:
             run.on_own_cluster(plan, lab, list(faults or FAULTS), _say)
-    if not _report(plan.history, folder):
+    if not _report(plan.history, folder, lost_disks):
         sys.exit(1)
     shutil.rmtree(folder)
 
@@ -78,9 +88,12 @@ def _say(line: str) -> None:
     click.echo(line, err=True)
 
 
-def _report(path: Path, folder: Path | None) -> bool:
+def _report(path: Path, folder: Path | None, lost_disks: tuple[str, ...]) -> bool:
     try:
         history = History(path)
+        if strangers := set(lost_disks) - set(history.setup.nodes):
+            raise click.BadParameter(f"{path} has no node {min(strangers)}", param_hint="--lost-disk")
+        history.setup.lost_disks = list(lost_disks)
         verdict = judge(history)
     except BadHistory as error:
         raise click.UsageError(str(error)) from error

@@ -18,6 +18,7 @@ from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import STAMP_LOST, Call
 
 Json = dict[str, Any]
+Span = tuple[float, float]
 _ENTRY_FIELDS = "cluster erasure target position blocked_at completed_at reference shards removed records subject_match"
 # A cluster counts a node's absence from its last heartbeat, which is a little before the clients can.
 _AWAY_SHARE = 0.8
@@ -164,40 +165,64 @@ def one_consistent_log(facts: Facts) -> Iterator[str]:
             yield f"the entry of {call.about} has changed: {call}"
 
 
-def _absences(facts: Facts, node: int) -> list[tuple[float, float]]:
+def _absences(facts: Facts, node: int) -> list[Span]:
     """The spans in which a node may have counted as away: it answered no get, or a fault lay on it."""
     answers = [c.end for c in facts.calls if c.node == node and c.op.startswith("get_") and c.status in (200, 404)]
     gaps = itertools.pairwise([facts.calls[0].start, *sorted(answers), NEVER])
     faults = [event for event in facts.events if event.kind == "fault" and node in event.nodes]
-    spans: list[tuple[float, float]] = []
+    spans: list[Span] = []
     for start, end in sorted([*((a, b) for a, b in gaps if b - a > 0.5), *((f.start, f.end) for f in faults)]):
         if spans and start <= spans[-1][1]:
             spans[-1] = spans[-1][0], max(end, spans[-1][1])
         else:
             spans.append((start, end))
-    limit_s = facts.setup.evict_after_s
+    return spans
+
+
+def _explains(absence: Span, erasure: Span) -> bool:
+    return absence[0] < erasure[1] and absence[1] > erasure[0] - _REJOIN_S
+
+
+def _unexplained(facts: Facts, node: int, revoked_in: list[tuple[Span, Call]]) -> list[tuple[Span, Call]]:
+    """Leaves out the erasures near a long absence, or near one in which the disk was lost.
+
+    A loss that the run was only told of has no time. It counts for one absence: that which explains the most.
+    """
+    absences, limit_s = _absences(facts, node), facts.setup.evict_after_s
     least_s = _AWAY_SHARE * limit_s if limit_s else _AWAY_WITH_UNKNOWN_LIMIT_S
+    faults = [event for event in facts.events if event.kind == "fault" and node in event.nodes]
     lost = [fault.start for fault in faults if fault.name in _DISK_LOSING or STAMP_LOST in fault.detail]
-    return [(start, end) for start, end in spans if end - start >= least_s or any(start <= t <= end for t in lost)]
+
+    def without(absence: Span) -> list[tuple[Span, Call]]:
+        return [(erasure, call) for erasure, call in revoked_in if not _explains(absence, erasure)]
+
+    for start, end in absences:
+        if end - start >= least_s or any(start <= at <= end for at in lost):
+            revoked_in = without((start, end))
+    for _ in range(facts.setup.lost_disks.count(f"n{node + 1}")):
+        revoked_in = min(map(without, absences), key=len)
+    return revoked_in
 
 
 def custodians_are_truthful(facts: Facts) -> Iterator[str]:
     """`revoked` only for a node that was away, and `verified` never for one that was down all along."""
     names = [f"n{number + 1}" for number in range(len(facts.setup.nodes) * (2 if facts.restore else 1))]
-    absences = functools.cache(functools.partial(_absences, facts))
     silent = facts.faults(*_SILENCING)
     targets = {erasure: target for target, ids in facts.erasure_ids.items() for erasure in ids}
+    revoked_in = defaultdict(list)
     for call in facts.answered("certificate"):
         asked, completed = facts.asked[targets[call.about]], facts.completed[targets[call.about]]
         for custodian in (c for c in call.json()["custodians"] if c["name"] in names):
             node = names.index(custodian["name"])
             if custodian["outcome"] == "revoked":
-                if not any(start < completed and end > asked - _REJOIN_S for start, end in absences(node)):
-                    yield f"{names[node]} is called revoked, but was up from {asked:.3f} to {completed:.3f}: {call}"
+                revoked_in[node].append(((asked, completed), call))
             elif custodian["outcome"] == "verified" and any(
                 node in f.nodes and f.start + _STOP_S < asked and completed < f.end for f in silent
             ):
                 yield f"{names[node]} is called verified, but was down from {asked:.3f} to {completed:.3f}: {call}"
+    for node, erasures in revoked_in.items():
+        for (asked, completed), call in _unexplained(facts, node, erasures):
+            yield f"{names[node]} is called revoked, but was up from {asked:.3f} to {completed:.3f}: {call}"
 
 
 def erased_during_swaps(facts: Facts) -> Iterator[tuple[str, Call]]:
