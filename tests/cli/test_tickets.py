@@ -141,6 +141,7 @@ def test_every_column_under_a_repeated_heading_is_read():
 
 DAMAGED = ["8052.0", "9.876543210987654e+16", "1E+11", "NULL", "None", "undefined", "nan", "<NA>", "N/A", "\\N", "-"]
 DAMAGED += ["#N/A", "'8052", "3-Mar", "[object Object]", "ren\ufffde@example.com"]
+DAMAGED += ["ren\u00c3\u00a9e@example.com", "mailto:ada@example.com", "'ada@example.com'", "8\u00a0052"]
 
 
 @pytest.mark.parametrize("name", DAMAGED)

@@ -20,7 +20,12 @@ _DAMAGE = [
         r"[(<]?(null|none|nil|undefined|unknown|nan|<na>|n/a)[)>]?|\\n|-+|\?+|\[object object\]|true|false",
         "stands for a missing value, not for an id; fill it in or leave it empty",
     ),
-    (r".*\ufffd.*", "has a letter that was lost in a change of encoding; export it again as UTF-8"),
+    (r"\d{1,3}([\u00a0\u202f]\d{3})+", f"is a number whose digits a spreadsheet has grouped; {_AS_TEXT}"),
+    (r"mailto:.+@.+|'.+@.+'", "still has a link's or a mail program's marks on its address; take those off"),
+    (
+        r".*(\ufffd|(?-i:[\u00c2-\u00c5][\u0080-\u00bf])).*",  # the second is UTF-8 that was read as Latin-1
+        "has a letter that was lost in a change of encoding; export it again as UTF-8",
+    ),
 ]
 _DAMAGED = re.compile("|".join(f"(?P<rule{at}>{pattern})" for at, (pattern, _) in enumerate(_DAMAGE)), re.I | re.S)
 _LIST = re.compile(r"[,;|\t\r\n]|^\[")
