@@ -50,6 +50,9 @@ class SearchOnly:
     def grant(self, token):
         return self._grants.get(token)
 
+    def search_many(self, tenants, requests, at):
+        return [self.search(*each, at) for each in zip(tenants, requests, strict=True)]
+
     def search(self, tenant, request, at):
         vectors.unit(request.vector)
         return REPLY

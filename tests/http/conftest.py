@@ -27,6 +27,12 @@ class Site:
         self.wires.append(Wire(*await asyncio.open_connection("127.0.0.1", self.server.port, ssl=tls)))
         return self.wires[-1]
 
+    @property
+    def running(self):
+        """How many ordinary requests have begun and not ended."""
+        desk = self.server._desk
+        return desk.capacity.requests - desk.ordinary.requests
+
     async def ask(self, data):
         return await (await self.connect()).ask(data)
 

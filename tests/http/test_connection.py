@@ -39,10 +39,11 @@ async def test_a_connection_serves_many_requests_and_counts_them(site):
 
 async def test_pipelined_reads_run_together_and_are_answered_in_order(site):
     echo(site)
+    site.service.get_record = lambda tenant, name, at: json.dumps([tenant, name]).encode()
     site.service.rounds = []
     wire = await site.connect()
-    wire.send(b"".join(search(f"{n:03}") for n in range(100)))
-    await until(lambda: len(site.service.rounds) == 100)
+    wire.send(b"".join(request("GET", f"{RECORDS}/{n:03}") if n % 2 else search(f"{n:03}") for n in range(100)))
+    await until(lambda: site.running == 100)
     site.service.rounds.reverse()
     site.service.end_rounds()
     assert [json.loads((await wire.reply()).body)[1] for _ in range(100)] == [f"{n:03}" for n in range(100)]
@@ -202,14 +203,14 @@ async def test_overload_is_refused_at_once_and_spares_erasures(site):
     site.service.rounds = []
     searcher, eraser = await site.connect(), await site.connect()
     searcher.send(search() * 2)
-    await until(lambda: len(site.service.rounds) == 2)
+    await until(lambda: site.running == 2)
     for data in (search(), erasure(token="no")):
         reply = await site.ask(data)
         assert (reply.status, reply.headers["retry-after"]) == (429, "1")
     assert (await site.ask(request("GET", "/healthz"))).status == 200
     eraser.send(erasure())
-    await until(lambda: len(site.service.rounds) == 3)
-    assert [urgent for _, urgent in site.service.rounds] == [False, False, True]
+    await until(lambda: len(site.service.rounds) == 2)
+    assert [urgent for _, urgent in site.service.rounds] == [False, True]
     site.service.end_rounds()
     assert ((await eraser.reply()).status, (await site.ask(search())).status) == (200, 200)
 
@@ -337,7 +338,7 @@ async def test_unread_replies_are_bounded_in_bytes_and_crowd_out_no_small_one(si
 
 
 @pytest.mark.parametrize("resets", [True, False], ids=["a reset", "end of input"])
-async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(site, resets):
+async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(site, resets, caplog):
     async def send_and_leave(data, has_arrived, resets=resets):
         wire = await site.connect()
         wire.send(data)
@@ -358,3 +359,4 @@ async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(si
     assert [call[0] for call in site.service.calls] == ["erase"]
     await send_and_leave(padded_write(20), lambda: len(site.service.calls) == 2)
     await until(lambda: site.server.reply_counts().get(("write_records", 408)) == 2)
+    assert not caplog.records

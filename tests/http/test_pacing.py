@@ -1,86 +1,45 @@
-"""The beat, on a clock that moves only while the process rests."""
+"""When a process is deaf to its clients."""
 
 import asyncio
 
 import pytest
 
-from efface.server.http import pacing
+from efface.server.http.pacing import Pacer
+from tests.http.wire import search, until
 
-BEAT_S, CROWD = 1.0, 16
-
-
-class Process:
-    def __init__(self, monkeypatch, connections=100, woken_after_s=BEAT_S):
-        self.now_s, self.rests, self._woken_after_s = 0.0, 0, woken_after_s
-        monkeypatch.setattr(pacing, "monotonic", lambda: self.now_s)
-        self.pacer = pacing.Pacer(BEAT_S, self._rest, range(connections))
-
-    def _rest(self, timeout_s):
-        self.now_s += min(timeout_s, self._woken_after_s)
-        self.rests += 1
-
-    async def answer(self, at_once):
-        sent = []
-        for number in range(at_once):
-            self.pacer.send_soon(lambda number=number: sent.append(number))
-        await asyncio.sleep(0)
-        assert sent == list(range(at_once))
-
-    async def take_up(self, at_once):
-        """When each of so many requests is taken up."""
-        taken_s = []
-        self.pacer.held += [lambda: taken_s.append(self.now_s)] * at_once
-        for _ in range(100):
-            if taken_s:
-                break
-            await asyncio.sleep(0)
-        return taken_s
+BEAT_S, CROWD, CONNECTIONS = 0.01, 16, 100
 
 
-async def settle():
-    for _ in range(200):
-        await asyncio.sleep(0)
+@pytest.mark.parametrize(("connections", "at_once"), [(100, 1), (100, 3), (CROWD, CROWD), (100, 60)])
+def test_a_few_requests_or_clients_that_all_wait_start_no_beat(connections, at_once):
+    pacer = Pacer(BEAT_S)
+    assert not any(pacer.rest_s(2 * BEAT_S * n, at_once, connections) for n in range(20))
 
 
-@pytest.mark.parametrize(("connections", "at_once"), [(100, 1), (100, 6), (CROWD, CROWD), (100, 60)])
-async def test_a_lone_request_or_clients_that_all_wait_start_no_beat(monkeypatch, connections, at_once):
-    process = Process(monkeypatch, connections)
-    await process.answer(at_once)
-    await settle()
-    assert not process.rests
+def test_a_crowd_keeps_the_beat_going_and_it_stops_after_them():
+    pacer = Pacer(BEAT_S)
+    assert {pacer.rest_s(BEAT_S * n, CROWD, CONNECTIONS) for n in range(20)} == {BEAT_S}
+    assert [pacer.rest_s(BEAT_S * n, 0, CONNECTIONS) for n in range(20, 25)] == [BEAT_S] * 3 + [0, 0]
+    assert pacer.rest_s(BEAT_S * 25, CROWD, CONNECTIONS) == BEAT_S
 
 
-async def test_a_crowd_keeps_the_beat_going_and_it_stops_after_them(monkeypatch):
-    process = Process(monkeypatch)
-    await process.answer(CROWD)
-    for beat in range(1, 20):
-        assert await process.take_up(CROWD) == [beat * BEAT_S] * CROWD
-    await settle()
-    assert not process.pacer.beats_left
-    rests = process.rests
-    await settle()
-    assert process.rests == rests
+def test_one_quick_client_among_idle_ones_is_hardly_slowed():
+    pacer, now_s, requests, each_s = Pacer(BEAT_S), 0.0, 0, BEAT_S / 20
+    while now_s < 10:
+        now_s += each_s + pacer.rest_s(now_s, 1, CONNECTIONS)
+        requests += 1
+    assert requests > 0.9 * 10 / each_s
 
 
-async def test_the_last_beat_leaves_no_request_behind(monkeypatch):
-    process = Process(monkeypatch)
-    await process.answer(CROWD)
-    while process.pacer.beats_left:
-        assert await process.take_up(1)
-    assert not process.pacer.held
-
-
-async def test_being_woken_does_not_bring_the_beat_forward(monkeypatch):
-    process = Process(monkeypatch, woken_after_s=BEAT_S / 4)
-    await process.answer(CROWD)
-    assert await process.take_up(1) == [BEAT_S]
-    assert process.rests == 4
-
-
-async def test_a_process_does_not_rest_while_its_loop_has_work(monkeypatch):
-    process = Process(monkeypatch)
-    await process.answer(CROWD)
-    for _ in range(100):
-        process.now_s += BEAT_S / 1000
-        await asyncio.sleep(0)
-    assert not process.rests
+async def test_between_beats_no_client_is_heard_and_the_loop_runs_on(site, monkeypatch):
+    await site.start()
+    wire, rests = await site.connect(), [3600.0]
+    monkeypatch.setattr(Pacer, "rest_s", lambda *_: rests.pop() if rests else 0.0)
+    assert (await wire.ask(search())).status == 200
+    wire.send(search())
+    await asyncio.sleep(0.05)
+    assert len(site.service.calls) == 1
+    site.server._clients._beat.cancel()
+    site.server._clients._read()  # the next beat, which is the last
+    await until(lambda: len(site.service.calls) == 2)
+    assert [(await wire.reply()).status, (await wire.ask(search())).status] == [200, 200]

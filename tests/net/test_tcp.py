@@ -291,20 +291,3 @@ async def test_a_local_socket_of_another_user_is_not_spoken_to(rig, monkeypatch)
         await caller.call(neighbour, Ask(), 10)
     await asyncio.sleep(2 * link.RETRY_AFTER_S)
     assert await caller.call(neighbour, Ask(), 10) == 7
-
-
-@on_uvloop
-async def test_a_blocked_process_is_woken_by_a_call_and_by_its_reply(rig):
-    caller, peer = await rig.pair()
-    await caller.call(PEER, Ask(), 5)
-    assert not peer.block_until_traffic(0)
-    reply = caller.call(PEER, Ask(), 60)
-    woken = []
-
-    def look():  # between two turns, so before either has read what came
-        woken.extend(network for network in (peer, caller) if network.block_until_traffic(0.01))
-
-    while not reply.done():
-        look()
-        await asyncio.sleep(0)
-    assert list(dict.fromkeys(woken)) == [peer, caller]

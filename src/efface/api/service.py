@@ -6,7 +6,7 @@ and tokens when it names a tenant. All may raise `Refused`, `Unavailable` or `Ov
 """
 
 from asyncio import Future
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol, TypeAlias, TypeVar
 
 from efface.api import schemas as s
@@ -69,6 +69,9 @@ class Service(Protocol):
     def reembed(self, tenant: str, request: s.Reembed) -> Answer[s.Reembedding]: ...
 
     # Reads
+
+    def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
+        """The finished JSON of each search that can be answered at once. Empty for each that needs `search`."""
 
     def search(self, tenant: str, request: s.Search, at: ReadIndex) -> Answer[s.Hits]: ...
 

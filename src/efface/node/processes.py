@@ -27,7 +27,6 @@ from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
 from efface.server import console
 from efface.server.http import server as http
-from efface.server.http.pacing import Rest
 from efface.server.service import NodeService
 from efface.snapshots import seed
 
@@ -61,7 +60,7 @@ async def run(context: Context) -> None:
     beside = [enrolment.report_roll(network, me.node)] if me.role == "log" else []
     beside += [enrolment.report_dismissal(network, me.node)] if me.role == "steward" else []
     try:
-        role = _run_role(context, env, network.block_until_traffic)
+        role = _run_role(context, env)
         await (together(role, *beside) if beside else role)
     except Reboot as reason:
         log.warning("restarting: %s", reason.args[0])
@@ -69,7 +68,7 @@ async def run(context: Context) -> None:
             databases.condemn()
 
 
-async def _run_role(context: Context, env: Environment, rest: Rest) -> None:
+async def _run_role(context: Context, env: Environment) -> None:
     slot = context.me.slot
     match context.me.role:
         case "log":
@@ -86,14 +85,14 @@ async def _run_role(context: Context, env: Environment, rest: Rest) -> None:
         case "store":
             await roles.run_store(env, IndexHeap(context.arena_fd, slot, env.disk.run))
         case "serve":
-            await roles.run_serve(env, partial(IndexReader, context.arena_fd, slot), partial(_listen, rest))
+            await roles.run_serve(env, partial(IndexReader, context.arena_fd, slot), _listen)
 
 
 @contextlib.asynccontextmanager
-async def _listen(rest: Rest, service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
+async def _listen(service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
     config = service.env.config
     tls = public_context(config.folder) if config.settings.tls else None
-    server = await http.serve(service, config.listening_host, config.me.port, tls, console.pages(), rest=rest)
+    server = await http.serve(service, config.listening_host, config.me.port, tls, console.pages())
 
     expires = {"efface_tls_expiry_timestamp_seconds": expiry(config.folder).timestamp()}
 

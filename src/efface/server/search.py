@@ -1,7 +1,6 @@
 """Search. Shards that are here and open are searched in shared memory, and the rest on other nodes.
 
-The searches of one turn of the loop go through each stage together: all pass the gate, then all enter the index in one
-call, then all are answered. The code and data of a stage so stay in the processor's caches.
+A batch passes the gate once for each tenant, and enters the index in one call. What it leaves is searched singly.
 """
 
 import asyncio
@@ -13,7 +12,7 @@ from typing import Any
 import msgspec
 
 from efface.api import schemas as s
-from efface.base.errors import Overloaded, Unavailable
+from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
@@ -40,6 +39,8 @@ _CACHED = b'{"hits":%b,"partial":false,"cached":true}'
 _NOTHING = _REPLY % b"[]"
 _encode = msgspec.msgpack.Encoder().encode
 
+_Gated = Sequence[tuple[SearchView, Query]]
+
 
 class _Search(msgspec.Struct, gc=False):
     key: bytes
@@ -52,16 +53,12 @@ class _Search(msgspec.Struct, gc=False):
     # As they were when it passed the gate:
     shards: tuple[int, ...] = ()
     flipped_at: int = 0
-    # If the cache wants its result:
-    asked: bytes = b""
-    writes: int = 0
 
 
 class Searcher:
     def __init__(self, front: Front, index: LocalIndex) -> None:
         self._front, self._index, self._env, self._state = front, index, front.env, front.state
         self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
-        self._passed: list[tuple[_Search, SearchView]] = []
         self._lagging: list[_Search] = []
         self._holding = Holding()
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
@@ -71,23 +68,75 @@ class Searcher:
         self._env.net.handle(CountSearches, self._count_searches)
         CacheCustodian(front.mirror, self.cache, index)
 
+    def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
+        front, passed = self._front, {}
+        for name in dict.fromkeys(tenants):
+            tenant = front.living(key := front.tenant_key(name))
+            if tenant and (view := self._index.view(at, key, tenant, tenant.shards)):
+                passed[name] = tenant, view
+        places, searches = [], []
+        for place, request in enumerate(requests):
+            if (gated := passed.get(tenants[place])) and not request.with_meta:
+                tenant, view = gated
+                try:
+                    searches.append((view, self._query(view.key, tenant, request)))
+                except (Refused, Unavailable):
+                    continue
+                places.append(place)
+        replies = [b""] * len(requests)
+        for place, reply in zip(places, self._replies(searches, self._index.search_plain), strict=True):
+            replies[place] = reply
+        return replies
+
     def search(
         self, tenant: str, request: s.Search, at: ReadIndex
     ) -> bytes | asyncio.Future[bytes] | Coroutine[Any, Any, bytes]:
         front = self._front
         key = front.tenant_key(tenant)
-        known = front.living(key)
-        vector = None if request.vector is None else unit(request.vector, known.dim if known else None)
-        if known is None:
+        if (known := front.living(key)) is None:
+            if request.vector is not None:
+                unit(request.vector)
             return _NOTHING
-        query = Query(vector, request.text, request.k, request.candidates, request.kinds)
-        if narrowing := request.filter:
-            front.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
-            query.subject = front.names.digest(key, "subject", narrowing.subject) if narrowing.subject else None
-            query.meta = narrowing.meta or None
-        search = _Search(key, known, query, at, self._loop.create_future())
+        search = _Search(key, known, self._query(key, known, request), at, self._loop.create_future())
         reply = self._begin(search) or search.reply
         return add_meta(front, at, key, reply) if request.with_meta else reply
+
+    def _query(self, key: bytes, tenant: Tenant, request: s.Search) -> Query:
+        vector = None if request.vector is None else unit(request.vector, tenant.dim)
+        query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        if narrowing := request.filter:
+            names = self._front.names
+            names.check_asked(key, narrowing.subject or None, "`filter.subject`")
+            query.subject = names.digest(key, "subject", narrowing.subject) if narrowing.subject else None
+            query.meta = narrowing.meta or None
+        return query
+
+    def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]]) -> list[bytes]:
+        """From the cache, or else by `find`. Empty where that gives nothing."""
+        cache, replies, missed = self.cache, [], []
+        fills = {}  # by place, for the results that the cache wants: the query, and the writes before the search
+        for place, (view, query) in enumerate(searches):
+            if hits := cache.get(view, asked := _encode(query)):
+                self._metrics["efface_cache_hits_total"] += 1
+                replies.append(_CACHED % hits)
+                continue
+            replies.append(b"")
+            missed.append(place)
+            if cache.has_appetite():
+                fills[place] = asked, self._index.writes(view)
+        if not missed:
+            return replies
+        for place, hits in zip(missed, find([searches[place] for place in missed]), strict=True):
+            if hits:
+                view, replies[place] = searches[place][0], _REPLY % hits
+                for shard in view.shards:
+                    self._searches[shard, view.key] += 1
+                if place in fills:
+                    cache.put(view, *fills[place], hits)
+        return replies
+
+    def _search_singly(self, searches: _Gated) -> list[bytes]:
+        return [self._index.search(view, query) for view, query in searches]
 
     def _begin(self, search: _Search) -> bytes | None:
         """The reply, if it is known at once."""
@@ -101,15 +150,9 @@ class Searcher:
             self._front.mirror.chase(search.awaited)
             self._retry_soon(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
-            asked = _encode(search.query)
-            if hits := self.cache.get(view, asked):
-                self._metrics["efface_cache_hits_total"] += 1
-                return _CACHED % hits
-            if self.cache.has_appetite():
-                search.asked, search.writes = asked, self._index.writes(view)
-            if not self._passed:
-                self._loop.call_soon(self._search_passed)
-            self._passed.append((search, view))
+            if reply := self._replies([(view, search.query)], self._search_singly)[0]:
+                return reply
+            self._search_widely(search)
         elif search.polls < LAG_POLLS and self._lags(search.at, tenant, tenant.shards):
             self._metrics["efface_gate_waits_total"] += not search.polls
             self._retry_soon(search)
@@ -134,29 +177,6 @@ class Searcher:
                 made += _settle(search, self._begin)
             else:
                 self._retry_soon(search)
-
-    def _search_passed(self) -> None:
-        searches, self._passed = self._passed, []
-        found = self._index.search_plain([(view, search.query) for search, view in searches])
-        made = 0
-        for (search, view), hits in zip(searches, found, strict=True):
-            if hits or made < TURN_BYTES:
-                made += _settle(search, self._conclude, view, hits)
-            else:
-                self._retry_soon(search)
-
-    def _conclude(self, search: _Search, view: SearchView, hits: bytes) -> bytes | None:
-        tenant = search.tenant
-        if tenant.flipped_at != search.flipped_at:
-            return self._begin(search)
-        if not (hits := hits or self._index.search(view, search.query)):
-            self._search_widely(search)
-            return None
-        for shard in search.shards:
-            self._searches[shard, search.key] += 1
-        if search.asked and view.erased_at == tenant.erased_at:
-            self.cache.put(view, search.asked, search.writes, hits)
-        return _REPLY % hits
 
     def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
         counted, self._searches = self._searches, defaultdict(int)

@@ -31,6 +31,7 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search
+        self.search_many = self.searcher.search_many
         self._caught_up = self._stopping = False
 
     async def run(self) -> None:

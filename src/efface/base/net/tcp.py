@@ -2,10 +2,9 @@
 
 import asyncio
 import functools
-import select
 import socket
 from collections.abc import Callable
-from typing import Any, cast
+from typing import Any
 
 from efface.base.config import pki
 from efface.base.config.settings import ROLE_PORTS, NodeConfig
@@ -47,11 +46,10 @@ class TcpNetwork:
         self._listener = Listener(_name(me), self._identity)
         self._servers: list[asyncio.Server] = []
         self._links: dict[Address, Connection] = {}
-        self._sockets = select.epoll()  # one that is closed leaves it by itself
         self._is_closed = False
 
     async def listen(self) -> None:
-        config, me, accept = self._config, self._me, functools.partial(self._watched, self._listener.accept)
+        config, me, accept = self._config, self._me, self._listener.accept
         tls = pki.peer_context(config.folder, server=True) if config.settings.tls else None
         between_nodes = await self._loop.create_server(
             accept,
@@ -103,38 +101,23 @@ class TcpNetwork:
         others = len(self._places) - 1
         return self._me.node in self.roll.withdrawn or len(self._dismissed_by) >= (2 if others > 1 else 1)
 
-    def block_until_traffic(self, timeout_s: float) -> bool:
-        """Whether any came. For a process that wants to be woken by these connections and by nothing else."""
-        return bool(self._sockets.poll(timeout_s, 1))
-
     async def close(self) -> None:
         self._is_closed = True
         for server in self._servers:
             server.close()
         ending = [task for link in self._links.values() if (task := link.close())]
         await asyncio.gather(self._listener.close(), *ending, return_exceptions=True)
-        self._sockets.close()
-
-    def _watched(self, make: Callable[[], asyncio.Protocol]) -> asyncio.Protocol:
-        connection = cast(wire.Framed, make())
-        connection.on_socket = self._watch
-        return connection
-
-    def _watch(self, fd: int) -> None:
-        if fd >= 0 and not self._sockets.closed:  # either may have been closed while the connection was made
-            self._sockets.register(fd, select.EPOLLIN)
 
     async def _dial(self, to: Address, make: Callable[[], asyncio.Protocol]) -> None:
-        connection = functools.partial(self._watched, make)
         if to.node == self._me.node and to.slot != ANY:
             # uvloop cannot dial an abstract name. A Unix socket connects, or fails, at once.
             with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as local:
                 local.connect(self._local_path(to))
                 connected = local.dup()
-            await self._loop.create_unix_connection(connection, sock=connected)
+            await self._loop.create_unix_connection(make, sock=connected)
         else:
             host, port = self._places[to.node]
-            await self._loop.create_connection(connection, host, port + _port_offset(to), ssl=self._caller_tls)
+            await self._loop.create_connection(make, host, port + _port_offset(to), ssl=self._caller_tls)
 
     def _local_path(self, address: Address) -> str:
         """An abstract socket: it has no file, and goes when its process does."""

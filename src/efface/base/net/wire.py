@@ -10,7 +10,6 @@ import os
 import socket
 import struct
 import zlib
-from collections.abc import Callable
 from typing import Any, NamedTuple, cast, get_args, get_origin
 
 import msgspec
@@ -79,7 +78,6 @@ class Framed(asyncio.Protocol):
     def __init__(self) -> None:
         self.limit_bytes = MAX_HANDSHAKE_BYTES
         self.reads = 0
-        self.on_socket: Callable[[int], object] | None = None
         self._parts: list[bytes] = []
         self._missing_bytes = 0
 
@@ -92,8 +90,6 @@ class Framed(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         connection = transport.get_extra_info("socket")
-        if self.on_socket:
-            self.on_socket(connection.fileno())
         if connection.family != socket.AF_UNIX:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

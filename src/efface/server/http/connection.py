@@ -6,18 +6,20 @@ server hold only a bounded amount for a bounded time, whether it sends too much,
 
 import asyncio
 from collections import deque
-from contextlib import suppress
 from typing import cast
 
-from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
+from efface.api.routes import JSON
+from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState
 from efface.server.http.intake import Intake
 from efface.server.http.responses import failure
-from efface.server.http.router import Match
+from efface.server.http.router import SEARCH, Match
 
 _TOO_SLOW = failure(408, "too_slow", "the request did not arrive in time")
 _HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
 _NOTHING = memoryview(b"")
-_PIECE_BYTES = 256 << 10  # a transport copies all that it is given, and under TLS does not even report it
+_PIECE_BYTES = 256 << 10  # a transport copies all that it is given
+_FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
+_FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
 
 
 class Connection(asyncio.Protocol):
@@ -29,7 +31,8 @@ class Connection(asyncio.Protocol):
         self._held: deque[Exchange] = deque()
         self._running: deque[Exchange] = deque()
         self._intake = Intake(desk, self._held, self._advance)
-        self._exclusive = self._advancing = False
+        self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
+        self._exclusive = self._advancing = self.abandoned = False
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
         self._stalled_bytes = 0  # not 0: the client is behind with reading, by this much at the last look
         self._unsent = _NOTHING  # of the first response, once its head has gone
@@ -43,6 +46,9 @@ class Connection(asyncio.Protocol):
             next(peer for peer in self._peers if not peer._is_busy()).abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self.abandoned:  # `eof_received` was ahead of the transport
+            return
+        self.abandoned = True
         self._peers.pop(self, None)
         self._intake.close()
         self._drop_held()
@@ -51,6 +57,14 @@ class Connection(asyncio.Protocol):
         self._unsent = _NOTHING
 
     def data_received(self, data: bytes) -> None:
+        desk = self._desk
+        is_at_rest = not (self._running or self._held or self._stalled_bytes)
+        if is_at_rest and desk.ordinary.requests > 0 and (search := self._intake.lone_search(data)):
+            desk.ordinary.requests -= 1
+            self._exclusive = False
+            self._running.append(self._in_batch)
+            desk.batches.add((self, *search))
+            return
         self._intake.feed(data)
         self._advance()
         if self._held and not self._transport.is_closing():
@@ -60,6 +74,27 @@ class Connection(asyncio.Protocol):
             else:
                 self._drop_held()
                 self._intake.end_with(Exchange(self._desk, OVERLOADED, b"", self._advance))
+
+    def answer(self, reply: bytes | None) -> bool:
+        """Ends the search that has no exchange, unless more is to be done than to send a small reply or a refusal."""
+        desk, running = self._desk, self._running
+        head, body, outcome = (OK[JSON], reply, _FOUND) if reply else (OVERLOADED.head, OVERLOADED.body, _REFUSED)
+        is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
+        if not is_alone or len(body) > desk.capacity.small_reply_bytes:
+            return False
+        running.clear()
+        desk.ordinary.requests += 1
+        desk.replies[outcome] += 1
+        self._active_s = desk.now_s
+        self._transport.write(_FRAMED % (head, b"", len(body), body))
+        return True
+
+    def single(self, match: Match, token: bytes, body: bytes | bytearray) -> Exchange:
+        """Gives that search an exchange after all."""
+        exchange = Exchange(self._desk, match, token, self._advance, body, abandoned=self.abandoned).single()
+        if not self.abandoned:
+            self._running[0] = exchange
+        return exchange
 
     def eof_received(self) -> bool:
         """A client that has given up on a write looks no different from one that only has no more to say."""
@@ -126,7 +161,7 @@ class Connection(asyncio.Protocol):
                     if size > _PIECE_BYTES:
                         body, self._unsent = b"", memoryview(body)
                     last = b"Connection: close\r\n" if intake.ended and len(running) == 1 and not held else b""
-                    transport.write(b"%b%bContent-Length: %d\r\n\r\n%b" % (response.head, last, size, body))
+                    transport.write(_FRAMED % (response.head, last, size, body))
                 self._active_s = desk.now_s
                 if not self._unsent:
                     desk.reply_bytes -= running.popleft().reply_bytes
@@ -160,8 +195,7 @@ class Connection(asyncio.Protocol):
             self._transport.close()
         elif self._transport.can_write_eof():
             # Closing with unread input would reset the connection, and the client would never see its refusal.
-            with suppress(OSError):
-                self._transport.write_eof()
+            self._transport.write_eof()
 
     def _is_busy(self) -> bool:
         is_answered = bool(self._running) and not self._stalled_bytes

@@ -6,7 +6,6 @@ goes wrong, the exchange ends with a response, which is a 500 for a bug of ours 
 
 import asyncio
 import contextlib
-import time
 from collections import Counter
 from collections.abc import Callable
 from types import CoroutineType
@@ -19,13 +18,13 @@ from efface.api.service import Grant, Service
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
+from efface.server.http.batches import Batches, Clocks
 from efface.server.http.capacity import Allowance, Capacity
-from efface.server.http.pacing import Pacer
 from efface.server.http.responses import Response, failure, head
-from efface.server.http.router import Match, Router
+from efface.server.http.router import SEARCH, Match, Router
 
 _encode = msgspec.json.Encoder().encode
-_OK = {
+OK = {
     JSON: head(200, JSON),
     PROMETHEUS: head(200, PROMETHEUS),
     HTML: head(200, HTML, content_security_policy="default-src 'none'; style-src 'unsafe-inline'; sandbox"),
@@ -41,9 +40,9 @@ _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
 class ServerState:
     """What all connections and exchanges of a process share."""
 
-    def __init__(self, service: Service, router: Router, capacity: Capacity, pacer: Pacer | None = None) -> None:
+    def __init__(self, service: Service, router: Router, capacity: Capacity, clocks: Clocks | None = None) -> None:
         self.service, self.router, self.capacity = service, router, capacity
-        self.pacer = pacer or Pacer(capacity.beat_s, time.sleep, ())
+        self.batches = Batches(service, capacity, clocks or Clocks())
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.backlog_bytes = self.reply_bytes = 0
@@ -69,7 +68,7 @@ class Exchange(msgspec.Struct, eq=False):
     head_only: bool = False
     response: Response | None = None
     reply_bytes: int = 0  # its part of the desk's, until it is sent or abandoned
-    _abandoned: bool = False
+    abandoned: bool = False
     _write: asyncio.Task[Any] | None = None
     _allowance: Allowance | None = None
     _reserved_bytes: int = 0
@@ -102,7 +101,7 @@ class Exchange(msgspec.Struct, eq=False):
     def abandon(self) -> None:
         """Its client has gone."""
         self.desk.reply_bytes -= self.reply_bytes
-        self.reply_bytes, self._abandoned = 0, True
+        self.reply_bytes, self.abandoned = 0, True
         if self._write:
             self._write.cancel()
 
@@ -113,35 +112,43 @@ class Exchange(msgspec.Struct, eq=False):
         if not isinstance(match, Match):
             self._finish(match)
         elif match.route.roles is None:
-            self._run(None)
+            self.run(None)
         elif not match.route.fresh:
             try:  # for the token's sake: a node that can learn of a revocation does so first
-                self.desk.service.when_fresh(self._run, False)
+                self.desk.service.when_fresh(self.run, False)
             except Overloaded:
-                self._run(None)
+                self.run(None)
         elif allowance.requests < 0:
             self._finish(OVERLOADED)
-        elif self.desk.pacer.beats_left and allowance is self.desk.ordinary:
-            self.desk.pacer.held.append(self._join_round)
+        elif match.route is SEARCH and self.body is not None:
+            self.desk.batches.add((self, match, self.token, self.body))
         else:
-            self._join_round()
+            try:
+                self.desk.service.when_fresh(self.run, allowance is self.desk.urgent)
+            except Exception as error:
+                self._finish(_response_to(error))
 
-    def _join_round(self) -> None:
-        try:
-            self.desk.service.when_fresh(self._run, self._allowance is self.desk.urgent)
-        except Exception as error:
-            self._finish(_response_to(error))
+    def answer(self, reply: bytes | None) -> bool:
+        """Ends a search with what its batch has found, or for None with a refusal."""
+        self.body = b""
+        self._finish(_success(reply, JSON) if reply else OVERLOADED)
+        return True
+
+    def single(self, *_: object) -> "Exchange":
+        """For a search that has left its batch, with the place that it has there among the allowed requests."""
+        self._allowance = self.desk.ordinary
+        return self
 
     def _choose_allowance(self) -> Allowance:
         urgent = type(self.match) is Match and self.match.route.urgent and self.is_permitted()
         self._allowance = self.desk.urgent if urgent else self.desk.ordinary
         return self._allowance
 
-    def _run(self, at: ReadIndex | None) -> None:
+    def run(self, at: ReadIndex | None) -> None:
         match: Match = self.match  # type: ignore[assignment]  # start() has checked, and cast() costs a call
         route, service = match.route, self.desk.service
         fresh = at or not route.fresh
-        if not fresh or (self._abandoned and (route.overwrites or route.reads_only)):
+        if not fresh or (self.abandoned and (route.overwrites or route.reads_only)):
             self._finish(_DROPPED if fresh else _NOT_FRESH)
             return
         try:
@@ -175,16 +182,16 @@ class Exchange(msgspec.Struct, eq=False):
     def _answered(self, answer: asyncio.Future[Any]) -> None:
         self._write = None
         try:
-            response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in _run
+            response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in run
         except asyncio.CancelledError:
-            response = _DROPPED if self._abandoned else _STOPPED
+            response = _DROPPED if self.abandoned else _STOPPED
         except Exception as error:
             response = self._failed(error)
         self._finish(response)
 
     def _finish(self, response: Response) -> None:
         desk, match = self.desk, self.match
-        if type(match) is Match and not self._abandoned:  # other responses are constants
+        if type(match) is Match and not self.abandoned:  # other responses are constants
             size = len(response.body)
             if (
                 size <= desk.capacity.small_reply_bytes
@@ -195,18 +202,18 @@ class Exchange(msgspec.Struct, eq=False):
                 desk.reply_bytes += size
             else:
                 response = OVERLOADED
-        self.response = None if self._abandoned else response
+        self.response = None if self.abandoned else response
         self._allowance.requests += 1  # type: ignore[union-attr]  # start() has chosen it
         if self._reserved_bytes:
             self.release()
         desk.replies[match.route.name if type(match) is Match else "other", response.status] += 1
-        desk.pacer.send_soon(self.done)
+        self.done()
 
 
 def _success(answer: Any, media: str) -> Response:
     if type(answer) is not bytes:
         answer = _encode(answer) if media is JSON else answer.encode()
-    return Response(200, _OK[media], answer)
+    return Response(200, OK[media], answer)
 
 
 def _response_to(error: Exception) -> Response:

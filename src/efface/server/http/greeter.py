@@ -1,4 +1,4 @@
-"""Takes new TLS connections, within a budget for their handshakes.
+"""Takes new connections, within a budget for their TLS handshakes.
 
 Most clients drop a connection when they give a call up. After a stall, the handshakes of their retries could then take
 so much of the process that every call is given up again. So connections are accepted at once, which is cheap, and
@@ -11,9 +11,9 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 
 from efface.server.http.capacity import Capacity
+from efface.server.http.sockets import Plain, Sockets, Tls
 
 _ACCEPTS_A_TURN = 256
 _HANDSHAKES_A_TURN = 2
@@ -25,25 +25,25 @@ class Greeter:
         self,
         listeners: list[socket.socket],
         make: Callable[[], asyncio.Protocol],
-        tls: ssl.SSLContext,
+        clients: Sockets,
+        tls: ssl.SSLContext | None,
         capacity: Capacity,
         replies: Callable[[], int],
     ) -> None:
         """`replies` counts those that the process has given."""
         self.sockets, self._make, self._tls, self._capacity, self._replies = listeners, make, tls, capacity, replies
-        self._loop = asyncio.get_running_loop()
+        self._clients, self._loop = clients, asyncio.get_running_loop()
         self._waiting: deque[socket.socket] = deque()
         self._arrived = asyncio.Event()
-        self._handshakes: set[asyncio.Task[None]] = set()
         self._greeting = asyncio.create_task(self._greet())
         for listener in listeners:
             self._listen(listener)
 
     def close(self) -> None:
-        for task in (self._greeting, *self._handshakes):
-            task.cancel()
+        self._greeting.cancel()
         for listener in self.sockets:
-            self._loop.remove_reader(listener)
+            if listener.fileno() >= 0:
+                self._loop.remove_reader(listener)
         for each in (*self.sockets, *self._waiting):
             each.close()
 
@@ -54,16 +54,20 @@ class Greeter:
     def _accept(self, listener: socket.socket) -> None:
         for _ in range(_ACCEPTS_A_TURN):
             try:
-                self._waiting.append(listener.accept()[0])
+                client = listener.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
                 break
             except OSError:  # the listener stays readable, and would be tried without a pause
                 self._loop.remove_reader(listener)
                 self._loop.call_later(_NO_DESCRIPTORS_S, self._listen, listener)
                 break
+            if not self._tls:
+                self._shake_hands(client)
+                continue
+            self._waiting.append(client)
+            self._arrived.set()
             if len(self._waiting) > self._capacity.waiting_handshakes:
                 self._waiting.popleft().close()
-        self._arrived.set()
 
     async def _greet(self) -> None:
         """While kept connections bring more requests than new ones do, handshakes get only a share of the time."""
@@ -76,19 +80,20 @@ class Greeter:
                     client.close()
                     continue
                 begun += 1
-                self._handshakes.add(handshake := asyncio.create_task(self._shake_hands(client)))
-                handshake.add_done_callback(self._handshakes.discard)
+                self._shake_hands(client)
             if not self._waiting:
                 self._arrived.clear()
             before, replies = replies, self._replies()
             await asyncio.sleep(begun * self._capacity.handshake_gap_s if replies - before > 2 * begun else 0)
 
-    async def _shake_hands(self, client: socket.socket) -> None:
-        with suppress(OSError):
-            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._loop.connect_accepted_socket(
-                self._make, client, ssl=self._tls, ssl_handshake_timeout=self._capacity.request_s
-            )
+    def _shake_hands(self, client: socket.socket) -> None:
+        try:
+            if self._tls:
+                Tls(self._clients, client, self._make(), self._tls, self._capacity.request_s)
+            else:
+                Plain(self._clients, client, self._make())
+        except OSError:  # the kernel has no room to watch it
+            client.close()
 
 
 def _has_gone(client: socket.socket) -> bool:

@@ -12,7 +12,7 @@ import httptools
 from efface.api import limits
 from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.responses import Response, failure
-from efface.server.http.router import Match
+from efface.server.http.router import SEARCH, Match
 
 _END_OF_HEAD = b"\r\n\r\n"
 _KNOWN_HEADS = 1 << 15
@@ -42,6 +42,15 @@ class Intake:
         self._chunked = self._keep_alive = False
         self._unparsed_bytes = 0
         self._new_head = b""
+
+    def lone_search(self, data: bytes) -> tuple[Match, bytes, bytes] | None:
+        """Its match, token and body, if these bytes are exactly one search with a known head. Else `feed` them."""
+        head, _, body = data.partition(_END_OF_HEAD)
+        if self.began_s is None and not self.ended and (known := self._desk.known_heads.get(head)):
+            match, token, body_bytes = known
+            if match.route is SEARCH and 0 < body_bytes == len(body):
+                return match, token, body
+        return None
 
     def feed(self, data: bytes) -> None:
         if self.ended:

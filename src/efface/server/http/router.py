@@ -18,6 +18,7 @@ from efface.base.errors import Refused
 from efface.base.strict_json import repeated_key
 from efface.server.http.responses import Response, failure
 
+SEARCH = next(route for route in ROUTES if route.body is schemas.Search)
 _BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
 _PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
 _MAY_REPEAT_KEYS = (schemas.Search, schemas.CompleteJobs)  # they store no person and erase none, and must be fast

@@ -11,13 +11,15 @@ import msgspec
 from efface.api.routes import JSON
 from efface.api.service import Service
 from efface.server.http import openapi
+from efface.server.http.batches import Clocks
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
 from efface.server.http.greeter import Greeter, listen_on
-from efface.server.http.pacing import Pacer, Rest
+from efface.server.http.pacing import Pacer
 from efface.server.http.responses import Response, head
 from efface.server.http.router import Router
+from efface.server.http.sockets import Sockets
 
 _BACKLOG = 4096
 _DRAIN_POLL_S = 0.02
@@ -25,9 +27,9 @@ _DRAIN_POLL_S = 0.02
 
 class Server:
     def __init__(
-        self, listener: asyncio.Server | Greeter, desk: ServerState, connections: dict[Connection, None]
+        self, listener: Greeter, clients: Sockets, desk: ServerState, connections: dict[Connection, None]
     ) -> None:
-        self._listener, self._desk, self._connections = listener, desk, connections
+        self._listener, self._clients, self._desk, self._connections = listener, clients, desk, connections
         self._watcher = asyncio.create_task(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
 
@@ -47,6 +49,7 @@ class Server:
             await asyncio.sleep(_DRAIN_POLL_S)
         for connection in list(self._connections):
             connection.abort()
+        self._clients.close()
         tasks = [self._watcher, *self._desk.tasks]
         for task in tasks:
             task.cancel()
@@ -69,19 +72,14 @@ async def serve(
     tls: ssl.SSLContext | None,
     pages: Mapping[str, Response] | None = None,
     capacity: Capacity | None = None,
-    rest: Rest = time.sleep,
 ) -> Server:
     """Starts listening. `pages` are fixed responses, by path, that need no token."""
     capacity = capacity or Capacity()
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
     router = Router({"/openapi.json": description, **(pages or {})})
     connections: dict[Connection, None] = {}
-    desk = ServerState(service, router, capacity, Pacer(capacity.beat_s, rest, connections))
-    connect = partial(Connection, desk, connections)
-    listener: asyncio.Server | Greeter
-    if tls:
-        listener = Greeter(await listen_on(host, port, _BACKLOG), connect, tls, capacity, desk.replies.total)
-    else:
-        loop = asyncio.get_running_loop()
-        listener = await loop.create_server(connect, host, port, backlog=_BACKLOG, reuse_port=True)
-    return Server(listener, desk, connections)
+    desk = ServerState(service, router, capacity, Clocks(time.monotonic, time.thread_time))  # the loop's is coarse
+    listeners = await listen_on(host, port, _BACKLOG)
+    clients = Sockets(Pacer(capacity.beat_s), desk.batches.begin_round)
+    greeter = Greeter(listeners, partial(Connection, desk, connections), clients, tls, capacity, desk.replies.total)
+    return Server(greeter, clients, desk, connections)

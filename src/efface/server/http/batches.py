@@ -1,0 +1,186 @@
+"""Searches go through each stage together: one freshness round, then tokens, decoding, the service and the replies.
+
+The code and data of a stage so stay in the processor's caches. A batch only ever says yes: a search that fails a stage,
+or that the service cannot answer at once, goes on as an ordinary exchange, which finds out why.
+
+Searches are served in slices of bounded time, and the rest of the process has its turn between them. While there are
+more than it can serve, those that have waited too long are refused. The figures are in journal/search-path.md.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, Protocol, TypeAlias
+
+from msgspec import Struct
+
+from efface.api.service import Service
+from efface.base import tasks
+from efface.base.errors import Overloaded
+from efface.base.failures import failure_of
+from efface.base.read_index import ReadIndex
+from efface.server.http.capacity import Capacity
+from efface.server.http.router import SEARCH, Match
+
+_WIDEST_SLICE = 64
+_TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
+
+
+class Clocks(NamedTuple):
+    now_s: Callable[[], float] = tasks.now_s
+    cpu_s: Callable[[], float] = tasks.now_s
+
+
+class Single(Protocol):
+    """A search as an ordinary exchange."""
+
+    def run(self, at: ReadIndex | None) -> None: ...
+
+    def answer(self, reply: bytes | None) -> bool: ...
+
+
+class Asker(Protocol):
+    abandoned: bool
+
+    def answer(self, reply: bytes | None) -> bool:
+        """Sends the service's reply, or for None a refusal. False if that takes an ordinary exchange."""
+
+    def single(self, match: Match, token: bytes, body: bytes | bytearray) -> Single: ...
+
+
+Search: TypeAlias = tuple[Asker, Match, bytes, bytes | bytearray]  # with its token and body
+
+
+class _Cleared(Struct):
+    """Searches whose round has ended."""
+
+    at: ReadIndex
+    since_s: float
+    searches: list[Search]
+    singles: deque[Single]
+
+
+class Batches:
+    def __init__(self, service: Service, capacity: Capacity, clocks: Clocks) -> None:
+        self._now_s, self._cpu_s = clocks
+        self._service, self._capacity = service, capacity
+        self._arrived: list[Search] = []
+        self._cleared: deque[_Cleared] = deque()
+        self._is_serving = False
+        self._cost_s = capacity.slice_s / _WIDEST_SLICE  # CPU of one search, lately
+        self._late_since_s: float | None = None
+        self._cutting_until_s = 0.0
+
+    def add(self, search: Search) -> None:
+        if not self._arrived:
+            asyncio.get_running_loop().call_soon(self.begin_round)
+        self._arrived.append(search)
+
+    def begin_round(self) -> None:
+        """For those that have arrived. One that arrives later needs a later round."""
+        searches, self._arrived = self._arrived, []
+        if searches:
+            try:
+                self._service.when_fresh(partial(self._round_ended, searches), False)
+            except Overloaded:
+                _refuse(searches)
+
+    def _round_ended(self, searches: list[Search], at: ReadIndex | None) -> None:
+        if not at:
+            for search in searches:
+                _single(search).run(None)
+        elif self._cleared and self._cleared[-1].at is at:
+            self._cleared[-1].searches += searches
+        else:
+            self._cleared.append(_Cleared(at, self._now_s(), searches, deque()))
+            if not self._is_serving:
+                self._is_serving = True
+                asyncio.get_running_loop().call_soon(self._serve)
+
+    def _serve(self, turns_to_wait: int = 0) -> None:
+        try:
+            if not turns_to_wait:
+                self._serve_slice()
+        finally:
+            if self._cleared:
+                turns = turns_to_wait - 1 if turns_to_wait else _TURNS_BETWEEN_SLICES
+                asyncio.get_running_loop().call_soon(self._serve, turns)
+            else:
+                self._is_serving, self._late_since_s = False, None
+
+    def _serve_slice(self) -> None:
+        now_s, slice_s = self._now_s(), self._capacity.slice_s
+        ends_s = now_s + slice_s
+        while self._cleared and now_s < ends_s:
+            first = self._cleared[0]
+            if self._is_overdue(now_s, first.since_s):
+                searches, first.searches = first.searches, []
+                _refuse(searches)
+                while first.singles:
+                    first.singles.popleft().answer(None)
+            elif first.searches:
+                width = max(1, int(slice_s / max(self._cost_s, slice_s / _WIDEST_SLICE)))
+                width = len(first.searches) // -(-len(first.searches) // width)  # no small remainder
+                searches, first.searches = first.searches[:width], first.searches[width:]
+                began_s = self._cpu_s()
+                self._answer(searches, first.at, first.singles.append)
+                self._cost_s += ((self._cpu_s() - began_s) / width - self._cost_s) / 4
+                ends_s = min(ends_s, now_s + slice_s / 2)  # another of this width would not fit
+            elif first.singles:
+                first.singles.popleft().run(first.at)
+            if not first.searches and not first.singles:
+                self._cleared.popleft()
+            now_s = self._now_s()
+
+    def _is_overdue(self, now_s: float, since_s: float) -> bool:
+        """A queue that a stall or a burst has left is worked off. Only one that stands is cut, as in CoDel."""
+        capacity = self._capacity
+        if now_s - since_s < capacity.queue_s:
+            if now_s - since_s < capacity.queue_s / 2:
+                self._late_since_s = None
+            return False
+        if self._late_since_s is None:
+            self._late_since_s = now_s
+        if now_s < self._cutting_until_s or now_s - self._late_since_s >= capacity.standing_queue_s:
+            self._cutting_until_s = now_s + capacity.standing_queue_s
+            return True
+        return False
+
+    def _answer(self, searches: list[Search], at: ReadIndex, set_aside: Callable[[Single], None]) -> None:
+        service, permitted = self._service, set()
+        passed, tenants, requests = [], [], []
+        for search in searches:
+            asker, match, token, body = search
+            try:
+                if (token, tenant := match.tenant) not in permitted:
+                    SEARCH.authorize(service.grant(token), tenant)
+                    permitted.add((token, tenant))
+                if not asker.abandoned:
+                    requests.append(match.decode(body))
+                    tenants.append(tenant)
+                    passed.append(search)
+                    continue
+            except Exception:  # the exchange meets it again, and answers for it
+                pass
+            set_aside(_single(search))
+        try:
+            replies = service.search_many(tenants, requests, at)
+        except Exception as error:
+            failure_of(error, "a batch of searches")
+            replies = [b""] * len(passed)
+        for search, reply in zip(passed, replies, strict=True):
+            if not reply:
+                set_aside(_single(search))
+            elif not search[0].answer(reply):
+                _single(search).answer(reply)
+
+
+def _single(search: Search) -> Single:
+    return search[0].single(*search[1:])
+
+
+def _refuse(searches: list[Search]) -> None:
+    for search in searches:
+        if not search[0].answer(None):
+            _single(search).answer(None)

@@ -1,0 +1,274 @@
+"""The clients' sockets of one serving process, as asyncio transports that are read together.
+
+They are in an epoll set of their own, and the event loop watches only that set. So one call makes the process deaf to
+all clients until the next beat, while its loop goes on answering other processes.
+"""
+
+import asyncio
+import select
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from time import monotonic
+
+from efface.base.failures import failure_of
+from efface.server.http.pacing import Pacer
+
+_SOCKETS_A_TURN = 256
+_READ_BYTES = 64 << 10  # the allocator serves this much without asking the kernel
+_READS_A_TURN = 16  # of one socket
+_HIGH_WATER_BYTES = 64 << 10
+_GOODBYE_S = 1.0
+
+
+class Sockets:
+    def __init__(self, pacer: Pacer, all_read: Callable[[], None]) -> None:
+        self._pacer, self._all_read = pacer, all_read
+        self._loop, self._epoll = asyncio.get_running_loop(), select.epoll()
+        self._watched: dict[int, Plain] = {}
+        self._beat: asyncio.Handle | None = None
+        self._loop.add_reader(self._epoll.fileno(), self._read)
+
+    def watch(self, fd: int, transport: "Plain") -> None:
+        if fd not in self._watched and not self._epoll.closed:
+            self._epoll.register(fd, select.EPOLLIN)
+            self._watched[fd] = transport
+
+    def ignore(self, fd: int) -> None:
+        if self._watched.pop(fd, None):
+            self._epoll.unregister(fd)
+
+    def close(self) -> None:
+        if self._beat:
+            self._beat.cancel()
+        if not self._epoll.closed:
+            self._loop.remove_reader(self._epoll.fileno())
+        self._watched.clear()
+        self._epoll.close()
+
+    def _read(self) -> None:
+        began_s, ready = monotonic(), self._epoll.poll(0, _SOCKETS_A_TURN)
+        transports = [self._watched[fd] for fd, _ in ready]
+        has_more = len(ready) == _SOCKETS_A_TURN
+        # Going in and out of the kernel evicts the interpreter from the caches, so all the reads come first.
+        for transport, data in zip(transports, list(map(Plain.receive, transports)), strict=True):
+            if data is not None and transport.deliver(data):
+                has_more = True
+        self._all_read()
+        rest_s = self._pacer.rest_s(began_s, len(ready), len(self._watched))
+        if rest_s and not self._beat:
+            self._loop.remove_reader(self._epoll.fileno())
+        elif self._beat and not rest_s:
+            self._loop.add_reader(self._epoll.fileno(), self._read)
+        if rest_s:
+            self._beat = self._loop.call_later(0 if has_more else began_s + rest_s - monotonic(), self._read)
+        else:
+            self._beat = None
+
+
+class Plain(asyncio.Transport):
+    def __init__(self, sockets: Sockets, client: socket.socket, protocol: asyncio.Protocol) -> None:
+        self._sockets, self._socket, self._fd, self._protocol = sockets, client, client.fileno(), protocol
+        self._loop = asyncio.get_running_loop()
+        self._unsent = bytearray()
+        self._is_reading = True
+        self._is_closing = self._has_ended = self._owes_eof = self._is_stalled = False
+        self._take = protocol.data_received
+        client.setblocking(False)
+        with suppress(OSError):
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sockets.watch(self._fd, self)
+        protocol.connection_made(self)
+
+    def receive(self) -> bytes | None:
+        try:
+            return self._socket.recv(_READ_BYTES)
+        except BlockingIOError:
+            pass
+        except OSError:
+            self.abort()
+        return None
+
+    def deliver(self, data: bytes, reads: int = 1) -> bool:
+        """Gives the protocol this, and what follows a full read. Returns whether still more may be waiting."""
+        if self._is_closing:
+            return False
+        try:
+            if data:
+                self._take(data)
+            else:
+                self._end_input()
+        except Exception as error:
+            failure_of(error, "a connection")
+            self.abort()
+        if len(data) < _READ_BYTES or not self._is_reading:
+            return False
+        return reads == _READS_A_TURN or ((more := self.receive()) is not None and self.deliver(more, reads + 1))
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._is_closing:
+            return
+        if not self._unsent:
+            try:
+                sent = self._socket.send(data)
+            except BlockingIOError:
+                sent = 0
+            except OSError:
+                self.abort()
+                return
+            if sent == len(data):
+                return
+            data = memoryview(data)[sent:]
+            self._loop.add_writer(self._fd, self._flush)
+        self._unsent += data
+        if len(self._unsent) > _HIGH_WATER_BYTES and not self._is_stalled:
+            self._is_stalled = True
+            self._protocol.pause_writing()
+
+    def get_write_buffer_size(self) -> int:
+        return len(self._unsent)
+
+    def can_write_eof(self) -> bool:
+        return True
+
+    def write_eof(self) -> None:
+        self._owes_eof = bool(self._unsent)
+        if not self._owes_eof:
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_WR)
+
+    def pause_reading(self) -> None:
+        if self._is_reading:
+            self._is_reading = False
+            self._sockets.ignore(self._fd)
+
+    def resume_reading(self) -> None:
+        if not self._is_closing and not self._has_ended:
+            self._is_reading = True
+            self._sockets.watch(self._fd, self)
+
+    def is_closing(self) -> bool:
+        return self._is_closing
+
+    def close(self) -> None:
+        self._is_closing = True
+        self.pause_reading()
+        if not self._unsent:
+            self.abort()
+
+    def abort(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._is_closing = True
+            self.pause_reading()
+            if self._unsent:
+                self._unsent.clear()
+                self._loop.remove_writer(self._fd)
+            self._socket.close()
+            self._loop.call_soon(self._lose)
+
+    def _lose(self) -> None:
+        self._protocol.connection_lost(None)
+        del self._protocol, self._take  # so that the memory is freed without waiting for the collector
+
+    def _end_input(self) -> None:
+        self._has_ended = True
+        self.pause_reading()
+        if not self._protocol.eof_received():
+            self.close()
+
+    def _flush(self) -> None:
+        try:
+            del self._unsent[: self._socket.send(self._unsent)]
+        except BlockingIOError:
+            return
+        except OSError:
+            self.abort()
+            return
+        if self._unsent:
+            return
+        self._loop.remove_writer(self._fd)
+        if self._is_closing:
+            self.abort()
+            return
+        if self._owes_eof:
+            self.write_eof()
+        if self._is_stalled:
+            self._is_stalled = False
+            self._protocol.resume_writing()
+
+
+class Tls(Plain):
+    def __init__(
+        self,
+        sockets: Sockets,
+        client: socket.socket,
+        protocol: asyncio.Protocol,
+        tls: ssl.SSLContext,
+        patience_s: float,
+    ) -> None:
+        """`patience_s` is for the handshake."""
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = tls.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._handshake: asyncio.TimerHandle | None = asyncio.get_running_loop().call_later(patience_s, self.abort)
+        self._goodbye: asyncio.TimerHandle | None = None
+        super().__init__(sockets, client, protocol)
+        self._take = self._decrypt
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        try:
+            while (written := self._tls.write(data)) < len(data):
+                data = memoryview(data)[written:]
+        except ssl.SSLError:
+            self.abort()
+            return
+        Plain.write(self, self._outgoing.read())
+
+    def can_write_eof(self) -> bool:
+        return False
+
+    def is_closing(self) -> bool:
+        return self._is_closing or self._goodbye is not None
+
+    def close(self) -> None:
+        """It waits a little for a goodbye, since some clients drop what they have not read when the stream ends."""
+        if not self._handshake and not self.is_closing():
+            with suppress(ssl.SSLError):
+                self._tls.unwrap()
+            Plain.write(self, self._outgoing.read())
+            self._goodbye = self._loop.call_later(_GOODBYE_S, super().close)
+            self._take = lambda data: Plain.close(self)  # whatever comes is taken for it
+        if self._handshake or self._has_ended:
+            super().close()
+
+    def _lose(self) -> None:
+        for timer in self._handshake, self._goodbye:
+            if timer:
+                timer.cancel()
+        super()._lose()
+
+    def _decrypt(self, data: bytes) -> None:
+        self._incoming.write(data)
+        parts, has_ended = [], False
+        try:
+            if self._handshake:
+                self._tls.do_handshake()
+                self._handshake.cancel()
+                self._handshake = None
+            while self._incoming.pending and not has_ended:
+                parts.append(part := self._tls.read(_READ_BYTES))  # a whole record, so nothing stays inside
+                has_ended = not part
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLZeroReturnError:
+            has_ended = True
+        except ssl.SSLError:
+            Plain.write(self, self._outgoing.read())  # an alert that says why
+            self.abort()
+            return
+        if self._outgoing.pending:
+            Plain.write(self, self._outgoing.read())
+        if plain := b"".join(parts):
+            self._protocol.data_received(plain)
+        if has_ended:
+            self._end_input()
