@@ -36,7 +36,8 @@ Cases that the simple rule (equal is current, behind is old) gets wrong:
   three, or four of five: two blank nodes of three look just like two wiped ones whose third holds everything.
 - **Everything was wiped on purpose**, as before a restore. The copies in memory say "old" on every node, and each
   would wait for the others for ever. So an empty disk starts afresh if every other control node answers and none
-  remembers it.
+  remembers it. That also founded a second history on unmounted volumes, so it now holds only for a node that has
+  never had data, by a file beside its settings and by [the recovery bundle](outside-witness.md).
 - **A machine is restored with its memory.** The check at start passes. The first exchange of stamps shows a peer
   that knows more, and the node starts again as old. This is detection, not prevention.
 
@@ -59,10 +60,10 @@ The disk that it had before still holds replicas and key shares; [keys.md](keys.
   up to a second for a node outside the control set.
 - A copy made within two seconds of a peer being cut off, if after a reboot that peer alone answers.
 - Some files of `shards` put back by themselves, or all of it from under a second before the node stopped.
-- An old disk on a single node that has also rebooted: there is no evidence anywhere. If it has not rebooted, the node
+- An old disk on a single node that has also rebooted, with no newer bundle: there is no evidence anywhere. If it has not rebooted, the node
   refuses to serve until it is started with `--trust-disk`, because it has nobody to learn the lost erasures from.
 - Old or empty disks on a majority of the control nodes. The cluster waits, and says so.
-- After a power cut of all nodes, two of three are not enough: they wait for the third, or for `--trust-disk`.
+- After a power cut of all nodes that share no bundle, two of three are not enough: they wait for the third, or for `--trust-disk`.
 
 ## When only `shards` is old
 

@@ -6,16 +6,18 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Propose
 from efface.cluster.etcd.calls import Standing
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log, copy_of_bundle
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import TENANT, scenario, write
+from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, write
 
 
 async def seconds(clients, work) -> float:
@@ -333,3 +335,18 @@ async def test_the_ids_that_an_erasure_reached_are_logged_once_before_it_complet
     await clients.write([clients.draft(record, [person]) for record in records])
     await clients.wait_complete(await clients.erase(person))
     assert sum(len(command.records) for command in await bundled(world, c.LogReached)) == 20 * 16
+
+
+@scenario(shares_bundle=False)
+async def test_a_snapshot_from_before_subjects_were_logged_is_followed_by_another_at_once(clients):
+    """As after an upgrade: there are snapshots, and the log has yet to say that the nodes share the bundle."""
+    world, log = clients.world, clients.world.machines["n1"].ends[Address("n1", "log")]
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "SeesBundle"))
+    for machine in world.machines.values():
+        machine.mounts.clear()
+    settings = world.etcd.state.settings
+    await log.handlers[Propose](Propose([c.ChangeSettings(settings.changed_at, {"snapshot_interval_s": 1e6}, "admin")]))
+    await write(clients)
+    await clients.read("create_snapshot")
+    await world.until(lambda: world.etcd.state.snapshots.taken < 2 or world.etcd.state.snapshots.taking, 30)
+    assert world.etcd.state.bundle.shared
