@@ -118,8 +118,7 @@ async def test_a_lost_shard_holds_up_only_its_own_tenants_and_loses_nothing_if_a
     back.holds = 0
     back.start()
     assert await found(world, tenants[0]) == ["bob's"]
-    folder = f"{replica_keys.FOLDER}/1"
-    assert [name for name in back.disk.listdir(folder) if back.disk.is_folder(f"{folder}/{name}")] == [*map(str, lost)]
+    assert back.disk.listdir(f"{replica_keys.FOLDER}/1") == list(map(str, lost))
     listed = await outcomes(world, erasures[0])
     assert [listed[name] for name in nodes] == ["revoked", "revoked", "verified"]
     assert not openable(world, nodes[0], held[nodes[0]])
