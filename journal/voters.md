@@ -31,6 +31,20 @@ voters change, before it reports them. Three members show the same fault.
 
 Five new nodes on busy cores could fail to start at all; [etcd.md](etcd.md#a-fixed-wait-collapses) has that.
 
+## Measured
+
+`benchmarks/failover.py --rate 10 --every 0.15`, with all nodes on six cores of a busy machine and their disks in memory.
+Each of kill, freeze, cut and destroy struck once. The figures are the longest wait over the four, in seconds.
+
+| Failing at once | Search | Erasure | Write, two replicas left | Write, one left |
+| --- | --- | --- | --- | --- |
+| 3 of 7 | 0.32 | 0.65 | 2.55 | 9.17 |
+| 4 of 9 | 0.28 | 0.95 | 3.02 | 8.43 |
+
+The benchmark's older figure, the end of the last probe that took over 250 ms, missed its targets in six of these eight
+strikes. On these cores it missed them with no fault too, by up to 8 s. One cause is real: the first search that a node sends to
+a shard with two silent replicas takes 0.3 s, whenever it comes. So we added the wait. Neither has been measured at a high rate.
+
 ## Versions
 
 One number covers calls and log entries, since a feature usually needs both. A range for each feature was not built: no
