@@ -41,7 +41,7 @@ Each of kill, freeze, cut and destroy struck once. The figures are the longest w
 | 3 of 7 | 0.32 | 0.65 | 2.55 | 9.17 |
 | 4 of 9 | 0.28 | 0.95 | 3.02 | 8.43 |
 
-The benchmark's older figure, the end of the last probe that took over 250 ms, missed its targets in six of these eight
+The benchmark's older figure, the end of the last probe that took over 250 ms, missed its targets in five of these eight
 strikes. On these cores it missed them with no fault too, by up to 8 s. One cause is real: the first search that a node sends to
 a shard with two silent replicas takes 0.3 s, whenever it comes. So we added the wait. Neither has been measured at a high rate.
 
