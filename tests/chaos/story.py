@@ -52,7 +52,7 @@ def erasure_id(target: str) -> str:
 class Story:
     def __init__(self, encrypted: bool = False) -> None:
         key = CLUSTER_KEY.public_key().public_bytes_raw()
-        self.setup = Setup(1, ["n1", "n2", "n3"], key, True, encrypted, evict_after_s=10)
+        self.setup = Setup(1, ["n1", "n2", "n3"], key, True, encrypted, evict_after_s=10, full_load=True)
         self.calls: list[Call] = []
         self.events: list[Event] = []
         self.now = 0.0

@@ -37,6 +37,7 @@ class Setup(msgspec.Struct):
     encrypted: bool = True
     evict_after_s: float | None = None
     left_out: dict[str, str] = {}
+    full_load: bool = False  # release 0.1 sent no addresses, `seen`, merges or revoked tokens
     lost_disks: list[str] = []  # the word of whoever harmed a running cluster: a node's name, once for each loss
 
 

@@ -61,6 +61,8 @@ LEAST_EVIDENCE = {
     "nested summaries hit": 1,
     "subjects added, then erased": 1,
     "late writes": 3,
+}
+_LEAST_OF_THE_FULL_LOAD = {
     "overtaken tries": 1,
     "merges": 1,
     "writes that name an erased subject": 1,
@@ -177,7 +179,7 @@ def _evidence(facts: Facts) -> Counter[str]:
 
 
 def too_idle(facts: Facts, verdict: Verdict) -> Iterator[str]:
-    least = dict(LEAST_EVIDENCE)
+    least = LEAST_EVIDENCE | (_LEAST_OF_THE_FULL_LOAD if facts.setup.full_load else {})
     if facts.setup.own_cluster and not facts.setup.encrypted:
         least["live records on disk"] = verdict.evidence["records kept"]
     if facts.closed:

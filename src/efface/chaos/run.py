@@ -36,7 +36,7 @@ def _setup(plan: Plan, target: Target, key: Path, own_cluster: bool, evict_after
     public = serialization.load_pem_public_key(key.read_bytes())
     raw = public.public_bytes(serialization.Encoding.Raw, serialization.PublicFormat.Raw)
     names = [f"n{number}" for number in range(1, len(target.urls) + 1)]
-    return Setup(plan.seed, names, raw, own_cluster, evict_after_s=evict_after_s)
+    return Setup(plan.seed, names, raw, own_cluster, evict_after_s=evict_after_s, full_load=True)
 
 
 def on_running_cluster(plan: Plan, client_toml: Path, key: Path, evict_after_s: float | None) -> None:

@@ -84,7 +84,7 @@ def refusals_are_truthful(facts: Facts) -> Iterator[str]:
 
 
 def one_person_has_one_spelling(facts: Facts, call: Call) -> Iterator[str]:
-    if call.op == "get_record" and call.status == 200:
+    if call.op == "get_record" and call.status == 200 and facts.setup.full_load:
         shown = call.json()["subjects"]
         if sorted(shown) != sorted({canaries.subject_id(canaries.named_by(subject)) for subject in shown}):
             yield f"the subjects are not folded: {call}"
