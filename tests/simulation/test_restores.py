@@ -56,6 +56,20 @@ async def test_every_erasure_that_was_acknowledged_is_kept_and_no_status_goes_ba
 
 
 @scenario()
+async def test_the_lost_nodes_are_listed_also_for_a_tenant_that_the_bundle_never_heard_of(clients):
+    """They may have taken its first writes in their last moments."""
+    world, lost = clients.world, list(clients.world.machines)
+    await write(clients)
+    snapshot = await take_snapshot(clients)
+    destroy(world)
+    await restore_and_wait(clients, snapshot)
+    blocked = await insist(lambda: world.ask("erase", tenant="unheard", request=s.Erase([s.Target(subject="u")])))
+    await asyncio.sleep(5)
+    listed = (await world.ask("certificate", id=blocked.erasures[0].id))["custodians"]
+    assert [(one["name"], one["outcome"]) for one in listed] == [(name, "abandoned") for name in lost]
+
+
+@scenario()
 async def test_an_old_cluster_that_thaws_after_a_restore_answers_nothing(clients):
     world, erased = clients.world, await write(clients)
     snapshot = await take_snapshot(clients)

@@ -9,7 +9,7 @@ Where the nodes share a recovery bundle, each step is decided at its entry and s
 bundle holds that entry. A restored cluster therefore repeats every step that anybody has seen, leaf for leaf.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from msgspec import Struct
@@ -151,7 +151,10 @@ class Ledger:
             case c.Restored():
                 if entry.format > 1:
                     lost = [name for name, node in self.state.nodes.items() if node.revoked_at == entry.position]
-                    self.abandon(entry, [*tally.revoking, *lost], range(len(self.state.shards)))
+                    tally.abandoned += [
+                        Custodian(name, "node", "abandoned", [], [], entry.at_ms, [])
+                        for name in [*tally.revoking, *lost]
+                    ]
                 tally.receipts = {CUSTODIAN: tally.receipts.get(CUSTODIAN, {})}
                 tally.revoking.clear()
                 self._show(entry.position)
@@ -160,10 +163,6 @@ class Ledger:
         self._complete(entry, list(tally.open))
         oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
-
-    def abandon(self, entry: c.Entry, nodes: Iterable[str], shards: Sequence[int]) -> None:
-        """These nodes' copies of the shards count as gone on an operator's word."""
-        self.tally.abandoned += [Custodian(n, "node", "abandoned", list(shards), [], entry.at_ms, []) for n in nodes]
 
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):
@@ -257,7 +256,8 @@ class Ledger:
             if receipt not in custodian.receipts:
                 custodian.receipts.append(receipt)
         departed = [d.custodian for d in self.tally.departures if d.through >= batch.position]
-        departed += [replace(one, shards=[s for s in shards if s in one.shards]) for one in self.tally.abandoned]
         if lost := self.state.snapshots.abandoned:
             departed.append(Custodian(CUSTODIAN, "snapshots", "abandoned", list(shards), [], max(lost.values()), []))
-        return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards))]
+        # Even for a tenant with no shards here: a lost cluster may have taken its first writes in its last moments.
+        abandoned = [replace(one, shards=list(shards)) for one in self.tally.abandoned]
+        return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards)), *abandoned]
