@@ -38,6 +38,24 @@ def test_a_change_reaches_every_node_and_outlives_their_files(nodes):
             assert client.put_settings(now) == now
 
 
+def test_an_edit_that_does_nothing_is_named_and_a_file_of_day_one_is_not(nodes):
+    def warnings_with(text):
+        nodes.stop(1)
+        file.write_text(text)
+        nodes.start(1)
+        nodes.wait_healthy()
+        return [warning for warning in client.cluster().warnings if "node.toml" in warning]
+
+    file = nodes.configs[1].folder / "node.toml"
+    before = file.read_text()
+    with Client(nodes.client_toml) as client:
+        client.put_settings({"snapshot_keep": 30})
+        for _ in range(2):
+            [warning] = warnings_with(before.replace("../recovery/bundle", "../elsewhere"))
+            assert warning.startswith("n2: ") and "bundle_path" in warning and "snapshot_keep" not in warning
+        assert warnings_with(before) == []
+
+
 @pytest.mark.parametrize(
     ("change", "status", "cause"),
     [

@@ -22,13 +22,19 @@ class _Owner(Struct):
     cluster_id: str
     node: str
     fixed: dict[str, shared.Value]  # empty until the log has told them
+    in_file: dict[str, shared.Value] = {}  # as first seen, or as last seen to agree with the log
 
 
-def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value]) -> None:
+def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value]) -> list[str]:
+    """Returns the settings that have been edited in the node's file to no effect."""
     fixed = {name: settings[name] for name in shared.FIXED if name in settings}
-    raw = msgspec.json.encode(_Owner(FORMAT, config.cluster_id, config.me.name, fixed))
-    if disk.read_file(FILE) != raw:
+    stored, in_file = disk.read_file(FILE), shared.in_file(config)
+    before = msgspec.json.decode(stored, type=_Owner).in_file if stored else {}
+    edited = {name: was for name, was in before.items() if in_file.get(name, was) not in (was, settings.get(name))}
+    raw = msgspec.json.encode(_Owner(FORMAT, config.cluster_id, config.me.name, fixed, in_file | edited))
+    if stored != raw:
         disk.write_file(FILE, raw)
+    return list(edited)
 
 
 def check(disk: Disk, config: NodeConfig) -> None:

@@ -348,7 +348,12 @@ class Log:
 
         position = await insist(announce)
         await insist(partial(self.reach, position))
-        ownership.record(env.disk, config, self.state.settings.values)
+        if edited := ownership.record(env.disk, config, self.state.settings.values):
+            env.notices.warning(
+                "edited",
+                f"editing {', '.join(edited)} in node.toml does nothing, since the cluster holds that."
+                " Undo the edit, and use `efface settings` or `efface snapshot move`",
+            )
         if not env.fits:
             raise Reboot("this node's file differs from the cluster on a fixed setting")
         if standing.unvouched:  # a node that is only cut off may have a write to the bundle under way, which must fail
