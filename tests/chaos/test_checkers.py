@@ -445,6 +445,26 @@ def verified_on_a_new_disk_while_the_old_one_can_be_opened(story, bad):
     story.certify(ADA, certificate(ADA, custodian("n1"), custodian("n2"), *old))
 
 
+@breaks("swapped_disks_are_revoked")
+def left_out_before_it_can_have_been_evicted(story, bad):
+    story.setup.encrypted = True
+    story.event("fault", "empty_disk", lasts_s=30, node=1)
+    story.erase(ADA)
+    story.now += 0 if bad else 10
+    story.erase(BEN)
+    story.certify(ADA, certificate(ADA, custodian("n1"), custodian("n2", "revoked")))
+    story.certify(BEN)
+
+
+@breaks("swapped_disks_are_revoked")
+def left_out_though_nothing_shows_its_eviction(story, bad):
+    story.setup.encrypted = True
+    story.event("fault", "empty_disk", lasts_s=30, node=1)
+    story.now += 15
+    story.erase(ADA)
+    story.certify(ADA, certificate(ADA, custodian("n1"), *[custodian("n2", "revoked")] * (not bad)))
+
+
 @breaks("artifacts_go_with_their_record")
 def subject_added_by_a_write_that_failed(story, bad):
     story.post(A1, [R1, R2])

@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from efface.chaos.facts import NEVER, Facts
-from efface.chaos.history import STAMP_LOST, Call
+from efface.chaos.history import STAMP_LOST, Call, Event
 
 Json = dict[str, Any]
 Span = tuple[float, float]
@@ -225,8 +225,8 @@ def custodians_are_truthful(facts: Facts) -> Iterator[str]:
             yield f"{names[node]} is called revoked, but was up from {asked:.3f} to {completed:.3f}: {call}"
 
 
-def erased_during_swaps(facts: Facts) -> Iterator[tuple[str, Call]]:
-    """Each node whose disk was out while an erasure was blocked, with that erasure's certificate.
+def erased_during_swaps(facts: Facts) -> Iterator[tuple[Event, float, Call]]:
+    """Each swap during which an erasure was blocked, how long the disk had been out, and the certificate.
 
     Only with three nodes does each surely hold the tenant, and only with encryption is there a key to revoke.
     """
@@ -238,13 +238,20 @@ def erased_during_swaps(facts: Facts) -> Iterator[tuple[str, Call]]:
         target = targets[call.about]
         for swap in swaps:
             if swap.start + _STOP_S < facts.asked[target] and facts.blocked[target] < swap.end:
-                yield f"n{swap.nodes[0] + 1}", call
+                yield swap, facts.blocked[target] - swap.start, call
 
 
 def swapped_disks_are_revoked(facts: Facts) -> Iterator[str]:
-    """Nobody could inspect the disk that was taken out, so its key has to be destroyed."""
-    for name, call in erased_during_swaps(facts):
-        certificate = call.json()
+    """Nobody could inspect the disk that was taken out, so its key has to be destroyed.
+
+    If it was out until its eviction, and an earlier certificate shows that done, it is no custodian of later erasures.
+    """
+    revoked_in: set[float] = set()
+    evicted_after_s = _AWAY_SHARE * (facts.setup.evict_after_s or NEVER)
+    for swap, out_s, call in sorted(erased_during_swaps(facts), key=lambda found: found[2].json()["position"]):
+        certificate, name = call.json(), f"n{swap.nodes[0] + 1}"
         outcomes = [custodian["outcome"] for custodian in certificate["custodians"] if custodian["name"] == name]
-        if certificate["shards"] and not {"revoked", "abandoned"} & set(outcomes):
+        if {"revoked", "abandoned"} & set(outcomes):
+            revoked_in.add(swap.start)
+        elif certificate["shards"] and not (swap.start in revoked_in and out_s >= evicted_after_s):
             yield f"the disk of {name} was swapped, but it is called {outcomes}: {call}"
