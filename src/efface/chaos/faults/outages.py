@@ -69,7 +69,7 @@ async def bare_majority(scene: Scene) -> None:
     """All nodes lose power, and only a majority returns."""
     few = _minority(scene)
     with scene.down(few, reboot=True):
-        with scene.down(scene.without(few), reboot=True):
+        with scene.as_("power_loss").down(scene.without(few), reboot=True):
             await scene.cut_power(scene.up)
         await _serve_without(scene, few)
 
