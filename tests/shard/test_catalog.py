@@ -1,6 +1,6 @@
 import random
 
-from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail
+from efface.base.items import EMBED, SET_ASIDE, ArtifactDetail, Body, Head, Item, Kind, encode_detail
 from efface.engine.catalog import SUMMARISED, TERM_SHIFT, Catalog
 
 
@@ -46,3 +46,25 @@ def test_a_number_is_dead_only_while_its_item_is():
     assert catalog.dead_numbers.issuperset([7]) and not catalog.dead_numbers.issuperset([7, 8])
     catalog.enter(record)
     assert not catalog.dead_numbers and catalog.keys_of([7, 8]) == [key(1)] and not catalog.hidden
+
+
+def test_what_waits_for_a_job_follows_every_change():
+    rng, catalog, expected = random.Random(0), Catalog(), {}
+    keys = [key(at) for at in range(12)]
+    for seqno in range(1, 4000):
+        at, action = rng.randrange(len(keys)), rng.random()
+        expected.pop(keys[at], None)
+        if keys[at] in catalog.heads and action < 0.2:
+            catalog.remove(keys[at])
+        elif keys[at] in catalog.heads and action < 0.4:
+            catalog.hide([keys[at]])
+        else:
+            kind = rng.choice([Kind.RECORD, Kind.ARTIFACT])
+            job = rng.choice(["", EMBED, SET_ASIDE + EMBED, EMBED if kind is Kind.RECORD else "summary"])
+            number = (rng.randrange(2) << TERM_SHIFT) + 300 * at + 1
+            catalog.enter(Item(Head(keys[at], kind, seqno, number=number, job=job), None))
+            assert catalog.heads[keys[at]].job == job
+            if job in (EMBED, "summary"):
+                expected[keys[at]] = job
+        assert {one: catalog.waiting.get(one) for one in keys if one in catalog.waiting} == expected
+        assert (catalog.waiting.among(keys), len(catalog.waiting)) == (sorted(expected), len(expected))

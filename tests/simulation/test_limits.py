@@ -13,8 +13,8 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control.calls import Stats
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.view import BATCH_BYTES
 from efface.shard.jobs.leases import Jobs
-from efface.shard.replica import BATCH_BYTES
 from efface.shard.spread import describing
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario

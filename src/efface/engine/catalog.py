@@ -16,6 +16,7 @@ from efface.cluster.control.model import Move
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.native.columns.table import Table
+from efface.engine.waiting import Waiting
 from efface.engine.withheld import Withheld
 
 BUCKETS = 256
@@ -68,8 +69,8 @@ class Catalog:
         self.recipes: dict[bytes, str] = {}
         self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
         self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
-        self.waiting: dict[bytes, str] = {}  # the recipe of each item's job
-        self.set_aside: dict[bytes, str] = {}  # the same, of jobs that are no longer offered
+        self.waiting = Waiting(self.heads)
+        self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, None] = {}  # records whose descendants have yet to follow a change of text
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
@@ -174,6 +175,8 @@ class Catalog:
         """Adds an item in place of any other with its key."""
         head = item.head
         key, number = head.key, head.number
+        if self.waiting.records or self.waiting.by_key or self.set_aside or self.unreported:
+            self._forget_work(key)
         if head.kind is Kind.ARTIFACT:
             key = self._enter_artifact(item)
         else:
@@ -190,14 +193,14 @@ class Catalog:
                     self.last_number = number
         if self.hidden:
             self.hidden.pop(key, None)
-        if self.waiting or self.set_aside or self.unreported:
-            self._forget_work(key)
         if head.job:
-            jobs = self.set_aside if head.job.startswith(SET_ASIDE) else self.waiting
-            jobs[key] = head.job.removeprefix(SET_ASIDE)
+            if head.job.startswith(SET_ASIDE):
+                self.set_aside[key] = head.job.removeprefix(SET_ASIDE)
+            else:
+                self.waiting.add(head)
 
     def _forget_work(self, key: bytes) -> None:
-        self.waiting.pop(key, None)
+        self.waiting.discard(key)
         self.set_aside.pop(key, None)
         self.unreported.pop(key, None)
 
@@ -250,10 +253,10 @@ class Catalog:
     def remove(self, key: bytes) -> None:
         if key in self.artifact_keys:
             self._leave_artifact(key)
+        self._forget_work(key)
         self.heads.remove(key)
         self.naming_stubs.pop(key, None)
         self.hidden.pop(key, None)
-        self._forget_work(key)
 
     def hide(self, keys: list[bytes]) -> Numbers:
         """Returns the numbers of the records and remote records among them.
@@ -262,8 +265,10 @@ class Catalog:
         """
         numbers = np.frombuffer(self.heads.hide(b"".join(keys)), np.uint64)
         self.hidden |= dict.fromkeys(keys)
-        for work in self.waiting, self.set_aside, self.unreported:
+        for key in self.waiting.among(keys):
+            self._forget_work(key)
+        for work in self.set_aside, self.unreported:
             for key in filter(work.__contains__, keys if work else ()):
                 self._forget_work(key)
-        self.waiting |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}
+        self.waiting.by_key |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}
         return numbers.compress(numbers)

@@ -165,6 +165,7 @@ class Slice:
     def _enter(self, stored: Sequence[Stored], refused: dict[bytes, None], loading: bool = False) -> None:
         catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
         searchable: dict[bytes, Stored] = {}
+        to_embed: list[int] = []
         for entry in stored:
             head, body = entry[0].head, entry[0].body
             key = head.key
@@ -182,6 +183,8 @@ class Slice:
                 searchable[key] = entry
                 if head.kind is Kind.RECORD:
                     detail = record_detail(body.detail)
+                    if head.job:
+                        to_embed.append(head.number)
                     if detail.suggest:
                         self.phrases.add(key, detail.suggest)
                     if detail.unreported:
@@ -190,6 +193,8 @@ class Slice:
                 self.on_job(self, key)
             if head.kind is Kind.ARTIFACT and not body:
                 gone.append(key)
+        if to_embed:
+            catalog.waiting.note_write(to_embed, is_older=loading)
         # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
         refused |= {
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
@@ -247,7 +252,7 @@ class Slice:
         """Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand."""
         catalog, by_record = self.catalog, self.phrases.by_record
         if keys or died:
-            with_job = [key for key in filter(catalog.waiting.__contains__, keys) if key not in catalog.artifact_keys]
+            with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
             self.lost_with |= dict.fromkeys(with_job, (0, 1))
             for key in filter(by_record.__contains__, keys):
                 self.lost_with[key] = (len(by_record[key]), key in catalog.waiting)

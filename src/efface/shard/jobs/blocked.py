@@ -53,4 +53,4 @@ class Blocked:
 
 async def still_unembedded(primary: Primary, call: calls.StillUnembedded) -> list[bytes]:
     await primary.writable()
-    return list(filter(primary.slice(call.tenant).catalog.waiting.__contains__, call.keys))
+    return primary.slice(call.tenant).catalog.waiting.among(call.keys)

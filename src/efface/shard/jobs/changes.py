@@ -60,7 +60,7 @@ def can_refresh(catalog: Catalog, artifact: bytes) -> bool:
     """Whether it has a recipe and content, and no build is queued yet."""
     return (
         artifact in catalog.recipes
-        and catalog.waiting.get(artifact, EMBED) == EMBED
+        and catalog.waiting.get(artifact) in (None, EMBED)
         and catalog.readable(artifact) is not None
     )
 

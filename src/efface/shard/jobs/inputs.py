@@ -112,7 +112,7 @@ async def _read_stored(
         some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
         catalog = view.catalog
         versions = catalog.living(some)[0].tolist()
-        pending: Container[bytes] = catalog.waiting if of_records else {k for k in some if not catalog.readable(k)}
+        pending = set(catalog.waiting.among(some)) if of_records else {k for k in some if not catalog.readable(k)}
         if (
             of_records and (known := primary.state.tenants[tenant]).flipped_at
         ):  # what has moved may have left a remote record

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Chunk, Item, Kind
-from efface.base.tasks import now_s
+from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
 from efface.engine.door import artifact_stub
@@ -25,7 +25,8 @@ from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Input, Ticket
 from efface.shard.jobs.failures import Course, Failures
 from efface.shard.jobs.inputs import Inputs
-from efface.shard.jobs.queue import JobId, JobQueue
+from efface.shard.jobs.outcomes import Outcomes
+from efface.shard.jobs.queue import ALONE, JobId, JobQueue
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import derive, draft_of
@@ -38,7 +39,8 @@ ASKED_S = 300.0  # for how long after a worker has asked for a recipe one is tak
 LOOKS_A_CALL = 256
 BATCH_INPUTS = 8192  # of the jobs that are leased together, and share one call to each shard
 BATCH_VECTOR_BYTES = 16 << 20
-ALONE = "\0"  # before a recipe: the queue of jobs that wait for a lease of their own
+RETRIES_KEPT = 4096  # for each tenant: records whose leases came to nothing, and that keep their places and strikes
+JOBS_A_STEP = 256
 
 
 @dataclass(frozen=True)
@@ -87,18 +89,27 @@ class Jobs:
         self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self.queue)
         self._leases: dict[int, Lease] = {}
+        self._outcomes = Outcomes()
         self._holder: dict[JobId, Lease] = {}
         self._asked_s: dict[tuple[bytes | None, str], float] = {}  # by the worker's tenant and recipe
         self._count = 0
         primary.on_job = self._changed
         for slice_ in primary.replica.slices():
             slice_.on_job = self._changed
-            for key in slice_.catalog.waiting:
-                self._changed(slice_, key)
+            if slice_.catalog.waiting.records:
+                self.queue.add_records(slice_.tenant, slice_.catalog)
+
+    async def take_up_artifacts(self) -> None:
+        """At the start of a term, in steps: writes do not wait for it."""
+        waiting = ((one, key) for one in self.primary.replica.slices() for key in list(one.catalog.waiting.by_key))
+        async for some in paced(waiting, JOBS_A_STEP):
+            for slice_, key in some:
+                if not slice_.closed and key in slice_.catalog.waiting and (slice_.tenant, key) not in self.queue:
+                    self._changed(slice_, key)
 
     def on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
-            self.queue.note_erasure(command.tenant)
+            self.queue.holds.note_erasure(command.tenant)
             if self.primary.state.tenants[command.tenant].gone:
                 self.queue.remove_tenant(command.tenant)
                 self.failures.forget_tenant(command.tenant)
@@ -121,10 +132,15 @@ class Jobs:
         if lease:
             lease.outcome = lease.outcome or ("erased" if hidden else "expired")
             del self._holder[job]
-        if recipe := catalog.waiting.get(key):
-            if hidden and not head.job and job not in self.queue.since_s:
+        recipe, is_queued = catalog.waiting.get(key), job in self.queue
+        if recipe and not is_queued and key not in catalog.waiting.by_key:
+            self.queue.add_records(slice_.tenant, catalog, head.number)
+        elif recipe:
+            if hidden:
+                self.queue.holds.note_rebuild()
+            if hidden and not head.job and not is_queued:
                 self.primary.env.metrics["efface_summaries_invalidated_total"] += 1
-            if hidden or not head.purged or job not in self.queue.since_s:
+            if hidden or not head.purged or not is_queued:
                 self.queue.add(job, recipe, hold=catalog.is_dead(head))
         else:
             self._remove(job)
@@ -166,13 +182,32 @@ class Jobs:
             return RETRY_S
         return self.failures.failed(lease.job, lease.places or [0], lease.course is Course.ALONE)
 
-    def forget_expired(self) -> None:
+    async def forget_expired(self) -> None:
         now = now_s()
         for number in [number for number, lease in self._leases.items() if lease.expires_s < now]:
             if not (lease := self._leases[number]).outcome:
                 self._blame(lease)
             self.release(number)
+        self._outcomes.forget_expired()
         self._asked_s = {ask: at_s for ask, at_s in self._asked_s.items() if now < at_s + ASKED_S}
+        async for some in paced(self.queue.ready_to_embed(RETRIES_KEPT), JOBS_A_STEP):
+            for job in some:
+                self._send_back(job)
+
+    def _send_back(self, job: JobId) -> None:
+        """A record becomes a bit again, or an outage of the model would bring the whole backlog into memory."""
+        slice_ = self.primary.replica.find(job[0])
+        if slice_ and job not in self._holder and job[1] not in slice_.catalog.waiting.by_key:
+            self._remove(job)
+            if job[1] in slice_.catalog.waiting:
+                self._changed(slice_, job[1])
+
+    def _finish(self, number: int) -> None:
+        """Its worker is done with it."""
+        if (lease := self._leases.get(number)) and lease.outcome:
+            if lease.holder:
+                self._outcomes.note(number, lease.outcome, lease.version, lease.expires_s)
+            self.release(number)
 
     def release(self, number: int) -> None:
         lease = self._leases.pop(number, None)
@@ -223,10 +258,10 @@ class Jobs:
             if (job := self.queue.take(queues, tenant)) is None:
                 return
             slice_ = self.primary.replica.find(job[0])
-            if slice_ is None or job[1] not in slice_.catalog.waiting:
+            if slice_ is None or (recipe := slice_.catalog.waiting.get(job[1])) is None:
                 self._remove(job)
                 continue
-            if (lease := self._begin(slice_, job, ask)) is None:
+            if (lease := self._begin(slice_, job, recipe, ask)) is None:
                 continue
             taken.append(lease)
             is_due = self._plan(slice_, lease)
@@ -240,9 +275,9 @@ class Jobs:
                 self._end(taken.pop(), "expired", lease.delay_s)
             await asyncio.sleep(0)
 
-    def _begin(self, slice_: Slice, job: JobId, ask: Ask) -> Lease | None:
+    def _begin(self, slice_: Slice, job: JobId, recipe: str, ask: Ask) -> Lease | None:
         """None if the job belongs in the other queue, to which it then goes."""
-        head, recipe = slice_.catalog.heads[job[1]], slice_.catalog.waiting[job[1]]
+        head = slice_.catalog.heads[job[1]]
         if (earlier := self._holder.pop(job, None)) and not earlier.outcome:
             earlier.outcome = "expired"
             if 0 < earlier.expires_s <= now_s():
@@ -271,7 +306,7 @@ class Jobs:
             lease.draft = draft = draft_of(slice_.catalog, item, body_of(item))
             draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
             lease.left_out = {parent for parent, _ in draft.artifacts if _is_left_out(catalog, parent)}
-            if unembedded := list(filter(catalog.waiting.__contains__, draft.records)):
+            if unembedded := catalog.waiting.among(draft.records):
                 lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
                 return False
         if lease.course is Course.SET_ASIDE:
@@ -281,10 +316,13 @@ class Jobs:
 
     def _awaits(self, slice_: Slice, parent: bytes) -> bool:
         """A parent that has content holds its children up only while there is a worker to improve it."""
-        if (recipe := slice_.catalog.waiting.get(parent)) is None:
+        if (recipe := slice_.catalog.waiting.by_key.get(parent)) is None:
             return False
-        is_served = any((tenant, recipe) in self._asked_s for tenant in (None, slice_.tenant))
-        return is_served or not slice_.catalog.readable(parent)
+        return self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent)
+
+    def is_served(self, tenant: bytes, recipe: str) -> bool:
+        """Whether a worker that could do such a job has asked for one lately."""
+        return (None, recipe) in self._asked_s or (tenant, recipe) in self._asked_s
 
     def _is_moving(self, slice_: Slice, key: bytes) -> bool:
         """A record's job moves with it, and a result stored here meanwhile would be left behind."""
@@ -355,15 +393,19 @@ class Jobs:
     def _find(self, ticket: Ticket) -> Lease | None:
         return self._leases.get(ticket.lease) if ticket.term == self.primary.term else None
 
+    def _outcome(self, ticket: Ticket) -> tuple[JobStatus, int]:
+        return self._outcomes.get(ticket.lease) if ticket.term == self.primary.term else ("expired", 0)
+
     def extend(self, ticket: Ticket, lease_s: float | None) -> LeaseStatus:
         """With no time, the worker says that the job has failed."""
         if self.primary.state.tenants[ticket.tenant].gone:
             return "erased"
         lease = self._find(ticket)
         if lease is None or lease.outcome or now_s() > lease.expires_s:
-            return "erased" if lease and lease.outcome == "erased" else "expired"
+            return "erased" if (lease.outcome if lease else self._outcome(ticket)[0]) == "erased" else "expired"
         if lease_s is None:
             self._end(lease, "expired", min(self._blame(lease), lease.lease_s))
+            self._finish(ticket.lease)
             return "released"
         self._prolong(lease, lease_s)
         return "extended"
@@ -372,13 +414,21 @@ class Jobs:
 
     async def complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool = False) -> JobStatus:
         """`stored` holds once the primary has committed. With `just_leased`, other shards are not asked again."""
+        status = await self._complete(ticket, outputs, just_leased)
+        if self._find(ticket):
+            self._finish(ticket.lease)
+        return status
+
+    async def _complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool) -> JobStatus:
         primary, lease = self.primary, self._find(ticket)
         if primary.state.tenants[ticket.tenant].gone:
             return "erased"
         if ticket.key:
             self.failures.acquit((ticket.tenant, ticket.key))
         if lease is None:
-            return "expired"
+            outcome, version = self._outcome(ticket)
+            is_repeat = outcome == "stored" and ticket.key
+            return _repeated(primary.slice(ticket.tenant), ticket.key, version) if is_repeat else outcome
         if lease.holder:
             self.failures.succeeded(ticket.tenant, lease.recipe)
         if lease.course is Course.PROBE:
@@ -389,7 +439,7 @@ class Jobs:
             await remote.describe(lease.draft.records)
         slice_ = primary.slice(ticket.tenant)
         if lease.outcome:
-            return _repeated(slice_, lease) if lease.outcome == "stored" else lease.outcome
+            return _repeated(slice_, ticket.key, lease.version) if lease.outcome == "stored" else lease.outcome
         if remote.unreachable:
             raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
         outcome = self._judge(slice_, lease, remote)
@@ -467,11 +517,11 @@ def _is_left_out(catalog: Catalog, parent: bytes) -> bool:
     return parent in catalog.set_aside and not catalog.readable(parent)
 
 
-def _repeated(slice_: Slice, lease: Lease) -> JobStatus:
+def _repeated(slice_: Slice, key: bytes, version: int) -> JobStatus:
     """A result that is handed in again must not call stored what has gone since."""
-    head = slice_.catalog.heads.get(lease.job[1])
+    head = slice_.catalog.heads.get(key)
     if head and slice_.catalog.is_dead(head):
         return "erased"
     if head and head.kind is Kind.RECORD:
-        return "stored" if rewritten_in(slice_.stored(head.key)) <= lease.version else "expired"
-    return "stored" if head and head.chunks and head.version == lease.version else "expired"
+        return "stored" if rewritten_in(slice_.stored(key)) <= version else "expired"
+    return "stored" if head and head.chunks and head.version == version else "expired"

@@ -2,130 +2,222 @@
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
 
+from efface.base.items import EMBED
 from efface.base.tasks import Signal, now_s
+from efface.engine.catalog import Catalog
+from efface.shard.jobs.holds import Holds
+from efface.shard.jobs.unleased import Unleased
 
 JobId = tuple[bytes, bytes]  # the tenant, and the key of the item that waits
 
-QUIET_S = 1.0
-TENANT_QUIET_S = 30.0  # a burst reaches a small tenant only now and then
-LONGEST_HOLD_S = 120.0
+ALONE = "\0"  # before a recipe: the queue of jobs that wait for a lease of their own
+STALE_TIMERS = 1024
+
+
+@dataclass(slots=True)
+class _Line:
+    """One tenant's jobs, by key. They are kept apart, so that it can leave in one short step."""
+
+    tenant: bytes
+    recipes: dict[bytes, str] = field(default_factory=dict)
+    since_s: dict[str, dict[bytes, float]] = field(default_factory=dict)  # by recipe, about the oldest first
+    ready: dict[str, OrderedDict[bytes, None]] = field(default_factory=dict)
+    held: dict[bytes, None] = field(default_factory=dict)
+    put_off: dict[bytes, float] = field(default_factory=dict)
+    unleased: Unleased | None = None
+    is_records_turn: bool = False
 
 
 class JobQueue:
     """A job is ready, held or put off, and in only one of these at a time.
 
-    Rebuilds are held while erasures keep coming, so that a burst rebuilds each summary about once, and while
-    their process purges, so that they never slow a completion. Other tenants' erasures hold them only for a while.
+    A record to embed is none of them until its turn comes: it is a bit in its tenant's `Unleased`.
     """
 
     def __init__(self, purging: Callable[[], bool]) -> None:
-        self.stirred = Signal()
-        self._last_erasure_s = -QUIET_S
-        self._erased_s: dict[bytes, float] = {}  # of each tenant with held jobs, the earliest first
-        self._purging = purging
-        self.since_s: dict[JobId, float] = {}  # every job, oldest first
-        self._recipes: dict[JobId, str] = {}
-        self._ready: dict[str, dict[bytes, OrderedDict[bytes, None]]] = {}  # by recipe, then by tenant in turn
-        self._held: dict[JobId, float] = {}
-        self._put_off: dict[JobId, float] = {}
-        self._timers: list[tuple[float, JobId]] = []
-        self._turn = 0
+        self.stirred, self.holds = Signal(), Holds(purging)
+        self._lines: dict[bytes, _Line] = {}
+        self._turns: dict[str, OrderedDict[bytes, None]] = {}  # by recipe, the tenants that may have a job ready
+        self._timers: list[tuple[float, bytes, bytes]] = []
+        self._held = self._put_off = self._count = self._turn = 0
 
-    def note_erasure(self, tenant: bytes) -> None:
-        """After the jobs that it has caused have been added."""
-        self._last_erasure_s = now_s()
-        if self._erased_s.pop(tenant, None) is not None:
-            self._erased_s[tenant] = now_s()
+    def __len__(self) -> int:
+        """How many jobs take more memory than a bit."""
+        return self._count
+
+    def __contains__(self, job: JobId) -> bool:
+        return job[0] in self._lines and job[1] in self._lines[job[0]].recipes
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._count and not self._turns
+
+    def _line(self, tenant: bytes) -> _Line:
+        return self._lines.get(tenant) or self._lines.setdefault(tenant, _Line(tenant))
+
+    def add_records(self, tenant: bytes, catalog: Catalog, number: int | None = None) -> None:
+        """The first call for a tenant adds all of its records that wait."""
+        line = self._line(tenant)
+        if line.unleased is None:
+            line.unleased = Unleased(catalog)
+        elif number is not None:
+            line.unleased.add(number)
+        self._offer(tenant, EMBED)
 
     def add(self, job: JobId, recipe: str, hold: bool) -> None:
-        """One that is queued so already keeps its place, or a record that is written often would never get a turn."""
-        is_ready = job[1] in self._ready.get(recipe, {}).get(job[0], ())
-        if (job in self._held and self._recipes[job] == recipe) if hold else is_ready:
+        """One that is queued so already keeps its place, or an item that changes often would never get a turn."""
+        (tenant, key), line = job, self._line(job[0])
+        if line.recipes.get(key) == recipe and (key in line.ready.get(recipe, ()) or (hold and key in line.held)):
             return
-        self._withdraw(job)
-        self._recipes[job] = recipe
-        self.since_s.setdefault(job, now_s())
-        if hold:
+        self._enter(line, key, recipe, now_s())
+        if hold and self.holds.begin(tenant):
             if not self._held:
                 self.stirred.notify()
-            self._held[job] = now_s()
-            self._erased_s.setdefault(job[0], now_s())
+            line.held[key] = None
+            self._held += 1
         else:
-            self._make_ready(job)
+            self._make_ready(line, key)
+
+    def _enter(self, line: _Line, key: bytes, recipe: str, since_s: float) -> None:
+        if key in line.recipes:
+            self._withdraw(line, key)
+            if line.recipes[key].removeprefix(ALONE) != recipe.removeprefix(ALONE):
+                self._forget(line, key)
+        self._count += key not in line.recipes
+        line.recipes[key] = recipe
+        line.since_s.setdefault(recipe.removeprefix(ALONE), {}).setdefault(key, since_s)
+
+    def _forget(self, line: _Line, key: bytes) -> None:
+        recipe = line.recipes.pop(key).removeprefix(ALONE)
+        self._count -= 1
+        del line.since_s[recipe][key]
+        if not line.since_s[recipe]:
+            del line.since_s[recipe]
 
     def remove(self, job: JobId) -> None:
-        if job in self._recipes:
-            self._withdraw(job)
-            del self._recipes[job], self.since_s[job]
+        if job in self:
+            self._withdraw(line := self._lines[job[0]], job[1])
+            self._forget(line, job[1])
+            if not line.recipes:  # a dictionary that is emptied stays as large as it was
+                line.recipes, line.held, line.put_off = {}, {}, {}
 
     def remove_tenant(self, tenant: bytes) -> None:
-        for job in [job for job in self._recipes if job[0] == tenant]:
-            self.remove(job)
+        if line := self._lines.pop(tenant, None):
+            self._count -= len(line.recipes)
+            self._held -= len(line.held)
+            self._put_off -= len(line.put_off)
+            self.holds.end(tenant)
+            for recipe in list(self._turns):
+                self._pass_over(tenant, recipe)
 
     def put_off(self, job: JobId, delay_s: float) -> None:
-        if job in self._recipes:
-            self._withdraw(job)
-            if delay_s:
-                self._put_off[job] = until_s = now_s() + delay_s
-                heapq.heappush(self._timers, (until_s, job))
-            else:
-                self._make_ready(job)
+        if job not in self:
+            return
+        (tenant, key), line = job, self._lines[job[0]]
+        self._withdraw(line, key)
+        if not delay_s:
+            self._make_ready(line, key)
+            return
+        line.put_off[key] = until_s = now_s() + delay_s
+        self._put_off += 1
+        heapq.heappush(self._timers, (until_s, tenant, key))
+        if len(self._timers) > 2 * self._put_off + STALE_TIMERS:
+            self._timers = list(filter(self._is_running, self._timers))
+            heapq.heapify(self._timers)
+
+    def _is_running(self, timer: tuple[float, bytes, bytes]) -> bool:
+        until_s, tenant, key = timer
+        return tenant in self._lines and self._lines[tenant].put_off.get(key) == until_s
 
     def hasten(self, job: JobId) -> None:
-        if self._put_off.pop(job, None) is not None:
-            self._make_ready(job)
+        if (line := self._lines.get(job[0])) and job[1] in line.put_off:
+            self.put_off(job, 0)
 
     def take(self, recipes: Sequence[str], tenant: bytes | None) -> JobId | None:
         """A ready job, which the caller must then put off or remove. Recipes take turns, and so do tenants."""
         self._release()
         for at in range(len(recipes)):
-            by_tenant = self._ready.get(recipes[(self._turn + at) % len(recipes)], {})
-            if (owner := tenant or next(iter(by_tenant), None)) in by_tenant:
-                keys = by_tenant[owner] = by_tenant.pop(owner)
-                job = (owner, next(iter(keys)))
-                self._withdraw(job)
-                self._turn += at + 1
-                return job
+            recipe = recipes[(self._turn + at) % len(recipes)]
+            while (turns := self._turns.get(recipe)) and (owner := tenant or next(iter(turns))) in turns:
+                if (key := self._next(self._lines[owner], recipe)) is not None:
+                    turns.move_to_end(owner)
+                    self._turn += at + 1
+                    return owner, key
+                self._pass_over(owner, recipe)
         return None
 
-    def _make_ready(self, job: JobId) -> None:
-        self._ready.setdefault(self._recipes[job], {}).setdefault(job[0], OrderedDict())[job[1]] = None
+    def _next(self, line: _Line, recipe: str) -> bytes | None:
+        """New writes have their share. The other turns go to the oldest records and to the ready jobs alike."""
+        ready, records = line.ready.get(recipe), line.unleased if recipe == EMBED else None
+        found = records.take_newest() if records and records.wants_newest() else None
+        if records and not found:
+            line.is_records_turn = not line.is_records_turn
+            found = records.take_oldest() if line.is_records_turn or not ready else None
+        if found:
+            self._enter(line, found[0], EMBED, found[1])
+            return found[0]
+        if ready:
+            self._withdraw(line, key := next(iter(ready)))
+            return key
+        return None
+
+    def ready_to_embed(self, beyond: int) -> list[JobId]:
+        """Of each tenant with records in line, the ready jobs after the first so many."""
+        self._release()
+        lines = ((tenant, self._lines[tenant]) for tenant in self._turns.get(EMBED, ()))
+        return [
+            (t, key) for t, line in lines if line.unleased for key in islice(line.ready.get(EMBED, ()), beyond, None)
+        ]
+
+    def oldest(self, tenant: bytes) -> Iterator[tuple[str, float]]:
+        """Recipes, and since when a job of each waits. One may come twice."""
+        if line := self._lines.get(tenant):
+            yield from ((recipe, next(iter(jobs.values()))) for recipe, jobs in line.since_s.items())
+            if line.unleased and (since_s := line.unleased.since_s()) is not None:
+                yield EMBED, since_s
+
+    def _offer(self, tenant: bytes, recipe: str) -> None:
+        if recipe not in self._turns:
+            self._turns[recipe] = OrderedDict()
+        self._turns[recipe][tenant] = None
         self.stirred.notify()
 
-    def _withdraw(self, job: JobId) -> None:
-        self._held.pop(job, None)
-        self._put_off.pop(job, None)
-        by_tenant = self._ready.get(self._recipes.get(job, ""), {})
-        if job[0] in by_tenant:
-            by_tenant[job[0]].pop(job[1], None)
-            if not by_tenant[job[0]]:
-                del by_tenant[job[0]]
-            if not by_tenant:
-                del self._ready[self._recipes[job]]
+    def _pass_over(self, tenant: bytes, recipe: str) -> None:
+        self._turns[recipe].pop(tenant, None)
+        if not self._turns[recipe]:
+            del self._turns[recipe]
+
+    def _make_ready(self, line: _Line, key: bytes) -> None:
+        if (recipe := line.recipes[key]) not in line.ready:
+            line.ready[recipe] = OrderedDict()
+        line.ready[recipe][key] = None
+        self._offer(line.tenant, recipe)
+
+    def _withdraw(self, line: _Line, key: bytes) -> None:
+        if key in line.held:
+            del line.held[key]
+            self._held -= 1
+            if not line.held:
+                self.holds.end(line.tenant)
+        elif key in line.put_off:
+            del line.put_off[key]
+            self._put_off -= 1
+        elif (ready := line.ready.get(line.recipes[key])) and key in ready:
+            del ready[key]
+            if not ready:
+                del line.ready[line.recipes[key]]
 
     def _release(self) -> None:
         now = now_s()
-        while self._timers and self._timers[0][0] <= now:
-            until_s, job = heapq.heappop(self._timers)
-            if self._put_off.get(job) == until_s:
-                self.hasten(job)
         if not self._put_off:
             self._timers.clear()
-        if not self._held:
-            return
-        is_overdue = now >= next(iter(self._held.values())) + LONGEST_HOLD_S
-        if not is_overdue and self._purging():
-            return
-        if is_overdue or now >= self._last_erasure_s + QUIET_S:
-            self._release_held(set(self._erased_s))
-        elif now >= next(iter(self._erased_s.values())) + TENANT_QUIET_S + QUIET_S:  # so that several share one scan
-            self._release_held({tenant for tenant, at_s in self._erased_s.items() if now >= at_s + TENANT_QUIET_S})
-
-    def _release_held(self, tenants: set[bytes]) -> None:
-        for job in [job for job in self._held if job[0] in tenants]:
-            del self._held[job]
-            self._make_ready(job)
-        for tenant in tenants:
-            del self._erased_s[tenant]
+        while self._timers and self._timers[0][0] <= now:
+            if self._is_running(timer := heapq.heappop(self._timers)):
+                self.hasten(timer[1:])
+        for tenant in self.holds.due(self._held):
+            for key in list(self._lines[tenant].held):
+                self.put_off((tenant, key), 0)

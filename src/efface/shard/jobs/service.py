@@ -44,7 +44,12 @@ class JobService:
         store.as_primary(calls.ReembedArtifacts, backlog.reembed_artifacts)
 
     def gauges(self) -> dict[str, float]:
-        oldest = [next(iter(jobs.queue.since_s.values())) for jobs in self._jobs.values() if jobs.queue.since_s]
+        oldest = [
+            since_s
+            for primary, jobs in self._jobs.items()
+            for tenant in primary.replica.tenants()
+            for _, since_s in jobs.queue.oldest(tenant)
+        ]
         return {
             "efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0,
             "efface_jobs_set_aside": self._count_set_aside(),
@@ -58,13 +63,14 @@ class JobService:
         jobs = self._jobs[primary] = Jobs(primary, self._purging)
 
         async def forget() -> None:
-            jobs.forget_expired()
+            await jobs.forget_expired()
             self._post_notice()
 
         settings = self._env.settings
         try:
             await together(
                 every(10.0, forget),
+                jobs.take_up_artifacts(),
                 jobs.blocked.run(),
                 refresh.run_refresh(primary),
                 *(self._work(jobs) for _ in range(BUILTIN_WORKERS)),
@@ -114,10 +120,10 @@ class JobService:
 
     async def _work(self, jobs: Jobs) -> NoReturn:
         while True:
-            if jobs.queue.since_s and not self._env.settings.builtin_workers:
+            if not jobs.queue.is_idle and not self._env.settings.builtin_workers:
                 await asyncio.sleep(SWITCHED_OFF_S)
-            elif not jobs.queue.since_s or not await attempt(self._work_batch(jobs)):
-                await jobs.queue.stirred.wait(IDLE_S if jobs.queue.since_s else 60)
+            elif jobs.queue.is_idle or not await attempt(self._work_batch(jobs)):
+                await jobs.queue.stirred.wait(60 if jobs.queue.is_idle else IDLE_S)
 
     async def _work_batch(self, jobs: Jobs) -> int:
         """Some jobs of one tenant, whose results share one sync. The batch before is committed meanwhile."""

@@ -93,6 +93,7 @@ PyObject *PyList_New(Py_ssize_t);
 unsigned long long PyLong_AsUnsignedLongLong(PyObject *);
 PyObject *PyLong_FromUnsignedLongLong(unsigned long long);
 PyObject *PyUnicode_InternFromString(const char *);
+int PyUnicode_Compare(PyObject *, PyObject *);
 
 PyObject *PyImport_ImportModule(const char *);
 int PyModule_AddObjectRef(PyObject *, const char *, PyObject *);

@@ -44,7 +44,9 @@ static PyObject *iterate(Table *table) {
 }
 
 static bool set_job(Table *table, PyObject *key, PyObject *job) {
-    if (job) return (table->jobs || (table->jobs = PyDict_New())) && !PyDict_SetItem(table->jobs, key, job);
+    if (job && PyUnicode_Compare(job, usual_job))
+        return !PyErr_Occurred() && (table->jobs || (table->jobs = PyDict_New())) &&
+               !PyDict_SetItem(table->jobs, key, job);
     return !table->jobs || !PyDict_GetItem(table->jobs, key) || !PyDict_DelItem(table->jobs, key);
 }
 

@@ -3,6 +3,7 @@
 static const char *const FIELD_NAMES[FIELDS] = {"key",      "kind",    "seqno",  "version", "number",
                                                 "subjects", "sources", "chunks", "job",     "purged"};
 static PyObject *field_names[FIELDS], *head_type, *kinds[KINDS], *no_job;
+PyObject *usual_job;
 
 // Arguments. No error quotes one, since it may be the digest of an id.
 
@@ -101,7 +102,7 @@ static PyObject *packed_subjects(Table *table, Row *row) {
 
 PyObject *head_of(Table *table, u32 id, PyObject *key) {
     Row *row = row_at(table, id);
-    PyObject *job = row->flags & HAS_JOB ? PyDict_GetItem(table->jobs, key) : NULL, *head = NULL;
+    PyObject *job = row->flags & HAS_JOB && table->jobs ? PyDict_GetItem(table->jobs, key) : NULL, *head = NULL;
     PyObject *made[FIELDS] = {
         [KEY] = Py_NewRef(key),
         [KIND] = Py_NewRef(kinds[row->kind]),
@@ -111,7 +112,7 @@ PyObject *head_of(Table *table, u32 id, PyObject *key) {
         [SUBJECTS] = packed_subjects(table, row),
         [SOURCES] = PyBytes_FromStringAndSize(NULL, 0),
         [CHUNKS] = PyLong_FromUnsignedLongLong(row->chunks),
-        [JOB] = Py_NewRef(job ? job : no_job),
+        [JOB] = Py_NewRef(job ? job : row->flags & HAS_JOB ? usual_job : no_job),
         [IS_PURGED] = PyBool_FromLong(row->flags & PURGED),
     };
     if (!PyErr_Occurred())
@@ -125,6 +126,7 @@ bool import_items(void) {
     PyObject *items = PyImport_ImportModule("efface.base.items");
     PyObject *kind_type = items ? PyObject_GetAttrString(items, "Kind") : NULL;
     bool well = kind_type && (head_type = PyObject_GetAttrString(items, "Head"));
+    well = well && (usual_job = PyObject_GetAttrString(items, "EMBED"));
     for (int kind = RECORD; well && kind < KINDS; kind++)
         well = (kinds[kind] = PyObject_CallFunction(kind_type, "i", kind));
     for (int field = 0; well && field < FIELDS; field++)

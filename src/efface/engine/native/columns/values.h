@@ -6,6 +6,8 @@
 // The fields of items.Head, in order.
 enum { KEY, KIND, SEQNO, VERSION, NUMBER, SUBJECTS, SOURCES, CHUNKS, JOB, IS_PURGED, FIELDS };
 
+extern PyObject *usual_job; // of a row that has a job, and no entry in `jobs`: a backlog then takes no memory here
+
 void *fail(PyObject *type, const char *message);
 void *unknown_key(void);
 const u8 *packed(PyObject *bytes, u64 size, u64 *count);
