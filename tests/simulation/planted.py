@@ -98,7 +98,7 @@ def _shares_kept() -> None:
     sweep = Keeper._sweep
 
     async def only_say_so(self: Keeper) -> None:
-        self._shares.clear()
+        self._secrets.clear()
         await sweep(self)
 
     _replace(Keeper, "_sweep", only_say_so)
