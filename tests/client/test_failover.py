@@ -110,8 +110,8 @@ def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, c
     search_until(client, lambda: all(each.requests for each in nodes))
     silent.requests.clear()
     silent.frozen = True
-    for name in "abcd":
-        assert [result.status for result in client.put_records("t", records(name))] == ["stored"]
+    for name in "abcd":  # in a tenant too new for its route to be asked for, which would find the silence first
+        assert [result.status for result in client.put_records("new", records(name))] == ["stored"]
     assert ["seen" in request.body for request in silent.requests] == [True]
 
 
