@@ -10,9 +10,9 @@ from collections.abc import Sequence
 import numpy as np
 from pyroaring import BitMap64
 
-from benchmarks.lineage import measure_ancestry, measure_encoding, sizes, summaries
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers, decode, encode
+from experiments.lineage import measure_ancestry, measure_encoding, sizes, summaries
 
 SHIFTS = np.arange(0, 64, 7, dtype=np.uint64)
 

@@ -1,4 +1,4 @@
-"""Two yardsticks for benchmarks/rpc.py, over loopback TCP: bytes echoed by a bare Protocol, which is the floor, and
+"""Two yardsticks for experiments/rpc.py, over loopback TCP: bytes echoed by a bare Protocol, which is the floor, and
 the usual design of streams, a task for each request and `wait_for` on each call.
 
 Run: python experiments/rpc_streams.py [PORT]

@@ -10,12 +10,12 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
-from benchmarks.storage import make_records
 from efface.base.disk import RealDisk
 from efface.base.items import Item
 from efface.engine.storage import frames, reader
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.segment_store import SegmentStore
+from experiments.storage import make_records
 
 BLOCK_BYTES = {"a chunk": 500, "2 KiB": 2048, "4 KiB": 4096, "the record": 8192}
 

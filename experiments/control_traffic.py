@@ -1,6 +1,6 @@
 """Calls a second that reach the leading control node of an idle simulated cluster, before and after a zone is lost.
 
-Run as `python -m benchmarks.control_traffic NODES`. It runs the real roles; etcd's own traffic is not counted.
+Run as `python -m experiments.control_traffic NODES`. It runs the real roles; etcd's own traffic is not counted.
 """
 
 import asyncio

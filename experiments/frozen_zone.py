@@ -3,7 +3,7 @@
 A frozen node is silent, as a destroyed machine is. All nodes share this machine's cores and disk. Other options go to
 `efface bench`.
 
-    python benchmarks/frozen_zone.py --nodes 12 --chunks 1000000 --dim 16 --rate 1000 --erasures 2000 --burst-s 30
+    python experiments/frozen_zone.py --nodes 12 --chunks 1000000 --dim 16 --rate 1000 --erasures 2000 --burst-s 30
 """
 
 import argparse

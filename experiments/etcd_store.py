@@ -1,6 +1,6 @@
 """Latency, idle cost, failover and repair of the control store, on real etcd members on loopback.
 
-Run it from the repository's root: python -m benchmarks.etcd_store [--send-once] [--strict]
+Run it from the repository's root: python -m experiments.etcd_store [--send-once] [--strict]
 """
 
 import argparse

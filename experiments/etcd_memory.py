@@ -1,6 +1,6 @@
 """The memory and folder of one etcd member while it is fed entries of 10,000 tombstones each.
 
-Run it from the repository's root: python -m benchmarks.etcd_memory [--no-filler]
+Run it from the repository's root: python -m experiments.etcd_memory [--no-filler]
 """
 
 import argparse

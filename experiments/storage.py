@@ -1,6 +1,6 @@
 """Times one slice on a real disk: put, load, reads, shredding and inspection, and how long each stalls the event loop.
 
-python benchmarks/storage.py [--records 130000] [--dim 64] [--plain]
+python experiments/storage.py [--records 130000] [--dim 64] [--plain]
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Size and speed of lineage on the reference shape: records of 4 chunks, each in four summaries of 200 records, under a
 second level of summaries over 20 each.
 
-python benchmarks/lineage.py [RECORDS ...]
+python experiments/lineage.py [RECORDS ...]
 """
 
 import gc

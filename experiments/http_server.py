@@ -3,7 +3,7 @@
 Each server runs pinned to one core and does the same work: checks the token, waits for a stand-in freshness round that
 all waiting requests share, decodes the query, normalises its vector, and sends 2 KB of finished JSON.
 
-    python benchmarks/http_server.py [--rounds 5] [--dim 64] [--core 0] [efface aiohttp floor]
+    python experiments/http_server.py [--rounds 5] [--dim 64] [--core 0] [efface aiohttp floor]
 """
 
 import argparse

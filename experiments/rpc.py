@@ -1,6 +1,6 @@
 """Measures a call between two processes: round-trip time, and the CPU that each side spends.
 
-Run: python benchmarks/rpc.py [FIRST_PORT]
+Run: python experiments/rpc.py [FIRST_PORT]
 """
 
 import asyncio

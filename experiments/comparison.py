@@ -1,6 +1,6 @@
 """CPU and bytes for two replicas of a large slice to find the few keys in which they differ, as after a failover.
 
-python benchmarks/comparison.py [RECORDS [DIFFERING ...]]
+python experiments/comparison.py [RECORDS [DIFFERING ...]]
 """
 
 import asyncio

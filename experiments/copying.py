@@ -1,6 +1,6 @@
 """How fast a node of three gets its replicas back after it has lost its disk. Other options go to `efface bench`.
 
-python benchmarks/copying.py --shards 8 --chunks 400000 --dim 384 --tenants 100
+python experiments/copying.py --shards 8 --chunks 400000 --dim 384 --tenants 100
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""CPU time of the control plane's own work at 120 and 1,000 nodes: `python -m benchmarks.control_plane`."""
+"""CPU time of the control plane's own work at 120 and 1,000 nodes: `python -m experiments.control_plane`."""
 
 import asyncio
 import random
