@@ -27,14 +27,16 @@ tests:
       - {series: 'efface_disk_errors_total{instance="n1"}', values: 0x85 1x5}
       - {series: 'efface_omitted_shards_total{instance="n1"}', values: 0+1x90}
       - {series: 'efface_gate_lag_entries{instance="n1"}', values: 11x90}
-      - {series: 'efface_oldest_job_seconds{instance="n1"}', values: 0+60x90}
+      - {series: 'efface_recipe_oldest_job_seconds{instance="n1",recipe="embed"}', values: 0+60x90}
+      - {series: 'efface_recipe_jobs_waiting{instance="n1",recipe="embed"}', values: 9x90}
+      - {series: 'efface_recipe_jobs_unserved{instance="n1",recipe="embed"}', values: 9x90}
       - {series: 'efface_probe_living_total{instance="n1"}', values: 5x90}
       - {series: 'efface_tls_expiry_timestamp_seconds{instance="n1"}', values: 5000000x90}
       - {series: 'efface_snapshot_age_seconds{instance="n1"}', values: 180000x90}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{value: 16}]
+        exp_samples: [{value: 17}]
 
   - name: a cluster that is wholly down is not silent
     interval: 1m

@@ -73,9 +73,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A store process on {{ $labels.instance }} is behind the erasure log."}
       - alert: EffaceBacklog
-        expr: efface_oldest_job_seconds > 3600
+        expr: sum by (recipe) (efface_recipe_jobs_waiting) and max by (recipe) (efface_recipe_oldest_job_seconds) > 3600
         labels: {severity: warning}
-        annotations: {summary: "A job has waited an hour for a worker."}
+        annotations: {summary: "{{ $value }} jobs of the recipe {{ $labels.recipe }} wait, the oldest for over an hour."}
+      - alert: EffaceNoWorker
+        expr: sum by (recipe) (efface_recipe_jobs_unserved) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No worker asks for {{ $value }} jobs of the recipe {{ $labels.recipe }}."}
       - alert: EffaceProbeBlind
         expr: increase(efface_probe_living_total[30m]) == 0
         for: 30m

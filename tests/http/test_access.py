@@ -28,8 +28,8 @@ ALLOWED = {
     "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest"} | LOOKUPS,
     "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed"},
     "erase": ANYONE | FOLLOWING | {"erase"},
-    "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs"},
-    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency"},
+    "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
+    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"},
     "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }

@@ -10,7 +10,7 @@ from efface.shard.jobs.leases import Jobs, Lease
 from efface.shard.jobs.queue import JobQueue
 from tests.simulation.faults import Faults
 from tests.simulation.plain import Plain, record, summary
-from tests.simulation.scenarios import scenario
+from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
 
 DEPTH = 1500  # five minutes of the worker below
 
@@ -165,4 +165,28 @@ async def test_a_burst_rebuilds_each_summary_about_once(clients):
         await asyncio.sleep(20)
     assert await plain.text("all")
     assert built.call_count <= 1.3 * 21
+    await leave(plain)
+
+
+@scenario(builtin_workers=False, shards=2)
+async def test_a_backlog_is_reported_with_its_age_until_it_is_done_and_a_silent_shard_holds_no_report_up(clients):
+    plain = Plain(clients)
+
+    async def report():
+        reply = await plain.ask("backlogs", s.BacklogsQuery(TENANT))
+        return [
+            (one.recipe, one.waiting, round(one.oldest_s, -1), one.unserved) for one in reply.recipes
+        ], reply.partial
+
+    await plain.store(record(plain.named_in(0), "a", embedded=False))
+    await asyncio.sleep(30)
+    await plain.store(
+        record(plain.named_in(1), "b", embedded=False), record(plain.named_in(0, "s"), "c", embedded=False)
+    )
+    assert await report() == ([("embed", 3, 30, 3)], False)
+    jobs = await plain.lease(lease_s=3600)
+    await plain.complete(*(job for job in jobs if job.inputs[0].text == "b"))
+    assert await report() == ([("embed", 2, 30, 0)], False)
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "CountJobs") and call.shard == 0)
+    assert await report() == ([], True)
     await leave(plain)

@@ -163,6 +163,8 @@ SECTIONS: dict[str, list[Route]] = {
               ("worker",), lambda v, c: v.extend_leases(c.grant, c.request), s.LeaseOutcomes, s.ExtendLeases),
         Route("fail_jobs", "POST /v1/jobs/fail", "Give back leased jobs that could not be done",
               ("worker",), lambda v, c: v.fail_jobs(c.grant, c.request), s.LeaseOutcomes, s.FailJobs),
+        Route("backlogs", "GET /v1/jobs/backlogs", "Each recipe's waiting jobs, their age, and whether a worker asks",
+              ("worker", "audit"), lambda v, c: v.backlogs(_in_own_tenant(c)), s.Backlogs, query=s.BacklogsQuery),
         Route("list_jobs", "GET /v1/jobs", "Count the waiting jobs, and list the inputs that are set aside",
               (), lambda v, c: v.list_jobs(_in_own_tenant(c)), s.Backlog, query=s.JobsQuery),
         Route("retry_jobs", "POST /v1/jobs/retry", "Queue again the inputs that are set aside",

@@ -380,6 +380,26 @@ class Backlog(Reply):
     next: str | None
 
 
+class BacklogsQuery(Request):
+    tenant: Id | None = None
+
+
+class RecipeBacklog(Reply):
+    """`unserved` counts the jobs that no worker has asked for in five minutes. A failover starts `oldest_s` again."""
+
+    recipe: str
+    waiting: int
+    oldest_s: float
+    unserved: int
+
+
+class Backlogs(Reply):
+    """Of each recipe with a job that waits or is leased. `partial`: the primary of a shard did not answer."""
+
+    recipes: list[RecipeBacklog]
+    partial: bool
+
+
 class RetryJobs(Request):
     """All that is set aside, or only that of a tenant, or only some of its records and artifacts."""
 

@@ -2,10 +2,30 @@
 
 import click
 
+from efface.api.schemas import Backlogs, RecipeBacklog
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, confirm, json_option, with_client, yes_option
 from efface.cli.output import print_json, printable, say, table
 from efface.client import Client
+
+
+def show_backlogs(backlogs: Backlogs) -> None:
+    rows = [(one.recipe, f"{one.waiting:,}", _duration(one.oldest_s), _workers(one)) for one in backlogs.recipes]
+    if rows:
+        click.echo(table(["RECIPE", "WAITING", "OLDEST", "WORKERS"], rows))
+    if backlogs.partial:
+        say("The jobs of some shards are not counted: their primaries did not answer.")
+
+
+def _duration(seconds: float) -> str:
+    hours, minutes = divmod(int(seconds) // 60, 60)
+    return f"{hours} h {minutes} min" if hours else f"{minutes} min" if minutes >= 2 else f"{seconds:.0f} s"
+
+
+def _workers(backlog: RecipeBacklog) -> str:
+    if backlog.unserved == backlog.waiting:
+        return "none"
+    return f"none for {backlog.unserved:,} of them" if backlog.unserved else "taking them"
 
 
 @click.group()
@@ -24,6 +44,7 @@ def list_jobs(client: Client, tenant: str | None, as_json: bool) -> None:
         print_json(backlog)
         return
     say(f"{backlog.waiting:,} waiting, {backlog.set_aside:,} set aside.")
+    show_backlogs(client.backlogs(tenant))
     rows = [
         (one.tenant, one.recipe, one.record or "", ", ".join(map(str, one.chunks or ())), one.artifact or "")
         for one in backlog.inputs

@@ -7,6 +7,7 @@ import click
 from efface.api.schemas import State
 from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
+from efface.cli.jobs import show_backlogs
 from efface.cli.options import ID, confirm, json_option, tenant_argument, with_client, yes_option
 from efface.cli.output import counted, print_json, printable, remark, say, table
 from efface.client import Client
@@ -21,7 +22,7 @@ wait_option = click.option("--wait/--no-wait", default=True, show_default=True, 
 @json_option
 @with_client
 def status(client: Client, as_json: bool) -> None:
-    """Show the nodes, their health and the open erasures. Exits with 5 unless the cluster is healthy."""
+    """Show the nodes, their health, open erasures and waiting jobs. Exits with 5 unless the cluster is healthy."""
     cluster = client.cluster()
     if not as_json:
         rows = [
@@ -33,16 +34,24 @@ def status(client: Client, as_json: bool) -> None:
             say(f"  {problem}")
         for warning in cluster.warnings:
             say(f"Warning: {warning}")
-    open_erasures = None
+    open_erasures = backlogs = None
+    is_cut_off = False
     try:
         open_erasures = {state: client.count_erasures(state=state) for state in OPEN_STATES}
     except (Refused, Unavailable) as error:  # the nodes' health matters most when the rest cannot be read
         remark(f"The open erasures are unknown: {error}")
+        is_cut_off = isinstance(error, Unavailable)
+    try:
+        backlogs = None if is_cut_off else client.backlogs()
+    except (Refused, Unavailable) as error:
+        remark(f"The waiting jobs are unknown: {error}")
     if as_json:
         fields = {name: getattr(cluster, name) for name in cluster.__struct_fields__}
-        print_json(fields | {"open_erasures": open_erasures})
+        print_json(fields | {"open_erasures": open_erasures, "backlogs": backlogs})
     elif open_erasures:
         say("Open erasures: " + ", ".join(f"{count:,} {state}" for state, count in open_erasures.items()) + ".")
+    if backlogs and not as_json:
+        show_backlogs(backlogs)
     if not cluster.healthy:
         raise click.exceptions.Exit(Exit.NOT_YET)
 

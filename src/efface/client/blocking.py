@@ -118,6 +118,7 @@ class Client:
     complete_jobs = _call(AsyncClient.complete_jobs)
     extend_leases = _call(AsyncClient.extend_leases)
     fail_jobs = _call(AsyncClient.fail_jobs)
+    backlogs = _call(AsyncClient.backlogs)
     jobs = _call(AsyncClient.jobs)
     retry_jobs = _call(AsyncClient.retry_jobs)
     reembed = _call(AsyncClient.reembed)

@@ -306,6 +306,10 @@ class AsyncClient:
         )
         return [outcome.status for outcome in reply.results]
 
+    async def backlogs(self, tenant: str | None = None) -> schemas.Backlogs:
+        """Each recipe's waiting jobs, the age of the oldest, and how many of them no worker asks for."""
+        return await self._get(with_query("/v1/jobs/backlogs", tenant=tenant), schemas.Backlogs)
+
     async def jobs(self, tenant: str | None = None) -> schemas.Backlog:
         """How many jobs wait, and the inputs that are set aside, from every page."""
 

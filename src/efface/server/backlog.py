@@ -1,6 +1,7 @@
 """The operator's calls about jobs: what waits, what is set aside, and queueing work again."""
 
 import asyncio
+import contextlib
 import re
 from bisect import bisect_right
 from collections.abc import Callable
@@ -18,11 +19,25 @@ from efface.shard.routing import ask_primary
 
 T = TypeVar("T")
 
+COUNT_S = 2.0
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
 _REEMBED_CURSOR = re.compile("records:(?P<slot>[0-9a-f]{4})|artifacts:(?P<after>([0-9a-f]{32})?)")
 
 
 class Backlog(Front):
+    async def backlogs(self, request: s.BacklogsQuery) -> s.Backlogs:
+        """It waits for no shard long, since it is asked when something is wrong."""
+        key, shards = self._shards_of(request.tenant)
+
+        async def count(shard: int) -> list[s.RecipeBacklog] | None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(COUNT_S):
+                    return await attempt_for_client(ask_primary(self.mirror, shard, calls.CountJobs, key))
+            return None
+
+        parts = await asyncio.gather(*map(count, shards))
+        return s.Backlogs(calls.by_recipe(one for part in parts for one in part or ()), None in parts)
+
     async def list_jobs(self, request: s.JobsQuery) -> s.Backlog:
         if request.cursor is not None and not _LIST_CURSOR.fullmatch(request.cursor):
             raise bad_cursor()
@@ -51,12 +66,15 @@ class Backlog(Front):
             keys += [self.names.digest(key, "artifact", name) for name in request.artifacts or ()]
         return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys)))
 
+    def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
+        if tenant is None:
+            return b"", tuple(range(len(self.state.shards)))
+        if (known := self.living(key := self.tenant_key(tenant))) is None:
+            raise not_found("tenant")
+        return key, known.shards
+
     async def _ask_shards(self, tenant: str | None, kind: Callable[..., Call[T]], *fields: object) -> list[T]:
-        key, shards = b"", tuple(range(len(self.state.shards)))
-        if tenant is not None:
-            if (known := self.living(key := self.tenant_key(tenant))) is None:
-                raise not_found("tenant")
-            shards = known.shards
+        key, shards = self._shards_of(tenant)
         asking = (ask_primary(self.mirror, shard, kind, key, *fields) for shard in shards)
         answers = await asyncio.gather(*map(attempt_for_client, asking))
         if silent := [shard for shard, answer in zip(shards, answers, strict=True) if answer is None]:

@@ -36,6 +36,9 @@ HELP = {
     "efface_corruption_total": "Times that a checksum failed.",
     "efface_jobs_waiting": "Jobs of the shards that this node leads.",
     "efface_oldest_job_seconds": "How long the oldest job has waited under its present primary.",
+    "efface_recipe_jobs_waiting": "Jobs of the shards that this node leads, by recipe, which is percent-encoded.",
+    "efface_recipe_jobs_unserved": "Those of them that no worker has asked for in five minutes.",
+    "efface_recipe_oldest_job_seconds": "How long the oldest of them has waited under its present primary.",
     "efface_jobs_set_aside": "Records and artifacts with an input that kept failing, in the shards that it leads.",
     "efface_summaries_invalidated_total": "Built artifacts with a recipe that an erasure took.",
     "efface_summaries_rebuilt_total": "Artifacts rebuilt after an erasure.",
@@ -68,6 +71,7 @@ _HIGHEST = {
     "efface_tls_expiry_timestamp_seconds",
     "efface_gate_lag_entries",
     "efface_oldest_job_seconds",
+    "efface_recipe_oldest_job_seconds",
 }  # the rest are summed
 
 
@@ -80,8 +84,8 @@ def render(reports: Iterable[dict[str, float]]) -> str:
     families: dict[str, dict[str, float]] = {name: {} for name in HELP}
     for report in reports:
         for series, value in report.items():
-            values = families[series.partition("{")[0]]
-            values[series] = max(values.get(series, 0), value) if series in _HIGHEST else values.get(series, 0) + value
+            values = families[name := series.partition("{")[0]]
+            values[series] = max(values.get(series, 0), value) if name in _HIGHEST else values.get(series, 0) + value
     lines = []
     for name, values in families.items():
         lines += [f"# HELP {name} {HELP[name]}", f"# TYPE {name} {'counter' if name.endswith('_total') else 'gauge'}"]

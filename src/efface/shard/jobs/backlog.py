@@ -17,7 +17,7 @@ PAGE_CHUNKS = 8000  # about how much one call queues to be embedded again
 PAGE_ARTIFACTS = 500
 
 
-def _slices(primary: Primary, tenant: bytes) -> list[Slice]:
+def slices_of(primary: Primary, tenant: bytes) -> list[Slice]:
     return list(filter(None, [primary.replica.find(tenant)])) if tenant else primary.replica.slices()
 
 
@@ -28,7 +28,7 @@ def _set_aside_in(slice_: Slice) -> list[bytes]:
 
 async def list_backlog(primary: Primary, call: calls.ListBacklog) -> calls.Backlog:
     await primary.writable()
-    slices = _slices(primary, call.tenant)
+    slices = slices_of(primary, call.tenant)
     found = [(slice_.tenant, key) for slice_ in slices for key in _set_aside_in(slice_)]
     backlog = calls.Backlog(sum(len(slice_.catalog.waiting) for slice_ in slices), len(found), [])
     async for some in paced(heapq.nsmallest(call.limit, (job for job in found if b"".join(job) > call.after)), 16):
@@ -44,7 +44,7 @@ async def list_backlog(primary: Primary, call: calls.ListBacklog) -> calls.Backl
 async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
     await primary.writable()
     queued, wanted = 0, None if call.keys is None else set(call.keys)
-    for slice_ in _slices(primary, call.tenant):
+    for slice_ in slices_of(primary, call.tenant):
         catalog = slice_.catalog
         keys = [key for key in _set_aside_in(slice_) if wanted is None or key in wanted]
         # What went on without an artifact is rebuilt with it.

@@ -1,9 +1,11 @@
 """Calls about jobs, and the token that binds a result to its lease."""
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec import Struct
 
-from efface.api.schemas import JobStatus, LeaseStatus
+from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
 from efface.base.sealing import Sealer
@@ -97,6 +99,20 @@ class ListBacklog(ToPrimary[Backlog]):
 
     after: bytes
     limit: int
+
+
+class CountJobs(ToPrimary[list[RecipeBacklog]]):
+    """Of every tenant if it names none."""
+
+
+def by_recipe(parts: Iterable[RecipeBacklog]) -> list[RecipeBacklog]:
+    totals: dict[str, RecipeBacklog] = {}
+    for part in parts:
+        total = totals.setdefault(part.recipe, RecipeBacklog(part.recipe, 0, 0.0, 0))
+        total.waiting += part.waiting
+        total.unserved += part.unserved
+        total.oldest_s = max(total.oldest_s, part.oldest_s)
+    return [totals[recipe] for recipe in sorted(totals)]
 
 
 class RetryJobs(ToPrimary[int]):

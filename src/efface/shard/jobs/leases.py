@@ -408,6 +408,7 @@ class Jobs:
             self._finish(ticket.lease)
             return "released"
         self._prolong(lease, lease_s)
+        self._asked_s[ticket.tenant, lease.recipe] = now_s()
         return "extended"
 
     # Results

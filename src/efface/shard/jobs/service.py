@@ -5,11 +5,12 @@ from collections.abc import Callable
 from contextlib import aclosing
 from typing import NoReturn
 
-from efface.api.schemas import JobStatus, LeaseStatus
+from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
+from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Chunk
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, every, together
 from efface.cluster.control import commands as c
-from efface.shard.jobs import backlog, blocked, calls, inputs, nightly, recipes, refresh
+from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, refresh
 from efface.shard.jobs.leases import Ask, Jobs, Work
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
@@ -38,22 +39,15 @@ class JobService:
         store.as_primary(calls.ExtendLeases, self._extend)
         store.as_primary(calls.Condense, _condense)
         store.as_primary(calls.QueueRefresh, refresh.queue_refresh)
+        store.as_primary(calls.CountJobs, self._count)
         store.as_primary(calls.ListBacklog, backlog.list_backlog)
         store.as_primary(calls.RetryJobs, backlog.retry_jobs)
         store.as_primary(calls.ReembedRecords, backlog.reembed_records)
         store.as_primary(calls.ReembedArtifacts, backlog.reembed_artifacts)
 
     def gauges(self) -> dict[str, float]:
-        oldest = [
-            since_s
-            for primary, jobs in self._jobs.items()
-            for tenant in primary.replica.tenants()
-            for _, since_s in jobs.queue.oldest(tenant)
-        ]
-        return {
-            "efface_oldest_job_seconds": now_s() - min(oldest) if oldest else 0,
-            "efface_jobs_set_aside": self._count_set_aside(),
-        }
+        parts = (one for jobs in self._jobs.values() for one in census.of_slices(jobs, jobs.primary.replica.slices()))
+        return census.gauges(calls.by_recipe(parts)) | {"efface_jobs_set_aside": self._count_set_aside()}
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
         for jobs in self._jobs.values():
@@ -103,6 +97,11 @@ class JobService:
             or await _lease_some(everyone, call)
             or await _lease_alone(everyone, call)
         )
+
+    async def _count(self, primary: Primary, call: calls.CountJobs) -> list[RecipeBacklog]:
+        if (jobs := self._jobs.get(primary)) is None:
+            raise Unavailable(f"shard {primary.replica.number} has a new primary")
+        return calls.by_recipe(census.of_slices(jobs, backlog.slices_of(primary, call.tenant)))
 
     async def _extend(self, primary: Primary, call: calls.ExtendLeases) -> list[LeaseStatus]:
         jobs = self._jobs.get(primary)

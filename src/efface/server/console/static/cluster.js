@@ -1,11 +1,25 @@
 // The cluster's health, as the node that serves this page sees it.
 
-import { get } from "./api.js";
-import { badge, card, el, notice, refresh, table } from "./dom.js";
-import { count } from "./words.js";
+import { get, poll } from "./api.js";
+import { badge, card, el, name, notice, refresh, table } from "./dom.js";
+import { count, duration, number } from "./words.js";
 
-export function clusterPage({ watch }) {
-  const region = el("div");
+function workers({ waiting, unserved }) {
+  if (!unserved) return badge("taking them", "good");
+  return badge(unserved === waiting ? "none" : `none for ${number(unserved)} of them`, "warn");
+}
+
+function jobsCard({ recipes, partial }) {
+  const rows = recipes.map((one) => [name(one.recipe), number(one.waiting), duration(1000 * one.oldest_s), workers(one)]);
+  return card(
+    "Waiting jobs",
+    partial && notice("warn", "The jobs of some shards are not counted: their primaries did not answer."),
+    rows.length > 0 ? table(["Recipe", "Waiting", "Oldest", "Workers"], rows) : !partial && el("p", {}, "No job waits."),
+  );
+}
+
+export function clusterPage({ signal, watch }) {
+  const [region, jobs] = [el("div"), el("div")];
   watch(async () => {
     const { nodes, shards, healthy, problems } = await get("/v1/cluster").catch((error) => {
       refresh(region, notice("warn", "The cluster's health is not known."));
@@ -27,5 +41,8 @@ export function clusterPage({ watch }) {
       card("Nodes", table(["Name", "State", "Address", "Zone", "Control node"], rows)),
     );
   });
-  return [region];
+  const unknown = card("Waiting jobs", el("p", {}, "Not known."));
+  const countJobs = async () => refresh(jobs, jobsCard(await get("/v1/jobs/backlogs")));
+  poll(signal, countJobs, (error) => error && refresh(jobs, unknown));
+  return [region, jobs];
 }

@@ -52,7 +52,7 @@ function showPage() {
   const banner = el("div");
   trouble.before(banner);
   watchHealth(shown.signal, banner, grant.tenant === null && key !== "cluster");
-  main.append(...page.show({ grant, parameters: Object.fromEntries(new URLSearchParams(search)), watch }));
+  main.append(...page.show({ grant, signal: shown.signal, parameters: Object.fromEntries(new URLSearchParams(search)), watch }));
 }
 
 async function signIn() {

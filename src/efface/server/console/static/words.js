@@ -29,7 +29,7 @@ export const count = (value, one, many = `${one}s`) => `${number(value)} ${value
 
 export const time = (text) => `${new Date(text).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
-function duration(milliseconds) {
+export function duration(milliseconds) {
   const seconds = Math.max(0, Math.round(milliseconds / 1000));
   const minutes = Math.floor(seconds / 60);
   if (minutes < 2) return `${seconds} s`;
