@@ -139,6 +139,13 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     figures["rebuilds_per_summary"] = _ratio(grown("summaries_rebuilt"), counts.get("summaries reached", 0))
     figures["summary_missing_p50_s"] = _quantile(evidence, "summary missing", 0.5)
     figures["summary_missing_max_s"] = _quantile(evidence, "summary missing", 1)
+    if missing_s := evidence.timings.get("summary missing"):
+        figures["summaries_away_share"] = float(np.mean(missing_s)) / max(1, figures["last_rebuild_s"])
+    if settings.get("backlog"):
+        figures["behind_backlog_max_s"] = _quantile(evidence, "behind backlog", 1)
+        figures["backlog_drained_s"] = _quantile(evidence, "backlog drained", 1)
+        found = _ratio(counts.get("backlog found", 0), counts.get("backlog wanted", 0))
+        report.require("recall_backlog", found, least=RECALL)
     figures["bytes_written_per_byte_erased"] = _ratio(grown("purge_bytes_written"), grown("purge_bytes_erased"))
     figures["write_p99_ms"] = _quantile(evidence, "written", 0.99, 1000)
     figures["searchable_p99_s"] = _quantile(evidence, "searchable", 0.99)

@@ -37,6 +37,7 @@ class Plan:
     processes: int
     part: int = 0
     parts: int = 1
+    backlog: int = 0  # Records of one more tenant, which wait for their vectors when the burst begins.
 
     @property
     def burst_at_s(self) -> int:

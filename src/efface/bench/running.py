@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Iterator
 import numpy as np
 
 from efface.base.errors import Unavailable
-from efface.bench import audit, bystanders, erasing, fit, meters, recall, searching
+from efface.bench import audit, backlog, bystanders, erasing, fit, meters, recall, searching
 from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.people import RECORDS_PER_SUMMARY
 from efface.bench.plan import WARM_UP_S, Clock, Plan
@@ -54,6 +54,8 @@ async def find_routes(plan: Plan) -> list[list[int]]:
 async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) -> Run:
     await fit.check(plan)
     routes, aims = await asyncio.gather(find_routes(plan), erasing.take_aim(plan, victims, crew))
+    if plan.backlog:
+        await backlog.pile_up(plan)
     if start_at is not None and start_at < time.time():
         raise Unavailable(f"this part was ready {time.time() - start_at:.0f} s after the start time; give a later one")
     clock, count = Clock.starting_at(start_at or time.time() + LEAD_S), search_processes(plan)
@@ -64,13 +66,15 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) 
             searches = asyncio.gather(*(crew.do(searching.search, plan, s, victims, clock, stop) for s in shares))
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
-            marks = await _unless_failed(_follow(plan, client, clock, signalled), searches, writes, erasures)
+            tickets = asyncio.gather(*([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []))
+            marks = await _unless_failed(_follow(plan, client, clock, signalled), searches, writes, erasures, tickets)
     searched, written, erased = await searches, await writes, await erasures
     evidence = Evidence().absorb(written.evidence, erased.evidence, *(share.evidence for share in searched))
+    evidence.absorb(*await tickets)
     samples = [sample for share in searched for sample in share.samples]
     if not signalled.is_set():
         audits = [recall.measure(crew, victims, samples), *_audits(plan, victims, crew, written.calls, erased.ids)]
-        evidence.absorb(*await asyncio.gather(*audits))
+        evidence.absorb(*await asyncio.gather(*audits, *([backlog.audit(plan)] if plan.backlog else [])))
     seconds = {
         at_s: Tally.total([share.seconds[at_s] for share in searched if at_s in share.seconds])
         for at_s in range(marks.rebuilt.at_s + OVERRUN_S)

@@ -24,7 +24,8 @@ async def perform(
             say(f"{time.monotonic() - began:4.0f} s  {doing}")
         return stage in stages
 
-    async with Crew(max(plan.processes, running.search_processes(plan) + running.OTHER_PROCESSES)) as crew:
+    others = running.OTHER_PROCESSES + bool(plan.backlog)
+    async with Crew(max(plan.processes, running.search_processes(plan) + others)) as crew:
         if reached("load", f"loading {plan.workload.chunks:,} chunks and their summaries"):
             result.load = await loading.load(plan, crew)
         if reached("run", f"{plan.rate:,.0f} searches a second: {plan.calm_s} s of calm, the burst, an audit"):

@@ -46,6 +46,8 @@ _rate = click.FloatRange(1, 1e8)
 @click.option("--calm-s", type=_count, show_default="20, scaled down", help="Length of the phase with no erasures.")
 @click.option("--burst-s", type=click.IntRange(1, 600), show_default="60, scaled down", help="Erasures span this.")
 @click.option("--tenant-leaves", is_flag=True, help="Erase the largest tenant halfway through the burst.")
+@click.option("--trickle", type=click.FloatRange(0.01, 600), metavar="SECONDS", help="Erase one person so often.")
+@click.option("--backlog", type=click.IntRange(0, 10**9), default=0, help="Records that wait for their vectors.")
 @click.option("--nodes", type=click.IntRange(1, 99), default=3, help="Of the cluster that the benchmark starts.")
 @click.option("--shards", type=_count, help="Of the cluster that the benchmark starts.")
 @click.option("--workers", type=_count, help="Short for --set workers=N.")
@@ -107,27 +109,34 @@ def _plan(given: dict[str, Any]) -> Plan:
     part, _, parts = given["part"].partition("/")
     if not (part.isdecimal() and parts.isdecimal() and int(part) < int(parts)):
         raise ValueError("--part is I/N, with I from 0 to N - 1")
+    if given["trickle"] and given["erasures"]:
+        raise ValueError("--trickle and --burst-s decide the number of erasures, so leave out --erasures")
+    if given["backlog"] and int(parts) > 1:
+        raise ValueError("--backlog needs a run of one part")
     scale = given["scale"]
     shrink = min(1.0, scale)
     gently = max(0.1, math.sqrt(shrink))  # Rates and durations shrink less than sizes, or nothing could be timed.
     reference_chunks = 4_000_000 if given["dim"] <= 64 else 2_000_000
     chunks = given["chunks"] or max(1000, round(reference_chunks * scale))
     tenants = given["tenants"] or max(4, round(1000 * shrink))
+    burst_s = given["burst_s"] or round(60 * gently)
+    trickled = given["trickle"] and max(1, round(burst_s / given["trickle"]))
     return Plan(
         workload=Workload(chunks, tenants, given["dim"], given["seed"], given["words"], given["summaries_per_record"]),
         client_toml=Path(),
         rate=given["rate"] or max(100, round(SEARCHES_PER_CORE_S * CORES * gently)),
         mode=given["mode"],
         chunk_writes_per_s=given["write_rate"] or round(2000 * gently),
-        erasures=given["erasures"] or round(8000 * min(1.0, chunks / reference_chunks)),
+        erasures=given["erasures"] or trickled or round(8000 * min(1.0, chunks / reference_chunks)),
         calm_s=given["calm_s"] or round(20 * gently),
-        burst_s=given["burst_s"] or round(60 * gently),
+        burst_s=burst_s,
         tenant_leaves=given["tenant_leaves"],
         round=given["round_"],
         shard_chunks=given["shard_chunks"],
         processes=given["processes"] or min(8, max(2, CORES // 2)),
         part=int(part),
         parts=int(parts),
+        backlog=given["backlog"],
     )
 
 
