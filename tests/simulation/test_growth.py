@@ -5,12 +5,16 @@ More seeds than the suite runs: `python -m tests.simulation.test_growth spreadin
 
 import asyncio
 import dataclasses
+import re
 import sys
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.base.config import ownership
+from efface.base.config.settings import ConfigError
 from efface.base.items import Kind
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import ranges
@@ -110,6 +114,11 @@ class Outages(Faults):
         await super().kill(machine)
 
 
+def leftovers(removed: Machine) -> list[str]:
+    """It keeps only a count of seconds, and its name, so that no other node is started on its log and its votes."""
+    return [path for path in removed.disk.paths() if not re.fullmatch(rf"{ownership.FILE}|control/shards-age-\d+", path)]
+
+
 async def change_nodes_under_faults(clients: Clients) -> None:
     world, workload, rng = clients.world, Workload(clients), clients.world.random
 
@@ -134,7 +143,9 @@ async def change_nodes_under_faults(clients: Clients) -> None:
     await world.until(lambda: plan.changes(world.etcd.state), PATIENCE_S)
     for name, machine in world.machines.items():
         if world.etcd.state.nodes[name].leaving:
-            await world.until(lambda machine=machine: machine.disk.paths(), 30)
+            await world.until(partial(leftovers, machine), 30)
+            with pytest.raises(ConfigError, match=f"holds the data of {name}"):
+                ownership.check(machine.disk, replace(machine.config, me=world.member(99)))
             machine.gone, machine.holds = True, 1
             machine.kill(power=True)
             clients.counts["removed"] += 1
