@@ -46,21 +46,23 @@ class Etcd:
         entries.tip, entries.trimmed = Tip(position, commands.link_of(entries.raw[-1])), min(entries.trimmed, position)
         self._state = ClusterState()
 
-    def expect(self, entries: list[commands.Entry]) -> None:
-        """Restored nodes have these already, and will append them one by one."""
-        for entry in entries:
-            self._state.position = entry.position
-            for command in entry.commands:
-                self._state.apply(command)
+    def expect(self, log: list[bytes]) -> None:
+        """Restored nodes have this log already, and will begin the store with its last entry."""
+        self.entries.raw = list(log)
+        self._replay()
+        self.entries.raw.pop()
 
     @property
     def state(self) -> ClusterState:
         """As of the end of the log, which no node may have seen yet."""
+        self._replay()
+        return self._state
+
+    def _replay(self) -> None:
         for raw in self.entries.raw[self._state.position :]:
             self._state.position += 1
             for command in commands.decode(raw).commands:
                 self._state.apply(command)
-        return self._state
 
     def _has_quorum(self, node: str) -> bool:
         wires, needed = self.world.wires, majority(len(self._voters))

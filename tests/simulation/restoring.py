@@ -62,7 +62,7 @@ async def restore(
     world.inherited_secret = secret
     seed.read_secret = lambda _: secret
     entries = [(c.decode(raw), raw) for page in pages for raw in page]
-    world.etcd.expect([entry for entry, _ in entries])
+    world.etcd.expect([raw for _, raw in entries])
     clients.history.restored(snapshot[1])
     clients.order.forget()
     clients.damaged.clear()

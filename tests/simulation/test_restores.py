@@ -13,6 +13,7 @@ from efface.cluster.control.local_log import DATABASE, LocalLog
 from tests.simulation.bundling import bundle_away, bundle_store, copy_of_bundle
 from tests.simulation.restoring import destroy, restore, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario, summarise, write
+from tests.simulation.settling import unwhole
 
 
 async def send(clients, record: str, *subjects: str) -> str:
@@ -53,6 +54,35 @@ async def test_every_erasure_that_was_acknowledged_is_kept_and_no_status_goes_ba
         await insist(lambda erasure=erasure: clients.follow(erasure), 0.005)
     for record in acknowledged:
         assert not await insist(lambda record=record: clients.get_record(record))
+
+
+async def lengthen_the_log(clients, entries: int) -> None:
+    process, service = clients.world.machines["n1"].services[0]
+    for _ in range(entries):
+        await clients.world.loop.start(process, insist(service.mirror.propose))
+
+
+@scenario()
+async def test_a_restore_copies_no_old_entry_to_the_control_store_and_a_later_node_gets_them_all(clients):
+    """A page of the log ends long before the restore, so for a while the new node knows only of voters that are lost."""
+    world, erased, kept = clients.world, await write(clients), await write(clients)
+    snapshot = await take_snapshot(clients)
+    await clients.wait_complete(await clients.erase(erased))
+    await lengthen_the_log(clients, 2100)
+    destroy(world)
+    await restore(clients, snapshot)
+    appended, restored_at = [], world.etcd.state.position
+    world.etcd.entries.on_append = lambda raw: appended.append(c.decode(raw).position)
+    await world.until(lambda: unwhole(world), 120)
+    assert appended[0] == restored_at
+
+    member = world.member(7)
+    await insist(lambda: clients.read("add_node", request=world.new_node(member)))
+    world.add_machine(member).start()
+    await world.until(lambda: unwhole(world), 120)
+    assert LocalLog(world.machines["n7"].databases.open(DATABASE)).read(0) == world.etcd.entries.raw[:1000]
+    assert await clients.get_record(kept, "n7")
+    assert not await clients.get_record(erased, "n7")
 
 
 @scenario()

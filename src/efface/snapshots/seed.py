@@ -34,8 +34,8 @@ def write_page(file: BinaryIO, entries: list[bytes]) -> None:
 def plant_log(folder: Path, archive: LocalLog) -> None:
     """Gives a node's own copy of the log whatever it lacks of the seed, before anything reads it."""
     for page in _read_log(folder):
-        held = archive.tip().position
-        archive.append([(entry, raw) for raw in page if (entry := c.decode(raw)).position > held])
+        if page and c.decode(page[-1]).position > (held := archive.tip().position):
+            archive.append([(entry, raw) for raw in page if (entry := c.decode(raw)).position > held])
 
 
 def _read_log(folder: Path) -> Iterator[list[bytes]]:

@@ -75,6 +75,7 @@ class Log:
         self._appending_since_s = math.inf
         self._is_refused = self._store_doubted = self._admitted = False
         self._turn = 0
+        self._helpful: str | None = None  # the peer that gave the last page, so that a long log waits for no dead one
         self._trimmed = self._unsynced_bytes = 0
         self._purged_s, self._checkpointed_s = -PURGE_S, now_s()
         learn_members(env, self.state)
@@ -184,16 +185,17 @@ class Log:
             tries = 0 if await self._fetch_some() else tries + 1
 
     def _peers(self) -> list[str]:
-        """Those to ask for entries. The voters of an earlier era may all be gone."""
+        """Those to ask for entries. The voters that an old part of the log names may all be gone."""
         state, config = self.state, self._env.config
         voters = state.control or config.control
         nodes = voters if state.era == self._env.era else state.nodes or [member.name for member in config.founders]
-        return [name for name in nodes if name != self._env.node]
+        introduced = () if self.booted else config.control
+        return [name for name in dict.fromkeys([*introduced, *nodes]) if name != self._env.node]
 
     async def _fetch_some(self) -> bool:
         self._turn += 1
-        peers = self._peers()
-        sources = [self._read_store(), *([self._read_peer(peers[self._turn % len(peers)])] if peers else [])]
+        peers, helpful, self._helpful = self._peers(), self._helpful, None
+        sources = [self._read_store(), *([self._read_peer(helpful or peers[self._turn % len(peers)])] if peers else [])]
         before = self.tip
         fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
         try:
@@ -209,7 +211,10 @@ class Log:
         return [raw for _, raw in await self._store.read(self.tip.position)]
 
     async def _read_peer(self, node: str) -> list[bytes]:
-        return await self._env.net.call(Address(node, "log"), calls.Follow(self.tip.position, 0), PEER_S)
+        page = await self._env.net.call(Address(node, "log"), calls.Follow(self.tip.position, 0), PEER_S)
+        if page and c.decode(page[0]).previous == self.tip.link:
+            self._helpful = node
+        return page
 
     async def _follow(self, call: calls.Follow) -> list[bytes]:
         if call.wait_s and call.after >= self.tip.position:
@@ -388,7 +393,7 @@ class Log:
 
     async def _restore_store(self, tip: Tip) -> None:
         """Appends again, byte for byte, the entries that the store has lost."""
-        if self._env.era.number and not tip.position:
+        if not tip.position and (self._env.era.number or self.state.snapshots.restored_at):
             return await self._begin_store()
         if self.archive.link(tip.position) != tip.link:
             self._abandon_fork()
@@ -400,12 +405,12 @@ class Log:
         return None
 
     async def _begin_store(self) -> None:
-        """An era's store begins with its first entry. Copying the years before that would keep the cluster down."""
+        """With the entry of its recovery or restore. Copying the years before that would keep the cluster down."""
         if (era := self._env.era) != self.state.era:
             raise Unavailable("the new control store has yet to be begun")
-        raw = self.archive.read(era.position - 1)[0]
-        before = Tip(era.position - 1, self.archive.link(era.position - 1))
-        await self._store.append(before, raw, c.link_of(raw), is_first=True)
+        before = (era.position or self.state.snapshots.restored_at) - 1
+        raw = self.archive.read(before)[0]
+        await self._store.append(Tip(before, self.archive.link(before)), raw, c.link_of(raw), is_first=True)
 
     def _leave_earlier_era(self) -> None:
         era, mine = self._env.era, self.state.era.number
