@@ -116,7 +116,9 @@ class Outages(Faults):
 
 def leftovers(removed: Machine) -> list[str]:
     """It keeps only a count of seconds, and its name, so that no other node is started on its log and its votes."""
-    return [path for path in removed.disk.paths() if not re.fullmatch(rf"{ownership.FILE}|control/shards-age-\d+", path)]
+    return [
+        path for path in removed.disk.paths() if not re.fullmatch(rf"{ownership.FILE}|control/shards-age-\d+", path)
+    ]
 
 
 async def change_nodes_under_faults(clients: Clients) -> None:

@@ -5,6 +5,7 @@ its files or reach its peers, which alone could tell it so.
 """
 
 from collections.abc import Mapping
+from zlib import crc32
 
 import msgspec
 from msgspec import Struct
@@ -25,29 +26,42 @@ class _Owner(Struct):
     in_file: dict[str, shared.Value] = {}  # as first seen, or as last seen to agree with the log
 
 
+class _Checked(Struct):
+    crc32: int
+    owner: msgspec.Raw
+
+
+def _read(disk: Disk, config: NodeConfig) -> _Owner | None:
+    """A damaged file counts as none, or one flipped bit would keep the rightful node down."""
+    try:
+        stored = msgspec.json.decode(disk.read_file(FILE) or b"", type=_Checked)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    if crc32(stored.owner) != stored.crc32:
+        return None
+    if (found := msgspec.json.decode(stored.owner)["format"]) != FORMAT:
+        raise ConfigError(f"{config.data / FILE} has format {found}, and this release reads format {FORMAT}")
+    return msgspec.json.decode(stored.owner, type=_Owner)
+
+
 def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value]) -> list[str]:
     """Returns the settings that have been edited in the node's file to no effect."""
     fixed = {name: settings[name] for name in shared.FIXED if name in settings}
-    stored, in_file = disk.read_file(FILE), shared.in_file(config)
-    before = msgspec.json.decode(stored, type=_Owner).in_file if stored else {}
+    stored, in_file = _read(disk, config), shared.in_file(config)
+    before = stored.in_file if stored else {}
     edited = {name: was for name, was in before.items() if in_file.get(name, was) not in (was, settings.get(name))}
-    raw = msgspec.json.encode(_Owner(FORMAT, config.cluster_id, config.me.name, fixed, in_file | edited))
-    if stored != raw:
-        disk.write_file(FILE, raw)
+    owner = _Owner(FORMAT, config.cluster_id, config.me.name, fixed, in_file | edited)
+    if stored != owner:
+        raw = msgspec.json.encode(owner)
+        disk.write_file(FILE, msgspec.json.encode(_Checked(crc32(raw), msgspec.Raw(raw))))
     return list(edited)
 
 
 def check(disk: Disk, config: NodeConfig) -> None:
     """Takes a folder that has no owner yet."""
-    if (raw := disk.read_file(FILE)) is None:
+    if (owner := _read(disk, config)) is None:
         record(disk, config, {})
         return
-    try:
-        owner = msgspec.json.decode(raw, type=_Owner)
-    except msgspec.DecodeError as error:
-        raise ConfigError(f"{config.data / FILE} is damaged: delete it if this is {config.me.name}'s data") from error
-    if owner.format != FORMAT:
-        raise ConfigError(f"{config.data / FILE} has format {owner.format}, and this release reads format {FORMAT}")
     if (owner.cluster_id, owner.node) != (config.cluster_id, config.me.name):
         whose = owner.node if owner.cluster_id == config.cluster_id else f"{owner.node} of another cluster"
         raise ConfigError(
