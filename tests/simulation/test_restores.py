@@ -64,7 +64,7 @@ async def lengthen_the_log(clients, entries: int) -> None:
 
 @scenario()
 async def test_a_restore_copies_no_old_entry_to_the_control_store_and_a_later_node_gets_them_all(clients):
-    """A page of the log ends long before the restore, so for a while the new node knows only of voters that are lost."""
+    """A page of the log ends long before the restore, so the new node at first knows only of lost voters."""
     world, erased, kept = clients.world, await write(clients), await write(clients)
     snapshot = await take_snapshot(clients)
     await clients.wait_complete(await clients.erase(erased))
