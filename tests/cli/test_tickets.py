@@ -140,7 +140,7 @@ def test_every_column_under_a_repeated_heading_is_read():
 
 
 DAMAGED = ["8052.0", "9.876543210987654e+16", "1E+11", "NULL", "None", "undefined", "nan", "<NA>", "N/A", "\\N", "-"]
-DAMAGED += ["#N/A", "'8052", "3-Mar", "[object Object]", "ren\ufffde@example.com"]
+DAMAGED += ["8.052", "1.234.567", "8'052", "#N/A", "'8052", "3-Mar", "[object Object]", "ren\ufffde@example.com"]
 DAMAGED += ["ren\u00c3\u00a9e@example.com", "mailto:ada@example.com", "'ada@example.com'", "8\u00a0052"]
 
 
@@ -161,7 +161,9 @@ def test_a_damaged_id_is_bad_in_every_format_and_in_an_erasure_list(name):
         read_list(io.StringIO(f"subject\n{name}\n"), "subject", "acme")
 
 
-@pytest.mark.parametrize("name", ["007", "1e5", "3e41", "1.10", "v2.0", "nancy", "null@example.com", "T-12", "o'neil"])
+@pytest.mark.parametrize(
+    "name", ["007", "1e5", "3e41", "1.10", "192.168.100.200", "v2.0", "nancy", "null@example.com", "T-12", "o'neil"]
+)
 def test_an_id_that_only_looks_odd_is_kept(name):
     ((_, record),) = read(read_csv, f"id,subjects,text\n{name},{name},x\n")
     assert (record.id, record.subjects) == (name, [name])

@@ -6,7 +6,8 @@ import sys
 
 import pytest
 
-from efface.base.config import layout
+from efface.base.config import layout, ownership
+from efface.base.disk import RealDisk
 from efface.client import Client, Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.settings import SharedSettings
@@ -104,6 +105,16 @@ def test_another_nodes_data_is_refused(nodes, tmp_path):
     assert "n1 of another cluster" in efface("node", stranger.folder, "--data", tmp_path).stderr
     nodes.start(2)
     nodes.wait_healthy()
+
+
+def test_no_flipped_bit_in_the_note_of_ownership_stops_a_node(tmp_path):
+    (config,), disk = layout.init_cluster(tmp_path, ["127.0.0.1:7700"]), RealDisk(tmp_path)
+    ownership.record(disk, config, {"stores": config.settings.stores})
+    sound = (tmp_path / ownership.FILE).read_bytes()
+    for at in range(len(sound)):
+        (tmp_path / ownership.FILE).write_bytes(sound[:at] + bytes([sound[at] ^ 1 << at % 8]) + sound[at + 1 :])
+        ownership.check(disk, config)
+        assert b'"node":"n1"' in (tmp_path / ownership.FILE).read_bytes()
 
 
 def test_upgraded_files_that_differ_give_the_safer_value_and_a_new_node_gives_none():

@@ -20,7 +20,10 @@ _DAMAGE = [
         r"[(<]?(null|none|nil|undefined|unknown|nan|<na>|n/a)[)>]?|\\n|-+|\?+|\[object object\]|true|false",
         "stands for a missing value, not for an id; fill it in or leave it empty",
     ),
-    (r"\d{1,3}([\u00a0\u202f]\d{3})+", f"is a number whose digits a spreadsheet has grouped; {_AS_TEXT}"),
+    (
+        r"\d{1,3}(([\u00a0\u202f'\u2019]\d{3})+|(\.\d{3}){1,2})",
+        f"is a number whose digits a spreadsheet has grouped; {_AS_TEXT}",
+    ),
     (r"mailto:.+@.+|'.+@.+'", "still has a link's or a mail program's marks on its address; take those off"),
     (
         r".*(\ufffd|(?-i:[\u00c2-\u00c5][\u0080-\u00bf])).*",  # the second is UTF-8 that was read as Latin-1
