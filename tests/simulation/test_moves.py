@@ -8,9 +8,11 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.read_index import ReadIndex
+from efface.cluster.control import commands as c
 from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.clients import COMMON, Clients
+from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
 
@@ -189,3 +191,39 @@ def test_a_tenant_that_outgrows_its_shard_is_spread_once_and_never_gathered():
             await world.ask("put_tenant", TENANT, s.TenantSettings(1))
 
     run(script, shards=4, spread_at_chunks=100)
+
+
+async def counted(clients: Clients, erasure: str) -> int:
+    while (found := await clients.world.ask("get_erasure", id=erasure)).state != "complete":
+        await asyncio.sleep(0.5)
+    return found.records
+
+
+@pytest.mark.parametrize("purge_interval_s", [0.0, 5.0])
+def test_an_erasure_counts_each_record_once_at_every_moment(purge_interval_s):
+    async def script(clients: Clients) -> None:
+        world, erasures = clients.world, []
+        records = [s.Record(f"r{n}", [f"u{n % 60}"], [s.Chunk(COMMON)]) for n in range(480)]
+        await world.ask("write_records", TENANT, s.WriteRecords(records))
+        for number in range(60):
+            if number == 3:
+                await world.ask("put_tenant", TENANT, s.TenantSettings(3))
+            erasures += (await world.ask("erase", TENANT, s.Erase([s.Target(subject=f"u{number}")]))).erasures
+        assert world.etcd.state.tenants[world.digests.tenant(TENANT)].flipped_at
+        assert [await counted(clients, erasure.id) for erasure in erasures] == [8] * 60
+
+    run(script, purge_interval_s=purge_interval_s)
+
+
+@pytest.mark.parametrize("held", [c.FlipMove, c.EndMove])
+def test_a_tenant_that_is_erased_in_mid_move_counts_each_record_once(held):
+    async def script(clients: Clients) -> None:
+        world, names = clients.world, await fill(clients)
+        delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Propose") and held in map(type, call.commands))
+        await clients.put_tenant(TENANT, 3)
+        await asyncio.sleep(2)
+        assert world.etcd.state.tenants[world.digests.tenant(TENANT)].move
+        [erasure] = (await world.ask("erase", TENANT, s.Erase([s.Target(everything=True)]))).erasures
+        assert await counted(clients, erasure.id) == len(names)
+
+    run(script)

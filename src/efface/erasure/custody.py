@@ -1,19 +1,16 @@
 """A store process as a custodian: it purges and verifies when its steward asks, and audits itself without end."""
 
 import asyncio
-from collections import deque
 from typing import Literal, NamedTuple, NoReturn
 
-from efface.base.digests import unpack
 from efface.base.errors import Unavailable
-from efface.base.items import Kind
-from efface.base.tasks import Signal, attempt, paced, together
+from efface.base.tasks import attempt, together
 from efface.cluster.control import commands as c
-from efface.cluster.control.debts import debt_of
 from efface.engine.purge import purge, purge_locked
 from efface.engine.slice import Slice
 from efface.engine.verify import Mark, find_leftovers, find_remains, mark
 from efface.erasure import calls
+from efface.erasure.census import Census
 from efface.erasure.driver import Discharged, Removed, discharge, report
 from efface.erasure.forgetting import forget_erased_people
 from efface.erasure.preparation import Preparation
@@ -35,9 +32,7 @@ class _Mark(NamedTuple):
 class ReplicaCustodian:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
-        self._uncounted: deque[tuple[Slice, bytes, Debt]] = deque()
-        self._stirred = Signal()
-        self._counted: dict[int, dict[bytes, tuple[int, list[int]]]] = {number: {} for number in store.replicas}
+        self._census = Census(store)
         store.mirror.on_command.append(self._on_command)
         self._stages: dict[str, int] = {}  # how far each is known to have begun
         self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run_purge(self._discharge(call)))
@@ -46,33 +41,13 @@ class ReplicaCustodian:
         ReachedRecords(store)
 
     async def run(self) -> None:
-        await together(self._count(), self._audit_forever(), forget_erased_people(self._store))
-
-    # Counting what each erasure reached, before rebuilds replace it
-
-    def _on_command(self, entry: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Progress):
-            self._stages[command.stage] = max(self._stages.get(command.stage, 0), command.position)
-        elif isinstance(command, c.Erase):
-            for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
-                if slice_ := replica.find(command.tenant, departed=True):
-                    debt = debt_of(self._state, replica.number, entry.position, {command.tenant: command.digests})
-                    self._uncounted += ((slice_, target, debt) for target in unpack(command.digests))
-                    self._stirred.notify()
-
-    async def _count(self) -> NoReturn:
-        while True:
-            if not self._uncounted:
-                await self._stirred.wait(60)
-            self._count_some()
-            await asyncio.sleep(0)
-
-    def _count_some(self) -> None:
-        for _ in range(min(8, len(self._uncounted))):
-            slice_, target, debt = self._uncounted.popleft()
-            self._counted[slice_.shard].setdefault(target, (debt.position, _census(slice_, target, debt)))
+        await together(self._census.run(), self._audit_forever(), forget_erased_people(self._store))
 
     # Erasures
+
+    def _on_command(self, _: c.Entry, command: c.Command) -> None:
+        if isinstance(command, c.Progress):
+            self._stages[command.stage] = max(self._stages.get(command.stage, 0), command.position)
 
     async def _discharge(self, call: calls.DischargeReplica) -> Discharged:
         await self._store.mirror.reach(call.position)
@@ -101,30 +76,11 @@ class ReplicaCustodian:
 
     async def purge(self, debt: Debt) -> Removed:
         replica = self._replica(debt)
-        while self._uncounted and self._uncounted[0][2].position <= debt.position:
-            self._count_some()
-            await asyncio.sleep(0)
-        removed = await self._reached(replica, debt)
+        removed = await self._census.reached(replica, debt)
         for tenant in debt.erasures:
             if slice_ := replica.find(tenant, departed=True):
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
             await replica.context.heap.wipe_closed(debt.shard, tenant)
-        return removed
-
-    async def _reached(self, replica: Replica, debt: Debt) -> Removed:
-        """What was counted is kept until a later debt shows that it has been signed for."""
-        counted, removed = self._counted[debt.shard], Removed()
-        for tenant, targets in debt.erasures.items():
-            async for some in paced(unpack(targets), 256):
-                slice_ = replica.find(tenant)
-                for target in some:
-                    counts = (
-                        counted[target][1] if target in counted else _census(slice_, target, debt) if slice_ else []
-                    )
-                    if any(counts):
-                        removed[target] = counts
-        for target in [t for t, (position, _) in counted.items() if position <= debt.position and t not in removed]:
-            del counted[target]
         return removed
 
     async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
@@ -207,26 +163,3 @@ class FormerReplicaCustodian:
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
         return verdict(debt, find_remains(self._replica(debt).context, debt.shard))
-
-
-def _census(slice_: Slice, target: bytes, debt: Debt) -> list[int]:
-    """What an erasure reaches in a slice, in the order of REMOVED."""
-    catalog = slice_.catalog
-    if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
-        phrases = sum(slice_.phrases.counts.values())
-        return [catalog.records, catalog.chunks, phrases, len(catalog.waiting), catalog.artifacts, 0, 0]
-    taken = unpack(debt.taken_by(target))
-    heads = list({head.key: head for digest in taken for head in catalog.covered_by(digest)}.values())
-    records = [head for head in heads if head.kind is Kind.RECORD]
-    lost = [slice_.lost_with.get(head.key, (0, 0)) for head in records]
-    reached = catalog.ancestry.reached([head.number for head in heads]) if heads else ()
-    built = [key for key in reached if catalog.heads[key].version]
-    return [
-        len(records),
-        sum(head.chunks for head in records),
-        sum(phrases for phrases, _ in lost),
-        sum(jobs for _, jobs in lost),
-        len(built),
-        sum(key in catalog.recipes for key in built),
-        0,
-    ]
