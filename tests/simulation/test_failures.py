@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from functools import partial
 
 import pytest
 
@@ -11,6 +12,7 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.slice import Slice
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.view import View
+from efface.shard.jobs.leases import Jobs
 from tests.simulation.clients import Clients
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
@@ -48,6 +50,24 @@ def test_a_failure_in_another_process_keeps_its_kind(where, error):
         assert "ada" not in str(caught.value)
 
     assert simulate(1, script, Shape(nodes=4, shards=1, builtin_workers=False)).failure is None
+
+
+@pytest.mark.parametrize("broken", [1, 2])
+def test_a_bug_in_leasing_is_a_500_unless_other_shards_have_jobs(broken):
+    async def script(clients: Clients) -> None:
+        world, lease = clients.world, Jobs.lease
+        for tenant in "tu":
+            await world.ask("write_records", tenant, RECORDS)
+        world.expects_bugs = True
+        Jobs.lease = lambda jobs, *rest: {}["ada"] if jobs.primary.replica.number < broken else lease(jobs, *rest)
+        ask = partial(world.ask, "lease_jobs", request=s.Lease(["embed"]), node="n1")
+        if broken == 1:
+            assert len((await ask()).jobs) == 1
+        for _ in range(3):
+            with pytest.raises(Internal):
+                await ask()
+
+    assert simulate(1, script, Shape(shards=2, builtin_workers=False)).failure is None
 
 
 def test_a_bug_ends_a_simulation_that_does_not_expect_one():

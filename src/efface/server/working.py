@@ -5,10 +5,10 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
+from efface.base.errors import Internal, Refused, Unavailable
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt, attempt_for_client, now_s
+from efface.base.tasks import attempt_for_client, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
 from efface.server.reading import numbers
@@ -36,6 +36,7 @@ class Working(Front):
         self._lease_turn += 1
         turn, now = self._lease_turn % max(len(stores), 1), now_s()
         leased: list[calls.Leased] = []
+        bug: Internal | None = None
         for store in stores[turn:] + stores[:turn]:
             if len(leased) >= request.max or (leased and (leased[0].alone or now_s() > now + SLOW_S)):
                 break
@@ -44,9 +45,14 @@ class Working(Front):
                 call = calls.LeaseJobs(
                     state.position, key, request.recipes, count, request.lease_s, grant.id, not leased
                 )
-                if (more := await attempt(env.net.call(store, call, LEASE_CALL_S))) is None:
+                try:
+                    leased += await env.net.call(store, call, LEASE_CALL_S)
+                except Internal as failure:
+                    bug = failure
+                except Unavailable:
                     self.readers.shun(store.node)
-                leased += more or ()
+        if bug and not leased:  # jobs that are leased must reach their worker, or they would count as failed
+            raise bug
         return s.Jobs([self._job(one) for one in leased])
 
     def _job(self, leased: calls.Leased) -> s.Job:
