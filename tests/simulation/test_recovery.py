@@ -6,17 +6,23 @@ from functools import partial
 
 import pytest
 
+from efface.api import schemas as s
 from efface.base.config import voters
 from efface.base.errors import Refused, Unavailable
+from efface.base.items import Kind
 from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
+from tests.simulation import inspection
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import TENANT, leave_for_good, scenario, write
+from tests.simulation.scenarios import TENANT, delay, is_a, leave_for_good, scenario, write
 from tests.simulation.schedule import simulate
+from tests.simulation.settling import unwhole
 from tests.simulation.world import Shape
 
 LOST = ("n1", "n2")  # of three voters, among seven nodes
+OLD_SIDE = ("n1", "n2", "n3")  # the voters, and the replicas of the first shard
 SHAPE = {"nodes": 7, "voters": 3, "shards": 2, "evict_after_s": 30.0}
 
 
@@ -33,6 +39,8 @@ async def history(clients):
 
 
 async def recover(clients, node="n7"):
+    if not clients.world.shape.shares_bundle:  # nothing is waited for, and only a real node answers before it restarts
+        delay(clients, 0.1, lambda _, __, call: is_a(call, "FoundEra"))
     begun = await insist(partial(clients.world.ask, "recover", node=node))
     while True:  # a call that meets the node's restart gets no answer
         with contextlib.suppress(Unavailable, TimeoutError):
@@ -43,6 +51,17 @@ async def recover(clients, node="n7"):
 
 def apart(names):
     return lambda sender, to: (sender.node in names) != (to.node in names)
+
+
+@contextlib.contextmanager
+def without_bundle(world, names):
+    for name in names:
+        place = world.config.settings.bundle_path
+        broken = world.machines[name].mounts[place] = type(world.stores[place])(place, world.random)
+        broken.trouble = 1.0
+    yield
+    for name in names:
+        world.machines[name].mounts.clear()
 
 
 @pytest.mark.parametrize("come_back", [False, True])
@@ -76,7 +95,7 @@ def test_the_rest_go_on_with_every_erasure_and_certificate(come_back):
 def test_voters_that_were_only_cut_off_stop_serving_first_and_then_rejoin(sees_bundle):
     @scenario(**SHAPE)
     async def run(clients):
-        world, (kept, _), old_side = clients.world, await history(clients), ("n1", "n2", "n3")
+        world, (kept, _) = clients.world, await history(clients)
         doomed = [await write(clients, 0) for _ in range(2)]
 
         async def go_on_as_before():
@@ -87,12 +106,7 @@ def test_voters_that_were_only_cut_off_stop_serving_first_and_then_rejoin(sees_b
                 world.spawn(attempt(clients.search(TENANT, "n1")))
                 await asyncio.sleep(0.2)
 
-        with Faults(clients).cut(apart(old_side)):
-            if not sees_bundle:
-                broken = type(store := world.stores[place := world.config.settings.bundle_path])(place, world.random)
-                broken.trouble = 1.0
-                for name in old_side:
-                    world.machines[name].mounts[store.place] = broken
+        with Faults(clients).cut(apart(OLD_SIDE)), without_bundle(world, () if sees_bundle else OLD_SIDE):
             await clients.search(TENANT, "n1")
             old = world.spawn(go_on_as_before())
             await asyncio.wait_for(recover(clients), 20)
@@ -100,12 +114,81 @@ def test_voters_that_were_only_cut_off_stop_serving_first_and_then_rejoin(sees_b
             with pytest.raises(Unavailable):
                 await clients.search(TENANT, "n1")
             await asyncio.sleep(3)
-        for name in old_side:
-            world.machines[name].mounts.clear()
         await asyncio.wait_for(insist(partial(clients.get_record, kept, "n1")), 30)
         old.cancel()
 
     run()
+
+
+@pytest.mark.parametrize("come_back", [False, True])
+def test_with_no_bundle_the_longest_log_goes_on_and_a_voter_that_returns_brings_its_tombstones(come_back):
+    @scenario(**SHAPE, shares_bundle=False)
+    async def run(clients):
+        world, (kept, proved), doomed = clients.world, await history(clients), await write(clients, 0)
+        async with contextlib.AsyncExitStack() as outage:
+            with Faults(clients).cut(lambda sender, to: sender.role == "log" and sender.node not in LOST):
+                if come_back:  # past the history, since it is not in force until then
+                    await world.ask("erase", "other", s.Erase([s.Target(subject="ada")]), node="n1")
+                for machine in (world.machines[name] for name in LOST):
+                    if come_back:
+                        await outage.enter_async_context(Faults(clients).down(machine))
+                    else:
+                        leave_for_good(clients, machine)
+            begun = await asyncio.wait_for(recover(clients), 20)
+            assert (begun.missing, begun.has_bundle) == (list(LOST), False)
+            assert await insist(partial(clients.get_record, kept))
+            assert (await clients.follow(proved)).state == "complete"
+            await insist(partial(clients.erase, doomed))
+        if come_back:
+            await world.until(partial(unwhole, world), 60)
+            assert await put(world, "other", "ada") == "erased"
+
+    run()
+
+
+async def put(world, tenant, subject):
+    records = s.WriteRecords([s.Record(subject, [subject], [s.Chunk("hello")])])
+    return (await insist(partial(world.ask, "write_records", tenant, records))).results[0].status
+
+
+@pytest.mark.parametrize("bundle", ["seen", "unseen", "unshared"])
+def test_cut_off_nodes_take_no_write_for_a_tenant_that_a_recovery_would_forget(bundle):
+    """They hold all the replicas of a shard, and need nobody else for a write."""
+
+    @scenario(**SHAPE, shares_bundle=bundle != "unshared")
+    async def run(clients):
+        world, records = clients.world, s.WriteRecords([s.Record("r", ["ada"], [s.Chunk("hello")])])
+        await history(clients)
+        with Faults(clients).cut(apart(OLD_SIDE)), without_bundle(world, OLD_SIDE if bundle == "unseen" else ()):
+            written = await attempt(world.ask("write_records", "new", records, node="n1"))
+            assert world.etcd.state.tenants[world.digests.tenant("new")].shards == (0,)
+            await recover(clients)
+        await world.until(partial(unwhole, world), 120)
+        is_stored = bool(written) and written.results[0].status == "stored"
+        assert is_stored or bundle != "seen"
+        for node in world.machines if is_stored else ():
+            assert await world.ask("get_record", "new", id="r", node=node)
+        assert await put(world, "new", "ben") == "stored"
+
+    run()
+
+
+@scenario(**SHAPE)
+async def test_cut_off_nodes_give_up_no_record_for_a_move_that_a_recovery_would_forget(clients):
+    world, key = clients.world, clients.world.digests.tenant("new")
+    for number in range(20):
+        await put(world, "new", f"u{number}")
+    delay(clients, 2, lambda _, __, call: is_a(call, "Propose") and c.FlipMove in map(type, call.commands))
+    await world.ask("put_tenant", "new", s.TenantSettings(2))
+    await asyncio.sleep(1)
+    with Faults(clients).cut(apart(OLD_SIDE)), without_bundle(world, OLD_SIDE):
+        await world.until(lambda: not world.etcd.state.tenants[key].flipped_at, 5)
+        await recover(clients)
+        held = inspection.items_on(world.machines["n1"], 0, key).values()
+        assert sum(item.head.kind is Kind.RECORD for item in held) == 20
+    await world.until(lambda: unwhole(world) or world.etcd.state.spreading, 120)
+    for number in range(20):
+        assert await world.ask("get_record", "new", id=f"u{number}")
 
 
 @scenario(**SHAPE)

@@ -68,7 +68,8 @@ class Front:
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
             await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH))
             tenant = self.state.tenants[key]
-        await self._announcer.announce(tenant.shaped_at)
+        await self._announcer.announce(shaped_at := tenant.shaped_at)
+        await self.mirror.published(shaped_at)  # or a rebuilt control store might not know where its records are
         if dim and tenant.dim not in (0, dim):
             raise Refused(400, "bad_vector", f"a vector has {dim} dimensions where {tenant.dim} are expected")
         return tenant

@@ -82,6 +82,7 @@ class Mover:
                 return False
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
+            await self._mirror.published(flipped_at)  # or a rebuilt control store might give the range back
             await _leave_remote_records(primary, slice_, move)
             await self._mirror.propose(c.EndMove(key, flipped_at))
         return True
