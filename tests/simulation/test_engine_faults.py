@@ -11,9 +11,12 @@ from efface.engine.door import Door
 from efface.engine.index.writer import SliceIndex
 from efface.engine.phrases import Phrases
 from efface.erasure.custodian import NodeCustodian
+from efface.erasure.custody import ReplicaCustodian
 from tests.simulation import inspection
 from tests.simulation.clients import Clients, vector_of
+from tests.simulation.faults import Faults
 from tests.simulation.sabotage import KEPT, SECRET, counted, erase, record, run, sabotage, state_of
+from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, summarise, write
 from tests.simulation.world import Shape, World
 
 
@@ -127,3 +130,24 @@ def test_an_artifact_that_waits_for_a_worker_is_no_leftover_though_its_id_is_ind
         assert not await counted(world, "n2", "efface_leftovers_found_total")
 
     run(script, Shape(shards=1, audit_pause_s=3))
+
+
+@scenario(audit_pause_s=1)
+async def test_an_audit_that_gets_its_turn_while_the_replica_catches_up_buries_no_artifact(clients):
+    world, node, turn, audit = clients.world, backup(clients.world), asyncio.Event(), ReplicaCustodian._audit
+
+    async def late(*given):
+        await turn.wait()
+        await audit(*given)
+
+    sabotage(ReplicaCustodian, "_audit", late, node)
+    await write(clients)
+    await asyncio.sleep(2)
+    with Faults(clients).cut(lambda sender, to: node in (sender.node, to.node)):
+        missed = await write(clients)
+        delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Buckets"))
+    await world.until(lambda: node not in world.etcd.state.shards[0].joining, 30)
+    await summarise(clients, [missed])
+    turn.set()
+    await asyncio.sleep(2)
+    assert not await counted(world, node, "efface_leftovers_found_total")

@@ -29,10 +29,12 @@ class Mark(NamedTuple):
     position: int
     files: Extent
     hides: list[int]
+    waits_ended: int
 
 
 def mark(slice_: Slice) -> Mark:
-    return Mark(slice_, slice_.context.state.position, slice_.segment_store.extent(), slice_.index.mark())
+    files, hides = slice_.segment_store.extent(), slice_.index.mark()
+    return Mark(slice_, slice_.context.state.position, files, hides, slice_.catalog.withheld.ended)
 
 
 async def find_leftovers(before: Mark, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
@@ -45,6 +47,8 @@ async def find_leftovers(before: Mark, tombstones: bytes, bytes_per_s: float | N
         found = {} if slice_.closed else await _scan(before, tombstones, bytes_per_s)
     if slice_.closed or slice_.segment_store.failed:  # a failed sync leaves holes among writes that nobody was promised
         raise Unavailable("the slice was closed while it was verified")
+    if found.get("row") and slice_.catalog.withheld.ended != before.waits_ended:
+        raise Unavailable("an artifact's source arrived while the slice was verified, so the files may show an orphan")
     return {kind: count for kind, count in found.items() if count}
 
 

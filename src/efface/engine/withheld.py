@@ -10,6 +10,7 @@ class Withheld:
     def __init__(self) -> None:
         self._held: dict[bytes, tuple[int, Sequence[int]]] = {}  # by key: one missing number, and its locators
         self._by_number: dict[int, dict[bytes, None]] = {}
+        self.ended = 0  # how many waits have, by a source's arrival or a newer version
 
     def __len__(self) -> int:
         return len(self._held)
@@ -23,6 +24,7 @@ class Withheld:
 
     def discard(self, key: bytes) -> None:
         if held := self._held.pop(key, None):
+            self.ended += 1
             del self._by_number[held[0]][key]
             if not self._by_number[held[0]]:
                 del self._by_number[held[0]]
@@ -30,4 +32,5 @@ class Withheld:
     def release(self, numbers: Iterable[int]) -> list[tuple[bytes, Sequence[int]]]:
         """Those that waited for these numbers, with their locators. Each may lack another source too."""
         keys = [key for number in numbers for key in self._by_number.pop(number, ())]
+        self.ended += len(keys)
         return [(key, self._held.pop(key)[1]) for key in keys]

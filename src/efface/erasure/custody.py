@@ -59,23 +59,28 @@ class ReplicaCustodian:
             self._stages[stage] = position
             await attempt(self._store.mirror.propose(c.Progress(stage, position)))
 
-    def _replica(self, debt: Debt) -> Replica:
-        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure."""
-        replica = self._store.replicas[debt.shard]
+    def _replica(self, shard: int, term: int | None = None) -> Replica:
+        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure.
+
+        And only there is an artifact without its source an orphan. `term` is the one in which a verification began.
+        """
+        replica = self._store.replicas[shard]
         replica.require_open()
         if self._env.node not in replica.shard.trusted:
-            raise Unavailable(f"shard {debt.shard} is catching up")
+            raise Unavailable(f"shard {shard} is catching up")
+        if term not in (None, replica.shard.term):
+            raise Unavailable(f"shard {shard} changed while it was verified")
         return replica
 
     async def mark(self, debt: Debt) -> _Mark:
-        self._replica(debt)
+        self._replica(debt.shard)
         await self._preparation.prepare(debt)
-        replica, tenants = self._replica(debt), self._state.tenants
+        replica, tenants = self._replica(debt.shard), self._state.tenants
         slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
         return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
 
     async def purge(self, debt: Debt) -> Removed:
-        replica = self._replica(debt)
+        replica = self._replica(debt.shard)
         removed = await self._census.reached(replica, debt)
         for tenant in debt.erasures:
             if slice_ := replica.find(tenant, departed=True):
@@ -85,7 +90,7 @@ class ReplicaCustodian:
 
     async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
         for tenant in debt.erasures:
-            replica, before = self._replica(debt), mark.slices.get(tenant)
+            replica, before = self._replica(debt.shard), mark.slices.get(tenant)
             if tenant in mark.gone:
                 found = find_remains(replica.context, debt.shard, tenant)
             elif self._state.tenants[tenant].gone or replica.find(tenant) is not (before and before.slice):
@@ -96,10 +101,9 @@ class ReplicaCustodian:
             else:
                 found = find_remains(replica.context, debt.shard, tenant)
             if any(found.values()):
-                await self._repair(replica, tenant, found)
+                await self._repair(self._replica(debt.shard, mark.term), tenant, found)
                 return verdict(debt, found)
-        if self._replica(debt).shard.term != mark.term:
-            raise Unavailable(f"shard {debt.shard} changed while it was verified")
+        self._replica(debt.shard, mark.term)
         return verdict(debt, {})
 
     async def _repair(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> None:
@@ -130,11 +134,12 @@ class ReplicaCustodian:
 
     async def _audit(self, replica: Replica, slice_: Slice) -> None:
         async with slice_.upkeep:
-            before = mark(slice_)
+            term, before = self._replica(replica.number).shard.term, mark(slice_)
             await purge_locked(slice_)
             pace = max(AUDIT_BYTES_PER_S, slice_.nbytes / AUDIT_SLICE_S)
             found = await find_leftovers(before, b"", pace)
         if found:
+            self._replica(replica.number, term)
             report(self._env, replica.number, Leftovers(found))
             await self._repair(replica, slice_.tenant, found)
 
