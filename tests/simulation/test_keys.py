@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import insist
 from efface.cluster.control import commands as c
@@ -201,3 +201,15 @@ def test_a_rotation_destroys_the_old_key_and_keeps_as_many_copies_as_the_others_
         assert old not in inspection.keys_from([each.disk for each in world.machines.values()], "node/n2")
 
     run()
+
+
+@scenario(nodes=5, evict_after_s=5.0)
+async def test_a_rotation_ends_when_its_node_is_revoked_and_never_comes_back(clients):
+    world = clients.world
+    leave_for_good(clients, world.machines["n5"])
+    await insist(lambda: world.ask("rotate_data_key", id="n5"))
+    await world.until(lambda: unwhole(world), 60)
+    with pytest.raises(Refused, match="has been revoked"):
+        await world.ask("rotate_data_key", id="n5")
+    await world.ask("rotate_data_key", id="n4")
+    await world.until(lambda: world.etcd.state.nodes["n4"].incarnation == 1, 60)

@@ -104,6 +104,8 @@ class Operating(Front):
             raise Refused(409, "too_few_nodes", "two other nodes must hold the replicas meanwhile; add nodes first")
         node = state.nodes[name]
         await self.decide(c.RotateKey(name, incarnation := node.incarnation, grant.id))
+        if node.revoked_at and not node.is_rotating:
+            raise Refused(409, "node_revoked", f"{name} has been revoked, and gets a new key when it comes back")
         if node.worn_incarnation != incarnation and node.incarnation == incarnation:
             raise Refused(409, "rotation_under_way", "another node's key is being rotated; try again after that")
         return s.Empty()

@@ -43,7 +43,7 @@ class Membership(Struct):
 
     def rotate_key(self, command: c.RotateKey) -> None:
         """One node at a time, since each does without its replicas for a while."""
-        if not any(self.nodes[name].is_rotating for name in self.members) and command.node in self.members:
+        if not any(self.nodes[name].is_rotating for name in self.members) and self.usable(command.node):
             self.nodes[command.node].worn_incarnation = command.incarnation
 
     def begin_era(self, command: c.Recovered) -> None:

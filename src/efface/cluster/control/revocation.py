@@ -82,6 +82,8 @@ def release_destroyed(state: "ClusterState") -> None:
                 ):
                     state.shards[number] = replace(shard, holders=without(shard.holders, name))
             node.shed_at = 0
+            if node.revoked_at:  # a rotation has done its work, whether or not the node comes back
+                node.worn_incarnation = 0
 
 
 def rejoin(state: "ClusterState", command: c.Rejoin) -> None:
