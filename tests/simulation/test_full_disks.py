@@ -4,8 +4,11 @@ import asyncio
 
 import pytest
 
+from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import insist
+from efface.shard.jobs import nightly
+from tests.simulation.clients import vector_of
 from tests.simulation.scenarios import TENANT, scenario, write
 from tests.simulation.settling import unwhole
 
@@ -69,3 +72,23 @@ def test_a_disk_that_something_else_fills_to_the_brim_costs_only_its_own_node(fu
         world.machines[full].disk.capacity_bytes = None
 
     scenario()(script)()
+
+
+@scenario()
+async def test_a_night_on_a_nearly_full_disk_is_made_up_for_by_the_next(clients):
+    world, disk = clients.world, clients.world.machines["n3"].disk
+
+    async def pass_a_night():
+        for machine in world.machines.values():
+            machine.skew_ms += nightly.DAY_MS
+        await asyncio.sleep(nightly.CHECK_S + 5)
+        found = await world.ask("search", TENANT, s.Search(vector_of("any"), k=1000))
+        return [hit for hit in found.hits if hit.artifact]
+
+    disk.write_file("ballast", bytes(BALLAST_BYTES))
+    disk.fill(disk.used_bytes // 2 + 60_000)
+    await write_until_refused(clients)
+    disk.fill(disk.capacity_bytes - disk.used_bytes - 50_000)
+    assert not await pass_a_night()
+    disk.remove("ballast")
+    assert await pass_a_night()

@@ -1,12 +1,12 @@
 """Condenses the records that a shard has gained into summaries. A watermark remembers how far it has come."""
 
 import asyncio
+from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
 
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Item, Kind
-from efface.base.tasks import attempt
 from efface.engine.catalog import WATERMARK_KEY
 from efface.shard import calls
 from efface.shard.jobs.recipes import SUMMARY
@@ -53,7 +53,7 @@ async def condense(primary: Primary, tenant: bytes) -> int:
 
 
 async def run_nightly(primary: Primary) -> NoReturn:
-    """A night that passes during a failover is made up for by the next."""
+    """A night that passes during a failover, or while a disk is nearly full, is made up for by the next."""
     env = primary.env
     hours, minutes = map(int, env.settings.nightly_at.split(":"))
 
@@ -66,4 +66,5 @@ async def run_nightly(primary: Primary) -> NoReturn:
         if night() != done:
             done = night()
             for tenant in primary.replica.tenants():
-                await attempt(condense(primary, tenant))
+                with suppress(Refused, Unavailable):
+                    await condense(primary, tenant)
