@@ -92,3 +92,7 @@
 | `efface bench` beside a frozen zone: 2% of searches timed out | It used every connection that a frozen node's kernel accepted | A connection first has to carry a reply | `test_a_node_that_hangs_up_or_only_accepts_connections_is_passed_over` |
 | `efface chaos`, seeds 452392345 and 90486315: a node that had stayed up was called `revoked` | The checker's. `torn_tail` had destroyed the disk's newest stamp, so the node rightly revoked itself | Damage to that file justifies a revocation | `revoked_for_a_torn_file_that_does_not_date_the_disk` |
 | `efface chaos`, seeds 567310542 and 964443517: summaries did not come back | The harness's. A tenant's erasure found no connection and was not recorded, so nobody leased its jobs | The final worker serves every tenant that is not surely erased | `test_the_final_worker_serves_a_tenant_whose_erasure_got_no_reply_or_was_never_sent` |
+| Simulation: the audit reported a leftover on a sound disk, and its repair buried a living artifact | The audit waited for its turn, and the replica began to catch up meanwhile. An artifact had come before its source | A finding counts only if the replica was in sync, in one term, at both ends of the scan, and no such source came in between | `test_an_audit_that_gets_its_turn_while_the_replica_catches_up_buries_no_artifact` |
+| Simulation: a key rotation never ended, and barred every other | Only the node's return ended it, and the node had died for good | It ends when the old key is destroyed | `test_a_rotation_ends_when_its_node_is_revoked_and_never_comes_back` |
+| Simulation: a store process died at the nightly run | A nearly full disk refused the summary, and nothing caught that | The next night makes up for it | `test_a_night_on_a_nearly_full_disk_is_made_up_for_by_the_next` |
+| Simulation: a summary was said to have outdated text | The checker's: the text had come through a parent that was gone, and was current. A scenario then showed that such a summary never followed an edit | The checker compares with the record that the text came from, and a parent that is gone counts as changed | `test_an_edit_is_followed_through_a_parent_that_is_gone` |

@@ -27,12 +27,17 @@ async def await_refresh(clients: Clients) -> None:
 
 
 async def _outdated(clients: Clients) -> str | None:
-    for name in clients.history.posts:
+    history = clients.history
+    for name in history.posts:
         found = await clients.get_artifact(name)
         if not found or not all(parent.record for parent in found.parents):
             continue
         if taken := {word for word in words_in(found.text) if word.startswith("qzc")}:
-            records = [await clients.get_record(parent.record) for parent in found.parents]
+            sources = [parent.record for parent in found.parents]
+            if any(parent.artifact for post in history.attempts[name] for parent in post.artifact.parents):
+                # A parent that is gone is not listed, and what came through it may stay while it is current.
+                sources += sorted(history.records.keys() & history.origins_of(taken))
+            records = [await clients.get_record(source) for source in sources]
             if not taken <= {record.chunks[0].text.split()[0] for record in records if record}:
                 return name
     return None

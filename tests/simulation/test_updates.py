@@ -192,6 +192,23 @@ async def test_a_parent_whose_recipe_has_no_worker_holds_up_no_rebuild_and_is_fo
     assert await plain.text("top") == "new"
 
 
+@scenario(builtin_workers=False)
+async def test_an_edit_is_followed_through_a_parent_that_is_gone(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "old"), record("other", "other"), record("gone", "gone"))
+    [version] = await plain.store(summary("p", ["r"], "old"))
+    parent = s.Parent(artifact="p", version=version)
+    await plain.store(summary("mixed", ["other"], "old and other", parent), summary("alone", [], "old", parent))
+    await plain.store(summary("p", ["gone"], "gone"))
+    await plain.erase("of gone")
+    await plain.work(5)
+    assert [await plain.text(each) for each in ("p", "mixed", "alone")] == [None, "old and other", "old"]
+    await plain.store(record("r", "new"))
+    await plain.ask("condense")
+    await plain.work(5)
+    assert [await plain.text(each) for each in ("mixed", "alone")] == ["other", None]
+
+
 @scenario(shards=2, builtin_workers=False)
 async def test_a_tenant_is_embedded_again_and_found_meanwhile(clients):
     plain, names = Plain(clients), [f"r{number}" for number in range(20)]

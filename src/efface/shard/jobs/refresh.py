@@ -89,10 +89,10 @@ async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
 
 
 def _is_outdated(slice_: Slice, artifact: bytes) -> bool:
-    """Not if it was made from its parents as they are now, which is after the change."""
+    """Not if it was made from its parents as they are now, which is after the change. One may be gone since."""
     catalog, item = slice_.catalog, slice_.stored(artifact)
     body = body_of(item)
-    records, artifacts = parents_of(slice_.catalog, item, body)
-    return sum_of(catalog.living(records)[0]) != artifact_detail(body.detail).read or any(
-        (head := catalog.readable(key)) is None or head.version != version for key, version in artifacts
+    records, detail = parents_of(catalog, item, body)[0], artifact_detail(body.detail)
+    return sum_of(catalog.living(records)[0]) != detail.read or any(
+        (head := catalog.readable(key)) is None or head.version != version for key, version in detail.artifacts
     )
