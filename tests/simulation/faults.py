@@ -28,6 +28,8 @@ STEPS = (
 
 
 class Faults:
+    only: tuple[str, ...] = ()  # the names of the kinds to draw from, in place of a random few
+
     def __init__(self, clients: Clients, upsets_archive: bool = False) -> None:
         """`upsets_archive` is not for a cluster that will be restored from a given snapshot."""
         self._upsets = ("flaky", "rot", "rot", "move", "impaired") if upsets_archive else ()
@@ -49,6 +51,7 @@ class Faults:
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
+        self._kinds = [getattr(self, name) for name in self.only] or self._kinds
 
     async def run(self, duration_s: float) -> None:
         rng, world = self._random, self._world

@@ -26,6 +26,7 @@ from efface.shard.writes.fence import Fence
 class Bug(NamedTuple):
     plant: Callable[[], None]
     checks: tuple[str, ...]
+    faults: tuple[str, ...] = ()  # the only ones that can show it, if few schedules draw them
 
 
 def _replace(owner: object, name: str, broken: object) -> None:
@@ -135,5 +136,5 @@ BUGS = {
     "a status that goes back": Bug(_status_that_goes_back, ("status",)),
     "frames that are not shredded": Bug(_unshredded_frames, ("remains",)),
     "shares that are not destroyed": Bug(_shares_kept, ("revocation",)),
-    "a key that is kept on a new disk": Bug(_key_kept_on_a_new_disk, ("taken out",)),
+    "a key that is kept on a new disk": Bug(_key_kept_on_a_new_disk, ("taken out",), ("empty_disk", "old_disk")),
 }

@@ -3,7 +3,7 @@
 import pytest
 
 from efface.base.net.rpc import Call
-from tests.simulation.faults import STEPS
+from tests.simulation.faults import STEPS, Faults
 from tests.simulation.planted import BUGS
 from tests.simulation.schedule import simulate
 
@@ -11,8 +11,9 @@ MOST_SCHEDULES = 60
 
 
 @pytest.mark.parametrize("name", BUGS)
-def test_a_planted_bug_is_caught(name):
+def test_a_planted_bug_is_caught(name, monkeypatch):
     bug = BUGS[name]
+    monkeypatch.setattr(Faults, "only", bug.faults)
     failures = (simulate(seed, plant=bug.plant).failure or "" for seed in range(MOST_SCHEDULES))
     assert any(failure.partition(":")[0] in bug.checks for failure in failures)
 
