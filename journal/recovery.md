@@ -32,8 +32,22 @@ attempt's claim from a restore's, and would either be refused for ever or shut o
 - An attempt lives in memory, and a node that has been out of touch for long restarts to drop its key. With a short
   `evict_after_s` that fell into the wait, and the command hung. It now asks again when no node says that it is at work.
 - The command first asked any node. On the smaller side of a partition that gives a refusal, so it now asks each in turn.
+- Cut-off voters that held a whole shard could create a tenant and acknowledge its writes. The new store had never heard
+  of it, so they destroyed its files when they rejoined. A range's source likewise gave up 8 of 20 records for a flip that
+  was then forgotten. Both now wait until the bundle or a majority of all nodes has the entry, as a change of members did.
+  This was found by writing the test for a case that had been noted as untested.
 
-## Measured
+## A restore begins its store the same way
+
+A restore used the path for an etcd that has gone back: each node appended the lost log, one swap an entry. `efface chaos`
+found seven restored nodes that served nothing for 121 s, with 3,970 entries. The store now begins at the restore's entry.
+Two drills from one cluster with 4,000 entries, three nodes on eight cores, one run each: healthy after 27.2 s, and 5.6 s.
+
+That alone left a node that was added later stuck in the simulation. After its first page of the log it asked only the
+voters which that page named, and those were lost. Until it has booted, a node now also asks the voters in its own file,
+and it stays with a peer that answers.
+
+## A recovery, measured
 
 `benchmarks/recovery.py`, one run, with 21 nodes on six cores of a machine under other load. Five voters and five others
 lost their disks, and seven tenants had 40 records each.

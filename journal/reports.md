@@ -22,7 +22,12 @@ bystander's digest kept after the purge. The messages name both causes.
 A receipt covers several shards and had one sum for them, from which no distinct count can be had. It now also has the
 count in each shard, and the ledger adds up the largest of each shard's replicas. The counts are a list beside the
 erasures' digests, since a second map would repeat 18 bytes for each of 15,000 erasures in one entry. Old receipts have none, so
-old leaves keep their hashes and the status gives null. A record that is being moved between shards at that moment may count in both.
+old leaves keep their hashes and the status gives null.
+
+A spread made that sum too large: up to 13 for 8 records in `test_moves.py`, and 45 for a tenant of 40. The guess was that
+only the range in mid-move counted twice. But an erasure that was still open also counted the stubs that moved afterwards,
+in a shard that had no slice when it was logged. A record now counts in the shard that owned it at the erasure's entry.
+A store that restarts between the two counts by the ranges at its start, and can still count such a stub again.
 
 ## Cursors
 
