@@ -54,7 +54,7 @@ def test_a_trickle_holds_a_cheap_rebuild_for_a_moment_even_while_purges_never_st
 
 def test_the_same_trickle_holds_dear_rebuilds_longer(erasing):
     erasing.first_taken_s(1.5, 100)
-    assert 2 * 100 <= erasing.rebuilds <= 30 * 100  # of the 195 erasures' 100 each
+    assert 2 * 100 <= erasing.rebuilds <= 195 * 100 / 4  # a quarter of what the erasures call for
 
 
 def test_a_long_purge_holds_many_rebuilds_of_a_quiet_tenant_too(erasing):

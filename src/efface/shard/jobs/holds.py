@@ -14,7 +14,7 @@ TENANT_QUIET_S = 30.0  # a burst reaches a small tenant only now and then
 SHORTEST_HOLD_S = 0.1
 LONGEST_HOLD_S = 120.0
 MEMORY_S = 2.0
-WASTE = 20.0  # rebuilds a second times erasures a second, at which the hold is one second
+WASTE = 60.0  # rebuilds a second times erasures a second, at which the hold is one second
 PURGE_HOLD_S = 0.1  # for each rebuild that is held, while they would slow a purge
 OPEN_SHARE = 0.1  # of a hold, for which none follows it: a roll-up needs all its parents back at once
 
