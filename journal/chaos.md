@@ -235,3 +235,100 @@ reordered and duplicated packets, and a machine destroyed and replaced by an emp
 [scaling.md](../docs/scaling.md#faults-on-separate-machines-measured) has the run at 6e8250c, whose seed was 875425602. The
 same faults at 6f2ff30, with seed 1653730431, passed too, with 777,245 replies and 906 erasures.
 Each start removed the node's stamp from shared memory, as a reboot would. The logs had no error.
+
+## Restores, minorities, write order and health
+
+The recovery bundle, nine voters, sick nodes, `seen`, merges and spellings each came with a promise that only the code's own
+tests judged. This time the implementation was read too, after the documents, to find causes and to aim faults.
+
+### Decisions
+
+- **One history across a restore.** The new nodes get the next numbers, and the clients go on reading the old ones. So every
+  earlier checker judges the restored cluster too, with one change: a write is owed only if it was acknowledged before the
+  snapshot was asked for, or by the new cluster.
+- **A fault that stays until the rest serve.** A minority that is out for a drawn time of a few seconds proves nothing about
+  availability, since the judge allows any 503. These faults end only when each other node has passed three probes in a tenant
+  on every shard, or after 60 s. Such rounds are long, so they get half the time, and brief faults keep the rest.
+- **Versions tell the order of writes.** A try is fenced from its reply, or from when its `seen` was given. Content with a
+  higher version than a write that started after all its tries were fenced has landed late. A proxy is played by making a
+  request, writing something else, and sending it then.
+- **Every spelling holds the canary in lower case,** and varies the rest of the address. So the one regular expression still
+  finds a leak, and the judge needs no folding of its own.
+- **Health is asked on the same connection as a search,** so both answers come from one process at one moment.
+- **New kinds of call have their own loops,** so they take no turns from the earlier ones.
+
+### Every run
+
+They went two to four at a time on ten cores of a machine whose load average was 45 to 100, with `--rate` 600 or 800, and
+most with one serving and one store process. Seeds 101 to 104 had the earlier load and checkers. Seed 113 ran twice, and
+drew no restore the second time, since the draws depend on timing.
+
+| Nodes' commit | Seed | Nodes | Seconds | Settings and faults | Faults, without snapshots | Replies checked | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f33f7fd | 101 | 3 | 150 | | 31 | 292,814 | passed |
+| f33f7fd | 102 | 7 | 150 | | 45 | 458,413 | passed |
+| d5fc785 | 103 | 5 | 240 | no encryption, outside worker | 39 | 256,659 | passed |
+| d5fc785 | 104 | 9 | 240 | TLS | 48 | 313,242 | passed |
+| d5fc785 | 105 | 3 | 30 | `restore_frozen`, `kill` | 2 | 32,742 | one false alarm |
+| d5fc785 | 106 | 3 | 100 | wrong storage, absent bundle, stuck stores | 4 | 54,788 | too idle |
+| 5cce8c3 | 107 | 7 | 170 | minorities | 7 | 406,432 | **a node never recovered;** unhandled errors |
+| 5cce8c3 | 108 | 3 | 150 | TLS; `restore_lost`, old shards and bundle, bare majority | 7 | 126,883 | passed |
+| 50c1331 | 109 | 5 | 150 | no encryption, outside worker; `restore_living`, stuck processes | 26 | 169,034 | **lost nodes not listed;** unhandled errors |
+| ea368e0 | 110 | 3 | 240 | | 22 | 335,178 | **unhandled errors;** 40 false alarms |
+| ea368e0 | 111 | 9 | 240 | minorities | 11 | 357,195 | **unhandled errors** |
+| 577fb8c | 112 | 3 | 200 | no encryption; `restore_lost`, absent bundle, old storage | 40 | 206,332 | passed |
+| ee44c25 | 113 | 7 | 240 | `restore_frozen`, minorities, old shards | 31 | 383,303 | **no service for 121 s after the restore** |
+| 547bc49 | 114 | 5 | 240 | TLS, outside worker; drew `restore_living` | 24 | 264,695 | passed |
+| af64da4 | 115 | 9 | 240 | drew `restore_lost` | 25 | 418,083 | **no service within 60 s of the restore** |
+| af64da4 | 116 | 3 | 200 | `evict_after_s=60`; stuck processes, old shards, cuts | 38 | 276,201 | passed |
+| b1096ce | 113 | 7 | 240 | as before | 39 | 486,833 | passed |
+| 3972bd8 | 117 | 3 | 200 | `restore_living`, old bundle, lost disks | 14 | 317,841 | passed |
+| 3972bd8 | 118 | 7 | 55 | `--cluster`, TLS; three nodes killed for 8 s, one emptied | 1 | 119,839 | passed |
+| 7a7593a | 119 | 9 | 150 | `restore_lost`, minorities | 5 | 208,594 | **a bystander's record was lost** |
+
+That is 20 runs, 459 faults and 5.49 million replies. None showed a leak, a resurrection, a late write, a status that went back,
+a revoked token that worked, a closed node that served, or a false `healthy`.
+
+### What they found in the cluster
+
+- **A refused write cost a record at the next restore (119).** An update that added a person raced that person's erasure, and
+  got `has_erased_subject`. Its subjects had been logged by then. After the restore the record, which was in the snapshot
+  and which nobody had asked to erase, was erased.
+- **A restore was down for as long as its log (113, 115).** Every new node appended the whole log to the new etcd, one entry at a
+  time: 121 s for 3,970 entries on seven nodes, and 26 to 38 s on three and five. Once etcd began at the restore's entry, three
+  nodes served after at most 10 s, and nine after at most 31 s.
+- **A tenant that only the lost cluster knew got certificates with no custodians (109).** Its creation had not reached the
+  bundle. It held no record in this run, but the restored cluster could not know that. Fixed in 6e4c736.
+- **A node that had kept a lost shard's replica never started again (107).** Its steward took a file for a folder, and ended
+  every two seconds. Fixed in a428fec.
+- **Each write whose client gave up logged an `AttributeError`.** No checker saw it, since no reply was wrong. It was found by
+  reading the logs of seed 105, and `no_error_goes_unhandled` dates from then.
+
+### What went wrong in the harness
+
+- Seed 105: a restored record had its snapshot's version, and the lost cluster's higher one was taken for a late write. What the
+  lost cluster showed is now compared only with its own writes.
+- Seed 106 was down or without its bundle for most of its time, and no added subject was erased. Merges, which take records
+  out of the load, now come half as often, and do not count towards the least number of erasures. In that run stuck stores
+  also silenced nothing, since searches need no store until there is a tombstone to apply. The fault now sends one.
+- Seed 110: a disk stayed out past its eviction, so its node was rightly missing from later certificates. That is now allowed only
+  after `evict_after_s`, and if an earlier certificate of the same swap shows the revocation.
+- With `--cluster`, a node that returned on an empty disk before its eviction was truly `revoked`, and the judge could not know
+  why. `--lost-disk` tells it. Seed 118 has 162 violations without the option, and none with it.
+- The test of `--cluster` gave its load 8 s. On a busy machine that rebuilt two summaries, and `too_idle` wants three. It now
+  runs until 150 erasures are complete.
+
+### Planted bugs, at ea368e0, in 25 s each
+
+| Bug | Violations of the expected checker |
+| --- | --- |
+| A stale gate | 138 leaks |
+| An ungated cache | 1,428 leaks |
+| A skipped door | 39 resurrections, 4,087 leaks |
+| A missed nested summary | 388 leaks |
+| An acknowledgement before fsync | 169 lost writes |
+| No fence for late writes | 59 late writes |
+| A revoked token that is remembered | 274 uses |
+| A status that goes back | 3 steps back |
+
+No bug has been planted for the checkers of restores, the bundle, outages and health. Each has a bad history in `tests/chaos`.
