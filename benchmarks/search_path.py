@@ -3,11 +3,14 @@
 Several clusters are driven at the same time, so that a noisy machine treats them alike:
 
     python benchmarks/search_path.py OLD/client.toml NEW/client.toml --chunks 1000000 --tenants 250 --rate 21000
+
+For overload, offer more than the cluster can serve, and add `--erasures` to time `blocked` meanwhile.
 """
 
 import argparse
 import asyncio
 import gc
+import secrets
 import time
 from binascii import b2a_base64
 from concurrent.futures import ProcessPoolExecutor
@@ -16,13 +19,14 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from efface import Client
 from efface.bench.connections import Call, Pool
 from efface.bench.workload import Workload, tenant_name
 from efface.client.access import Node, find_nodes
 
 WARM_UP_S = 1.0
 TICK_S = 0.001
-IN_FLIGHT_S = 0.025
+PARTIAL = 206  # in place of an HTTP status
 
 
 def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[Call]:
@@ -35,28 +39,30 @@ def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[
     for row, due_s in enumerate((start_s + rng.exponential(1 / rate, count).cumsum()).tolist()):
         vector = b'"vector":"%b",' % b2a_base64(vectors[row].data, newline=False) * (options.mode != "keyword")
         text = b'"text":"%b",' % texts[row].tobytes() * (options.mode != "vector")
-        body = b'{%b%b"k":10,"candidates":100}' % (vector, text)
+        body = b'{%b%b"k":%d,"candidates":100}' % (vector, text, options.k)
         parts = tenant_name(tenants[row]).encode(), node.headers, len(body), body
         request = b"POST /v1/tenants/%b/search HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % parts
         calls.append(Call(request, tenants[row], due_s))
     return calls
 
 
-async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: float) -> list[float]:
-    """Each search's latency after the warm-up; infinite if it failed."""
+async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: float) -> list[tuple[int, float]]:
+    """Each search's status and latency, after the warm-up."""
     nodes = find_nodes(client_toml, None, None, None)
-    calls, latencies_s, unsettled = make_calls(nodes[0], options, start_s), [], 0
+    calls, outcomes, unsettled = make_calls(nodes[0], options, start_s), [], 0
 
     def settle(call: Call, status: int, body: bytes) -> None:
         nonlocal unsettled
         unsettled -= 1
         if call.due > start_s + WARM_UP_S:
-            good = status == 200 and b'"partial":false' in body[-40:]
-            latencies_s.append(time.monotonic() - call.due if good else np.inf)
+            is_partial = status == 200 and b'"partial":false' not in body[-40:]
+            outcomes.append((PARTIAL if is_partial else status, time.monotonic() - call.due))
 
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
     pool = Pool(nodes, [[]] * options.tenants, settle)
-    keepers = pool.keep_connected(max(8, int(options.rate / options.generators * IN_FLIGHT_S / len(nodes))))
+    keepers = pool.keep_connected(
+        max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
+    )
     gc.freeze()
     for call in calls:
         while call.due > time.monotonic():
@@ -68,11 +74,27 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
         pool.sweep()
     for keeper in keepers:
         keeper.cancel()
+    return outcomes
+
+
+def generate(client_toml: Path, options: argparse.Namespace, start_s: float) -> list[tuple[int, float]]:
+    return uvloop.run(send_calls(client_toml, options, start_s))
+
+
+def erase(client_toml: Path, options: argparse.Namespace, start_s: float) -> list[float]:
+    """The time to `blocked` of people who have no data, one after another."""
+    latencies_s = []
+    with Client(client_toml) as client:
+        for due_s in np.linspace(0, options.seconds, options.erasures, endpoint=False) + start_s + WARM_UP_S:
+            time.sleep(max(0, due_s - time.monotonic()))
+            began_s = time.monotonic()
+            client.erase("bystander", secrets.token_hex(8), allow_unknown_tenant=True)
+            latencies_s.append(time.monotonic() - began_s)
     return latencies_s
 
 
-def generate(client_toml: Path, options: argparse.Namespace, start_s: float) -> list[float]:
-    return uvloop.run(send_calls(client_toml, options, start_s))
+def spread_ms(latencies_s: np.ndarray | list[float]) -> str:
+    return "p50 {:.1f} p99 {:.1f} worst {:.0f} ms".format(*1000 * np.percentile(latencies_s, [50, 99, 100]))
 
 
 def cpu_s(client_toml: Path) -> list[float]:
@@ -95,31 +117,39 @@ def main() -> None:
     parser.add_argument("clusters", type=Path, nargs="+")
     for name, default in {"chunks": 4_000_000, "tenants": 1000, "dim": 64, "rate": 21_000, "seconds": 4}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--k", type=int, default=10)
+    parser.add_argument("--erasures", type=int, default=0)
+    parser.add_argument("--in-flight-ms", type=int, default=25, help="there are connections for so long a latency")
     parser.add_argument("--generators", type=int, default=2, help="processes for each cluster")
     parser.add_argument("--mode", choices=["vector", "keyword", "hybrid"], default="vector")
     parser.add_argument("--nodes", type=int, nargs="*", help="ask only these, counted from 0")
     parser.add_argument("--hot", action="store_true", help="search only the largest tenant")
     options = parser.parse_args()
     start_s = time.monotonic() + 1.5 + options.rate / options.generators * options.seconds * 2e-5
-    with ProcessPoolExecutor(options.generators * len(options.clusters)) as pool:
+    with ProcessPoolExecutor((options.generators + 1) * len(options.clusters)) as pool:
         runs = [
             [pool.submit(generate, path, options, start_s) for _ in range(options.generators)]
             for path in options.clusters
         ]
+        erasures = {path: pool.submit(erase, path, options, start_s) for path in options.clusters}
         readings = []
         for at_s in WARM_UP_S, WARM_UP_S + options.seconds:
             time.sleep(start_s + at_s - time.monotonic())
             readings.append([np.array(cpu_s(path.resolve())) for path in options.clusters])
         for path, run, before_s, after_s in zip(options.clusters, runs, *readings, strict=True):
-            latencies_ms = 1000 * np.concatenate([generator.result() for generator in run])
-            p50, p99, worst = np.percentile(latencies_ms[np.isfinite(latencies_ms)], [50, 99, 100])
-            used_s = after_s - before_s
-            all_us, serving_us = np.array([used_s[0], used_s[1:].sum()]) * 1e6 / len(latencies_ms)
+            statuses, latencies_s = np.concatenate([generator.result() for generator in run]).T
+            served, used_s = latencies_s[statuses == 200], after_s - before_s
+            all_us, serving_us = np.array([used_s[0], used_s[1:].sum()]) * 1e6 / len(served)
             print(
-                f"{path.parent.name}: {serving_us:.1f} us a search ({all_us:.1f} in all), p50 {p50:.2f} ms, "
-                f"p99 {p99:.1f}, worst {worst:.0f}, {np.isinf(latencies_ms).sum()} failed, "
+                f"{path.parent.name}: {serving_us:.1f} us a search ({all_us:.1f} in all), "
+                f"{len(served) / options.seconds:.0f}/s, {spread_ms(served)}, "
                 f"cores {(used_s[1:] / options.seconds).round(2)}"
             )
+            for status in sorted(set(statuses) - {200}):
+                failed = latencies_s[statuses == status]
+                print(f"  status {status:.0f}: {len(failed) / options.seconds:.0f}/s, {spread_ms(failed)}")
+            if options.erasures:
+                print(f"  blocked: {spread_ms(erasures[path].result())}")
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from efface.base.counters import SharedCounters
+from efface.base.counters import ServerLoad, SharedCounters
 from efface.base.pace import LEAST_SHARE, Pace
 from efface.node.context import BOARD_BYTES
 from tests.simulation.loop import VirtualLoop
@@ -18,7 +18,8 @@ class Node:
 
     def __init__(self, busy):
         self.board = SharedCounters(bytearray(BOARD_BYTES), workers=2)
-        self.board.set_busy(1, busy)
+        for worker in range(2):
+            self.board.set_load(worker, ServerLoad(busy))
         self.cpu_s = [0.0] * STORES
         self.paces = [Pace(self.board, slot, STORES, lambda slot=slot: self.cpu_s[slot]) for slot in range(STORES)]
 
@@ -71,7 +72,7 @@ async def test_a_failure_of_what_the_work_awaits_reaches_the_work():
 @pytest.mark.parametrize("after_s", [0.0105, 0.05, 0.1])
 def test_work_that_is_cancelled_gives_back_its_lock_even_from_a_rest(after_s):
     board = SharedCounters(bytearray(BOARD_BYTES), workers=1)
-    board.set_busy(0, 1.0)
+    board.set_load(0, ServerLoad(1.0))
     loop, lock = VirtualLoop(), asyncio.Lock()
 
     async def work():

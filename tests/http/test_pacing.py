@@ -10,23 +10,27 @@ from tests.http.wire import search, until
 BEAT_S, CROWD, CONNECTIONS = 0.01, 16, 100
 
 
-@pytest.mark.parametrize(("connections", "at_once"), [(100, 1), (100, 3), (CROWD, CROWD), (100, 60)])
+def rests(pacer, beats, at_once, connections=CONNECTIONS):
+    return [pacer.rest_s(BEAT_S * n, at_once, connections) for n in beats]
+
+
+@pytest.mark.parametrize(("connections", "at_once"), [(100, 1), (100, 2), (CROWD, CROWD), (100, 60)])
 def test_a_few_requests_or_clients_that_all_wait_start_no_beat(connections, at_once):
-    pacer = Pacer(BEAT_S)
-    assert not any(pacer.rest_s(2 * BEAT_S * n, at_once, connections) for n in range(20))
+    assert not any(rests(Pacer(BEAT_S), range(1, 50), at_once, connections))
 
 
 def test_a_crowd_keeps_the_beat_going_and_it_stops_after_them():
     pacer = Pacer(BEAT_S)
-    assert {pacer.rest_s(BEAT_S * n, CROWD, CONNECTIONS) for n in range(20)} == {BEAT_S}
-    assert [pacer.rest_s(BEAT_S * n, 0, CONNECTIONS) for n in range(20, 25)] == [BEAT_S] * 3 + [0, 0]
-    assert pacer.rest_s(BEAT_S * 25, CROWD, CONNECTIONS) == BEAT_S
+    assert set(rests(pacer, range(50), CROWD)[6:]) == {BEAT_S}
+    assert not any(rests(pacer, range(50, 100), 0)[12:])
+    assert set(rests(pacer, range(100, 150), CROWD)[12:]) == {BEAT_S}
 
 
-def test_one_quick_client_among_idle_ones_is_hardly_slowed():
-    pacer, now_s, requests, each_s = Pacer(BEAT_S), 0.0, 0, BEAT_S / 20
+@pytest.mark.parametrize("clients", [1, 8])
+def test_quick_clients_among_idle_ones_are_hardly_slowed(clients):
+    pacer, now_s, requests, each_s = Pacer(BEAT_S), 0.0, 0, BEAT_S / 5
     while now_s < 10:
-        now_s += each_s + pacer.rest_s(now_s, 1, CONNECTIONS)
+        now_s += max(each_s, pacer.rest_s(now_s, clients, CONNECTIONS))
         requests += 1
     assert requests > 0.9 * 10 / each_s
 

@@ -1,11 +1,13 @@
 """A few numbers in memory that all processes of a node share. Each cell has one writer; all are zero at a boot."""
 
 from mmap import mmap
+from typing import NamedTuple
 
 _LEARNT_HEAD = 0
 _LOOK_ENDS = 1
+_WIDTH = 2
 _ANNOUNCED = 8  # one for each serving process
-_BUSY = 256  # one for each serving process
+_LOADS = 256  # three for each serving process
 _AT_WORK = 512  # one for each store process
 _PURGING = 768  # one for each store process
 _APPLIED = 1024  # one for each store process
@@ -13,11 +15,17 @@ _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
 
 
+class ServerLoad(NamedTuple):
+    busy: float  # the share of its time that a serving process has lately spent working, or waiting for a CPU
+    searches_per_s: int = 0
+    at_s: float = 0.0  # when it said so
+
+
 class SharedCounters:
     def __init__(self, memory: mmap | bytearray, workers: int) -> None:
         self._cells = memoryview(memory).cast("q")
         self._announced = self._cells[_ANNOUNCED : _ANNOUNCED + workers]
-        self._busy = self._cells[_BUSY : _BUSY + workers]
+        self._loads = self._cells[_LOADS : _LOADS + 3 * workers]
 
     def witnessed(self) -> int:
         """The highest position announced to this node, or 0 if it may have forgotten one."""
@@ -39,12 +47,24 @@ class SharedCounters:
         if position > self._announced[worker]:
             self._announced[worker] = position
 
-    def busiest_server(self) -> float:
-        """The share of its time that a serving process has lately spent working, or waiting for a CPU."""
-        return max(self._busy) / 1000
+    def loads(self) -> list[ServerLoad]:
+        cells = self._loads
+        return [ServerLoad(cells[at] / 1000, cells[at + 1], cells[at + 2] / 1000) for at in range(0, len(cells), 3)]
 
-    def set_busy(self, worker: int, share: float) -> None:
-        self._busy[worker] = round(min(share, 1.0) * 1000)
+    def mean_busy(self) -> float:
+        return sum(self._loads[::3]) / len(self._announced) / 1000
+
+    def set_load(self, worker: int, load: ServerLoad) -> None:
+        cells, at = self._loads, 3 * worker
+        cells[at], cells[at + 1] = round(min(load.busy, 1.0) * 1000), load.searches_per_s
+        cells[at + 2] = round(load.at_s * 1000)
+
+    def width(self) -> int:
+        """How many serving processes should take searches (server/http/balancing.py). The first one decides."""
+        return self._cells[_WIDTH] or len(self._announced)
+
+    def set_width(self, processes: int) -> None:
+        self._cells[_WIDTH] = processes
 
     def at_work_until_s(self, store: int) -> float:
         """Until when this store process claims a part of the allowance for background work."""

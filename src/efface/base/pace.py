@@ -32,7 +32,7 @@ class Pace:
 
     def share(self) -> float:
         """Of one core. The node's allowance goes to those of its store processes that have a use for it."""
-        allowance = self._stores * max(LEAST_SHARE, (1 - self._board.busiest_server()) ** 2)
+        allowance = self._stores * max(LEAST_SHARE, (1 - self._board.mean_busy()) ** 2)
         at_work = sum(self._board.at_work_until_s(slot) > now_s() for slot in range(self._stores))
         return min(1.0, allowance / max(1, at_work))
 

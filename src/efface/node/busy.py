@@ -1,22 +1,22 @@
-"""Tells the node's background work how busy a serving process is."""
+"""Measures how busy a serving process is, for the node's background work and for the sharing out of connections."""
 
 import asyncio
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
-
-from efface.base.counters import SharedCounters
 
 EVERY_S = 0.2
 _SCHEDULER = Path("/proc/self/schedstat")
 
 
-async def publish_busy_share(board: SharedCounters, worker: int) -> NoReturn:
+async def report_busy_share(report: Callable[[float, float], None]) -> NoReturn:
+    """Reports the share, and the time over which it was measured."""
     at_s, busy_s = time.monotonic(), _busy_s()
     while True:
         await asyncio.sleep(EVERY_S)
         (then_s, before_s), at_s, busy_s = (at_s, busy_s), time.monotonic(), _busy_s()
-        board.set_busy(worker, (busy_s - before_s) / (at_s - then_s))
+        report((busy_s - before_s) / (at_s - then_s), at_s - then_s)
 
 
 def _busy_s() -> float:

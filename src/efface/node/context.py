@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from efface.base.config.settings import NodeConfig
 from efface.base.net.rpc import Address
+from efface.server.http.balancing import Inbox
 
 BOARD_BYTES = 1 << 20
 
@@ -16,3 +17,4 @@ class Context:
     arena_fd: int  # shared memory that holds the search index
     disk_is_current: bool
     boot: int  # random, and new whenever the board and the arena are
+    inboxes: list[Inbox]  # one for each serving process

@@ -22,11 +22,12 @@ from efface.cluster.etcd.notes import read_notes
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.node import enrolment, roles, swap
-from efface.node.busy import publish_busy_share
+from efface.node.busy import report_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
 from efface.server import console
 from efface.server.http import server as http
+from efface.server.http.balancing import Siblings
 from efface.server.service import NodeService
 from efface.snapshots import seed
 
@@ -85,14 +86,15 @@ async def _run_role(context: Context, env: Environment) -> None:
         case "store":
             await roles.run_store(env, IndexHeap(context.arena_fd, slot, env.disk.run))
         case "serve":
-            await roles.run_serve(env, partial(IndexReader, context.arena_fd, slot), _listen)
+            await roles.run_serve(env, partial(IndexReader, context.arena_fd, slot), partial(_listen, context))
 
 
 @contextlib.asynccontextmanager
-async def _listen(service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
+async def _listen(context: Context, service: NodeService) -> AsyncIterator[Callable[[], dict[str, float]]]:
     config = service.env.config
     tls = public_context(config.folder) if config.settings.tls else None
-    server = await http.serve(service, config.listening_host, config.me.port, tls, console.pages())
+    siblings = Siblings(service.env.board, context.me.slot, context.inboxes)
+    server = await http.serve(service, config.listening_host, config.me.port, tls, console.pages(), siblings=siblings)
 
     expires = {"efface_tls_expiry_timestamp_seconds": expiry(config.folder).timestamp()}
 
@@ -100,7 +102,7 @@ async def _listen(service: NodeService) -> AsyncIterator[Callable[[], dict[str, 
         series = 'efface_http_replies_total{{operation="{}",status="{}"}}'
         return expires | {series.format(*labels): count for labels, count in server.reply_counts().items()}
 
-    watcher = asyncio.create_task(publish_busy_share(service.env.board, service.env.me.slot))
+    watcher = asyncio.create_task(report_busy_share(server.report_load))
     try:
         yield gauges
     finally:

@@ -30,6 +30,7 @@ from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, warden
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.watchdog import Pulse
+from efface.server.http.balancing import Inbox
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 STOP_GRACE_S = 8.0  # for each of the three stages of a shutdown
@@ -148,9 +149,10 @@ class _Supervisor:
         arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb, self._neighbours)
         board = memory.create_shared("efface-board")
         os.ftruncate(board, BOARD_BYTES)
+        inboxes = [Inbox.create() for _ in self._serving]
 
         def start(address: Address) -> None:
-            context = Context(self._config, address, board, arena, disk_is_current, boot)
+            context = Context(self._config, address, board, arena, disk_is_current, boot, inboxes)
             self._start(address, lambda: self._run(context))
 
         for address in (*self._writing, *self._serving):
@@ -164,6 +166,8 @@ class _Supervisor:
         self._kill((*self._serving, *self._writing))
         os.close(board)
         os.close(arena)
+        for inbox in inboxes:
+            inbox.close()
         self._pause(dead[0])
 
     def _start(self, address: Address, main: child.Main) -> None:

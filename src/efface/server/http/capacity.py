@@ -16,6 +16,8 @@ class Capacity:
     connections: int = field(default_factory=_connections)
     waiting_handshakes: int = 1024
     handshake_gap_s: float = 0.003  # about three times what one takes
+    moves: int = 256  # of connections to a busier process, five times a second
+    tls_moves: int = 4  # each costs its client a handshake
     pipeline: int = 256  # requests of one connection that run at once
     backlog_bytes: int = 64 * MIB  # pipelined requests that wait for their turn, over all connections
     requests: int = 4096

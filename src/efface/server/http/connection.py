@@ -5,7 +5,9 @@ server hold only a bounded amount for a bounded time, whether it sends too much,
 """
 
 import asyncio
+import socket
 from collections import deque
+from collections.abc import Callable
 from typing import cast
 
 from efface.api.routes import JSON
@@ -32,7 +34,8 @@ class Connection(asyncio.Protocol):
         self._running: deque[Exchange] = deque()
         self._intake = Intake(desk, self._held, self._advance)
         self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
-        self._exclusive = self._advancing = self.abandoned = False
+        self._exclusive = self._advancing = self.abandoned = self.has_searched = False
+        self._hand_over: Callable[[socket.socket], bool] | None = None  # set while it is to leave this process
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
         self._stalled_bytes = 0  # not 0: the client is behind with reading, by this much at the last look
         self._unsent = _NOTHING  # of the first response, once its head has gone
@@ -61,7 +64,7 @@ class Connection(asyncio.Protocol):
         is_at_rest = not (self._running or self._held or self._stalled_bytes)
         if is_at_rest and desk.ordinary.requests > 0 and (search := self._intake.lone_search(data)):
             desk.ordinary.requests -= 1
-            self._exclusive = False
+            self._exclusive, self.has_searched = False, True
             self._running.append(self._in_batch)
             desk.batches.add((self, *search))
             return
@@ -80,7 +83,7 @@ class Connection(asyncio.Protocol):
         desk, running = self._desk, self._running
         head, body, outcome = (OK[JSON], reply, _FOUND) if reply else (OVERLOADED.head, OVERLOADED.body, _REFUSED)
         is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
-        if not is_alone or len(body) > desk.capacity.small_reply_bytes:
+        if not is_alone or self._hand_over or len(body) > desk.capacity.small_reply_bytes:
             return False
         running.clear()
         desk.ordinary.requests += 1
@@ -141,6 +144,11 @@ class Connection(asyncio.Protocol):
             self._intake.end()
             self._advance()
 
+    def leave(self, hand_over: Callable[[socket.socket], bool]) -> None:
+        """Goes to another process once no request is under way. Under TLS, it closes with its next reply instead."""
+        self._hand_over, self.has_searched = hand_over, False
+        self._advance()
+
     def abort(self) -> None:
         self._peers.pop(self, None)
         self._transport.abort()
@@ -160,6 +168,8 @@ class Connection(asyncio.Protocol):
                     body, size = b"" if running[0].head_only else response.body, len(response.body)
                     if size > _PIECE_BYTES:
                         body, self._unsent = b"", memoryview(body)
+                    if self._hand_over and not transport.can_write_eof() and self._is_between_requests(answering=1):
+                        intake.end()
                     last = b"Connection: close\r\n" if intake.ended and len(running) == 1 and not held else b""
                     transport.write(_FRAMED % (response.head, last, size, body))
                 self._active_s = desk.now_s
@@ -176,6 +186,7 @@ class Connection(asyncio.Protocol):
                 ):
                     break
                 self._exclusive = exclusive
+                self.has_searched |= type(match) is Match and match.route is SEARCH
                 running.append(held.popleft())
                 running[-1].start()
             else:
@@ -184,6 +195,10 @@ class Connection(asyncio.Protocol):
                     transport.resume_reading()
                 if (intake.ended or intake.owes_continue) and not running and not held:
                     self._when_answered()
+                elif self._hand_over and transport.can_write_eof() and self._is_between_requests():
+                    hand_over, self._hand_over = self._hand_over, None
+                    if not transport.get_write_buffer_size() and hand_over(transport.get_extra_info("socket")):
+                        self.abort()  # this closes only its own copy
                 break
         self._advancing = False
 
@@ -196,6 +211,10 @@ class Connection(asyncio.Protocol):
         elif self._transport.can_write_eof():
             # Closing with unread input would reset the connection, and the client would never see its refusal.
             self._transport.write_eof()
+
+    def _is_between_requests(self, answering: int = 0) -> bool:
+        intake = self._intake
+        return len(self._running) == answering and not self._held and intake.began_s is None and not intake.ended
 
     def _is_busy(self) -> bool:
         is_answered = bool(self._running) and not self._stalled_bytes

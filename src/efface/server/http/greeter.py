@@ -35,6 +35,7 @@ class Greeter:
         self._clients, self._loop = clients, asyncio.get_running_loop()
         self._waiting: deque[socket.socket] = deque()
         self._arrived = asyncio.Event()
+        self.passes_on: Callable[[socket.socket], bool] = lambda _: False  # to another process
         self._greeting = asyncio.create_task(self._greet())
         for listener in listeners:
             self._listen(listener)
@@ -61,13 +62,19 @@ class Greeter:
                 self._loop.remove_reader(listener)
                 self._loop.call_later(_NO_DESCRIPTORS_S, self._listen, listener)
                 break
-            if not self._tls:
-                self._shake_hands(client)
-                continue
-            self._waiting.append(client)
-            self._arrived.set()
-            if len(self._waiting) > self._capacity.waiting_handshakes:
-                self._waiting.popleft().close()
+            if self._tls and self.passes_on(client):
+                client.close()
+            else:
+                self.take(client)
+
+    def take(self, client: socket.socket) -> None:
+        if not self._tls:
+            self._shake_hands(client)
+            return
+        self._waiting.append(client)
+        self._arrived.set()
+        if len(self._waiting) > self._capacity.waiting_handshakes:
+            self._waiting.popleft().close()
 
     async def _greet(self) -> None:
         """While kept connections bring more requests than new ones do, handshakes get only a share of the time."""

@@ -11,6 +11,7 @@ import msgspec
 from efface.api.routes import JSON
 from efface.api.service import Service
 from efface.server.http import openapi
+from efface.server.http.balancing import Balancer, Siblings
 from efface.server.http.batches import Clocks
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
@@ -18,7 +19,7 @@ from efface.server.http.exchange import ServerState
 from efface.server.http.greeter import Greeter, listen_on
 from efface.server.http.pacing import Pacer
 from efface.server.http.responses import Response, head
-from efface.server.http.router import Router
+from efface.server.http.router import SEARCH, Router
 from efface.server.http.sockets import Sockets
 
 _BACKLOG = 4096
@@ -27,9 +28,15 @@ _DRAIN_POLL_S = 0.02
 
 class Server:
     def __init__(
-        self, listener: Greeter, clients: Sockets, desk: ServerState, connections: dict[Connection, None]
+        self,
+        listener: Greeter,
+        clients: Sockets,
+        desk: ServerState,
+        connections: dict[Connection, None],
+        balancer: Balancer | None,
     ) -> None:
         self._listener, self._clients, self._desk, self._connections = listener, clients, desk, connections
+        self._balancer, self._searches = balancer, 0
         self._watcher = asyncio.create_task(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
 
@@ -37,9 +44,16 @@ class Server:
         """How many replies this process has given, by route name and status."""
         return dict(self._desk.replies)
 
+    def report_load(self, busy: float, over_s: float) -> None:
+        before, self._searches = self._searches, self._desk.replies[SEARCH.name, 200]
+        if self._balancer:
+            self._balancer.look(busy, (self._searches - before) / over_s)
+
     async def drain(self) -> None:
         """Takes no new request, answers those that have begun, and cuts off what is left after `drain_s`."""
         self._listener.close()
+        if self._balancer:
+            self._balancer.close()
         self._desk.draining = True
         for connection in list(self._connections):
             connection.finish()
@@ -72,6 +86,7 @@ async def serve(
     tls: ssl.SSLContext | None,
     pages: Mapping[str, Response] | None = None,
     capacity: Capacity | None = None,
+    siblings: Siblings | None = None,
 ) -> Server:
     """Starts listening. `pages` are fixed responses, by path, that need no token."""
     capacity = capacity or Capacity()
@@ -82,4 +97,8 @@ async def serve(
     listeners = await listen_on(host, port, _BACKLOG)
     clients = Sockets(Pacer(capacity.beat_s), desk.batches.begin_round)
     greeter = Greeter(listeners, partial(Connection, desk, connections), clients, tls, capacity, desk.replies.total)
-    return Server(greeter, clients, desk, connections)
+    balancer = siblings and Balancer(siblings, connections, capacity.tls_moves if tls else capacity.moves)
+    if balancer:
+        balancer.listen(greeter.take)
+        greeter.passes_on = balancer.passes_on
+    return Server(greeter, clients, desk, connections, balancer)

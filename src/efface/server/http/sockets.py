@@ -11,6 +11,7 @@ import ssl
 from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
+from typing import Any
 
 from efface.base.failures import failure_of
 from efface.server.http.pacing import Pacer
@@ -125,6 +126,9 @@ class Plain(asyncio.Transport):
         if len(self._unsent) > _HIGH_WATER_BYTES and not self._is_stalled:
             self._is_stalled = True
             self._protocol.pause_writing()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._socket if name == "socket" else default
 
     def get_write_buffer_size(self) -> int:
         return len(self._unsent)

@@ -1,0 +1,146 @@
+"""Keeps a node's searches on as few of its serving processes as can carry them.
+
+A process pays for its wake-ups and rounds however few searches share them. So the first process sets a width, and
+those beyond it hand their searching connections to those within. It widens at once when one of them is nearly full.
+At the full width, as on a quiet node, connections stay where the kernel put them. See journal/search-path.md.
+
+A plain connection moves between two requests, and its client cannot tell. A TLS connection cannot move, so its client
+is asked to make a new one, which is handed over before its handshake.
+"""
+
+import asyncio
+import math
+import random
+import socket
+from collections import deque
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
+from typing import NamedTuple, Protocol
+
+from efface.base.counters import ServerLoad, SharedCounters
+from efface.base.tasks import now_s
+
+FILL = 0.7  # of a process's time
+OVERHEAD = 0.1  # the least that one pays for searching at all
+TOO_FULL = 0.8
+SATURATED = 0.95  # it cannot tell how much more is wanted
+WORTH_NARROWING = 300  # searches a second, on the node
+# In looks at the load, of which there are five a second:
+CALM_LOOKS = 5
+CALM_LOOKS_AFTER_WIDENING = 50
+SETTLING_LOOKS = 3
+SILENT_S = 0.7  # a process that has not reported for so long is given nothing, and decides nothing
+
+
+class Inbox(NamedTuple):
+    """Carries connections to one serving process. It outlives the process, so its successor gets what is on the way."""
+
+    reader: socket.socket
+    writer: socket.socket
+
+    @classmethod
+    def create(cls) -> "Inbox":
+        ends = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        return cls(*ends)
+
+    def close(self) -> None:
+        self.reader.close()
+        self.writer.close()
+
+
+class Siblings(NamedTuple):
+    """What the serving processes of a node share, and which of them this is."""
+
+    board: SharedCounters
+    slot: int
+    inboxes: Sequence[Inbox]
+
+
+class Movable(Protocol):
+    has_searched: bool
+
+    def leave(self, hand_over: Callable[[socket.socket], bool]) -> None: ...
+
+
+class Width:
+    """How many processes should take searches."""
+
+    def __init__(self, processes: int) -> None:
+        self.value = self._processes = processes
+        self._needs: deque[float] = deque(maxlen=CALM_LOOKS_AFTER_WIDENING)  # in processes, since the last change
+        self._calm_looks, self._was_too_full = CALM_LOOKS, False
+
+    def look(self, loads: Sequence[ServerLoad]) -> int:
+        self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (FILL - OVERHEAD))
+        busiest, searches = max(load.busy for load in loads[: self.value]), sum(load.searches_per_s for load in loads)
+        stays_too_full, self._was_too_full = self._was_too_full and busiest > TOO_FULL, busiest > TOO_FULL
+        if busiest >= SATURATED:
+            self._change(self._processes, CALM_LOOKS_AFTER_WIDENING)
+        elif stays_too_full and len(self._needs) >= SETTLING_LOOKS:
+            self._change(max(self.value + 1, math.ceil(need)), CALM_LOOKS_AFTER_WIDENING)
+        elif searches < WORTH_NARROWING / (1 if self.value == self._processes else 3):
+            self._change(self._processes, CALM_LOOKS)
+        elif len(self._needs) >= self._calm_looks:
+            needed = max(1, math.ceil(max(list(self._needs)[-self._calm_looks :])))
+            if needed < self.value:
+                self._change(needed, CALM_LOOKS)
+        return self.value
+
+    def _change(self, value: int, calm_looks: int) -> None:
+        self.value, self._calm_looks = min(value, self._processes), calm_looks
+        self._needs.clear()
+
+
+class Balancer:
+    def __init__(self, siblings: Siblings, connections: Collection[Movable], moves: int) -> None:
+        """`moves` are the most connections that it gives up at one look, unless it is too full."""
+        self._board, self._slot, self._inboxes = _, slot, inboxes = siblings
+        self._connections, self._moves = connections, moves
+        self._decider = Width(len(inboxes)) if slot == 0 else None
+        self._width = len(inboxes)
+        self._random = random.Random()  # the module's was seeded before the fork
+        self._room: dict[int, float] = {}  # of those that may be given connections
+
+    def listen(self, take: Callable[[socket.socket], None]) -> None:
+        asyncio.get_running_loop().add_reader(self._inboxes[self._slot].reader.fileno(), self._receive, take)
+
+    def close(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._inboxes[self._slot].reader.fileno())
+        self._board.set_load(self._slot, ServerLoad(0.0))
+
+    def look(self, busy: float, searches_per_s: float) -> None:
+        self._board.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s()))
+        loads, before = self._board.loads(), self._width
+        if self._decider:
+            self._board.set_width(self._decider.look(loads))
+        heard = [now - load.at_s < SILENT_S for load in loads]
+        self._width = width = self._board.width() if heard[0] else len(loads)
+        self._room = {slot: max(0.05, 1 - loads[slot].busy) ** 2 for slot in range(width) if heard[slot]}
+        leaving: list[Movable] = []
+        if self._slot >= width:
+            leaving = [connection for connection in self._connections if connection.has_searched][: self._moves]
+        elif self._slot < before < width and busy > FILL / 2:
+            self._room = {slot: room for slot, room in self._room.items() if slot >= before}
+            share = len(self._room) / (before + len(self._room))
+            leaving = self._random.sample(list(self._connections), int(share * len(self._connections)))
+        for connection in leaving:
+            connection.leave(self.hand_over)
+
+    def passes_on(self, client: socket.socket) -> bool:
+        """Whether another process has taken this new connection, which could not move later."""
+        return self._width < len(self._inboxes) and self.hand_over(client)
+
+    def hand_over(self, client: socket.socket) -> bool:
+        """Whether another process has a copy of the socket now. The emptier ones are likelier to get it."""
+        if self._room:
+            (slot,) = self._random.choices(list(self._room), list(self._room.values()))
+            with suppress(OSError):
+                return slot != self._slot and bool(
+                    socket.send_fds(self._inboxes[slot].writer, [b"c"], [client.fileno()])
+                )
+        return False
+
+    def _receive(self, take: Callable[[socket.socket], None]) -> None:
+        with suppress(BlockingIOError):
+            for fd in socket.recv_fds(self._inboxes[self._slot].reader, 1, 1)[1]:
+                take(socket.socket(fileno=fd))

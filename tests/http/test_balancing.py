@@ -1,0 +1,144 @@
+"""How many of a node's processes take searches, and connections on their way from one to another."""
+
+import asyncio
+import json
+import ssl
+from contextlib import closing
+
+import pytest
+
+from efface.base.config.layout import init_cluster
+from efface.base.config.pki import public_context
+from efface.base.counters import ServerLoad, SharedCounters
+from efface.node.context import BOARD_BYTES
+from efface.server.http import balancing
+from efface.server.http import server as http
+from efface.server.http.balancing import Inbox, Siblings, Width
+from efface.server.http.capacity import Capacity
+from tests.http.wire import Recorder, Wire, request, search, until
+
+PROCESSES = 8
+
+
+def widths(width, rate, looks):
+    """A process costs 0.15 of a core if it searches at all, and 50 µs a search."""
+    found = []
+    for _ in range(looks):
+        busy = ServerLoad(min(1.0, 0.15 + 50e-6 * rate / width.value), rate // width.value)
+        found.append(width.look([busy] * width.value + [ServerLoad(0.01)] * (PROCESSES - width.value)))
+    return found
+
+
+@pytest.mark.parametrize(("rate", "wanted"), [(100, 8), (1000, 1), (9000, 1), (12_000, 2), (40_000, 4), (120_000, 8)])
+def test_it_settles_on_the_fewest_that_are_not_too_full(rate, wanted):
+    assert set(widths(Width(PROCESSES), rate, 200)[25:]) == {wanted}
+
+
+def test_it_follows_a_load_that_grows_and_narrows_only_after_a_long_calm():
+    width = Width(PROCESSES)
+    widths(width, 9000, 25)
+    assert widths(width, 14_000, 4) == [1, 2, 2, 2]
+    assert widths(width, 100_000, 1) == [PROCESSES]
+    assert set(widths(width, 9000, balancing.CALM_LOOKS_AFTER_WIDENING - 1)) == {PROCESSES}
+    assert widths(width, 9000, 25)[-1] == 1
+    assert widths(width, 0, 1) == [PROCESSES]
+
+
+class Node:
+    """Two servers that share a board. Each has a port of its own, and names itself in its replies."""
+
+    def __init__(self):
+        self.servers, self.services, self.wires = [], [], []
+        self.board, self.inboxes = SharedCounters(bytearray(BOARD_BYTES), 2), [Inbox.create(), Inbox.create()]
+
+    async def start(self, tls=None):
+        for slot in range(2):
+            self.services.append(service := Recorder())
+            service.search = service.get_record = lambda _, asked, at, slot=slot: json.dumps(slot).encode()
+            siblings = Siblings(self.board, slot, self.inboxes)
+            self.servers.append(await http.serve(service, "127.0.0.1", 0, tls, None, Capacity(drain_s=0.1), siblings))
+
+    async def connect(self, slot, tls=None):
+        self.wires.append(Wire(*await asyncio.open_connection("127.0.0.1", self.servers[slot].port, ssl=tls)))
+        return self.wires[-1]
+
+    def look(self, *busy, times=1):
+        for _ in range(times):
+            for server, share in zip(self.servers, busy, strict=True):
+                server._balancer.look(share, 1000)
+
+    def narrow(self):
+        self.look(0.2, 0.2, times=balancing.CALM_LOOKS + 1)
+        assert self.board.width() == 1
+
+
+@pytest.fixture
+async def node(monkeypatch):
+    node = Node()
+    monkeypatch.setattr(balancing, "now_s", lambda: node.now_s)
+    node.now_s = 100.0
+    yield node
+    for wire in node.wires:
+        wire.writer.transport.abort()
+    for server, inbox in zip(node.servers, node.inboxes, strict=True):
+        with closing(inbox):
+            await server.drain()
+
+
+async def served_by(wires, data=None):
+    return [json.loads((await wire.ask(data or search())).body) for wire in wires]
+
+
+async def test_searching_connections_gather_unseen_and_spread_out_again(node):
+    await node.start()
+    *searchers, other = [await node.connect(1) for _ in range(21)]
+    get = request("GET", "/v1/tenants/t/records/r")
+    assert await served_by(searchers) + await served_by([other], get) == [1] * 21
+    node.narrow()
+    assert await served_by(searchers) + await served_by([other], get) == [0] * 20 + [1]
+    node.look(1.0, 0.0)
+    assert sorted(await served_by(searchers)) == [0] * 10 + [1] * 10
+
+
+async def test_a_connection_moves_only_between_requests(node):
+    await node.start()
+    waiting, sending = await node.connect(1), await node.connect(1)
+    assert json.loads((await sending.ask(search() + search()[:-1])).body) == 1
+    node.services[1].rounds = []
+    waiting.send(search())
+    await until(lambda: node.services[1].rounds)
+    node.narrow()
+    node.services[1].end_rounds()
+    assert [json.loads(reply.body) for reply in (await waiting.reply(), await sending.ask(b"}"))] == [1, 1]
+    assert await served_by([waiting, sending]) == [0, 0]
+
+
+async def test_a_process_that_has_gone_silent_is_given_nothing(node):
+    await node.start()
+    node.narrow()
+    wire = await node.connect(1)
+    assert await served_by([wire]) == [1]
+    node.now_s += 2 * balancing.SILENT_S
+    node.servers[1]._balancer.look(0.2, 1000)
+    assert await served_by([wire]) == [1]
+
+
+async def test_a_connection_that_cannot_be_handed_over_stays_and_is_served(node):
+    await node.start()
+    wire = await node.connect(1)
+    await served_by([wire])
+    node.inboxes[0].writer.close()
+    node.narrow()
+    assert await served_by([wire]) == [1]
+
+
+async def test_a_tls_client_is_told_to_connect_again_and_then_reaches_the_other_process(node, tmp_path):
+    (config,) = init_cluster(tmp_path / "c", ["127.0.0.1:27000"], 1, {})
+    await node.start(public_context(config.folder))
+    trust = ssl.create_default_context(cafile=config.folder / "ca.pem")
+    wire = await node.connect(1, trust)
+    await served_by([wire])
+    node.narrow()
+    reply = await wire.ask(search())
+    assert (reply.body, reply.headers["connection"]) == (b"1", "close")
+    assert await served_by([await node.connect(1, trust)]) == [0]
