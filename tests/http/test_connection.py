@@ -198,6 +198,29 @@ async def test_bodies_share_a_bound_that_erasures_are_outside(site):
     assert [(await site.ask(padded_write(100_000))).status for _ in range(2)] == [200, 200]
 
 
+async def test_slow_uploads_hold_only_what_they_have_sent(site):
+    for _ in range(4):
+        slow = await site.connect()
+        head = head_only(RECORDS, limits.BATCH_BODY_BYTES).replace(b"Host:", b"Expect: 100-continue\r\nHost:")
+        assert (await slow.ask(head)).status == 100
+        slow.send(b" " * 64 * limits.KIB)
+    assert {(await site.ask(padded_write(40_000))).status for _ in range(40)} == {200}
+    assert (await site.ask(padded_write(limits.BATCH_BODY_BYTES))).status == 200
+
+
+async def test_large_uploads_that_stop_near_their_end_leave_room_for_ordinary_writes(site):
+    await site.start(body_bytes=4 * limits.MIB, large_body_bytes=100_000)
+    uploads, room = [await site.connect() for _ in range(8)], site.server._desk.ordinary
+    for wire in uploads:
+        wire.send(padded_write(limits.MIB)[:-1])
+    await until(lambda: site.server.reply_counts().get(("other", 429), 0) >= 5)
+    assert room.body_bytes >= limits.MIB
+    assert {(await site.ask(padded_write(40_000))).status for _ in range(40)} == {200}
+    for wire in uploads:
+        wire.writer.transport.abort()
+    await until(lambda: room.body_bytes == 4 * limits.MIB)
+
+
 async def test_overload_is_refused_at_once_and_spares_erasures(site):
     await site.start(requests=2)
     site.service.rounds = []

@@ -21,7 +21,8 @@ class Capacity:
     pipeline: int = 256  # requests of one connection that run at once
     backlog_bytes: int = 64 * MIB  # pipelined requests that wait for their turn, over all connections
     requests: int = 4096
-    body_bytes: int = 256 * MIB
+    body_bytes: int = 256 * MIB  # that have arrived and are not yet answered
+    large_body_bytes: int = 4 * MIB  # larger ones leave a quarter of it, and so cannot crowd out ordinary writes
     reply_bytes: int = 256 * MIB  # made and not yet sent, over all connections
     small_reply_bytes: int = 16 * KIB  # these always find room
     large_reply_bytes: int = 1 * MIB  # larger ones get only half of it, and so cannot crowd out ordinary searches

@@ -83,13 +83,17 @@ class Exchange(msgspec.Struct, eq=False):
             return False
         return True
 
+    def has_room(self, size: int) -> bool:
+        """Whether a body of this size in all would fit now."""
+        allowance, capacity = self._allowance or self._choose_allowance(), self.desk.capacity
+        is_large = size > capacity.large_body_bytes and allowance is self.desk.ordinary
+        return size - self._reserved_bytes <= allowance.body_bytes - (capacity.body_bytes // 4 if is_large else 0)
+
     def reserve(self, size: int) -> bool:
-        """Claims room for a body of this size in all, until `release`."""
-        allowance = self._allowance or self._choose_allowance()
-        more = size - self._reserved_bytes
-        if more > allowance.body_bytes:
+        """Claims room for a body of this size so far, until `release`."""
+        if not self.has_room(size):
             return False
-        allowance.body_bytes -= more
+        self._allowance.body_bytes -= size - self._reserved_bytes  # type: ignore[union-attr]  # has_room has chosen it
         self._reserved_bytes = size
         return True
 

@@ -151,8 +151,13 @@ class Intake:
 
     def on_body(self, part: bytes) -> None:
         self._unparsed_bytes = 0
-        if self._chunked and (size := len(self.body) + len(part)) > self._desk.capacity.unchecked_body_bytes:
-            self._admit(cast(Exchange, self._arriving), size)
+        if (size := len(self.body) + len(part)) > self._desk.capacity.unchecked_body_bytes:
+            exchange = cast(Exchange, self._arriving)
+            if self._chunked:
+                self._admit(exchange, size)
+            if not exchange.reserve(size):  # only what has come, or a slow upload would hold room for minutes
+                self.refuse(OVERLOADED)
+                raise _NoMoreRequests
         self.body += part
 
     def on_message_complete(self) -> None:
@@ -176,7 +181,7 @@ class Intake:
             known[head] = match, token, body_bytes
 
     def _admit(self, exchange: Exchange, size: int) -> None:
-        """Makes room for a large body, or answers without reading it."""
+        """Lets a large body be read, or answers without reading it."""
         match = exchange.match
         if not isinstance(match, Match):
             self.refuse(match)
@@ -185,7 +190,7 @@ class Intake:
         elif not exchange.is_permitted():
             exchange.body = None
             self.end_with(exchange)
-        elif not exchange.reserve(size):
+        elif not exchange.has_room(size):
             self.refuse(OVERLOADED)
         if self.ended:
             raise _NoMoreRequests

@@ -16,12 +16,14 @@ from efface.api import limits, schemas
 from efface.api.routes import ROUTES, Route
 from efface.base.errors import Refused
 from efface.base.strict_json import repeated_key
+from efface.server.http.outline import check_outline, values_in
 from efface.server.http.responses import Response, failure
 
 SEARCH = next(route for route in ROUTES if route.body is schemas.Search)
 _BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
 _PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
 _MAY_REPEAT_KEYS = (schemas.Search, schemas.CompleteJobs)  # they store no person and erase none, and must be fast
+_FEW_OBJECTS, _FEW_NUMBERS = 100_000, 1_000_000  # so many decode in about a tenth of a second
 _MESSAGE_CHARS = 500  # msgspec quotes an unknown field's name, which may be huge
 
 
@@ -40,7 +42,7 @@ class Match(msgspec.Struct, frozen=True, gc=False):
             if self.query:
                 raise Refused(400, "invalid_request", "this call takes no query parameters")
             if len(body) > limits.BODY_BRACKETS:
-                _check_density(body)
+                _check_density(body, self.route.body)
             request = self.decoder and self.decoder.decode(body or b"{}")
             if body and self.decoder and self.route.body not in _MAY_REPEAT_KEYS:
                 _check_keys(body)
@@ -113,10 +115,13 @@ def _check_keys(body: bytes | bytearray) -> None:
         raise Refused(400, "repeated_key", f"the key `{key[:_MESSAGE_CHARS]}` is given twice in one object")
 
 
-def _check_density(body: bytes | bytearray) -> None:
-    if body.count(b",") > limits.BODY_COMMAS or body.count(b"[") + body.count(b"{") > limits.BODY_BRACKETS:
+def _check_density(body: bytes | bytearray, kind: Any) -> None:
+    commas, brackets = values_in(body)
+    if commas > limits.BODY_COMMAS or brackets > limits.BODY_BRACKETS:
         excess = f"more than {limits.BODY_COMMAS} commas or {limits.BODY_BRACKETS} opening brackets"
         raise Refused(413, "too_large", f"the body has {excess}; send smaller batches")
+    if commas > _FEW_NUMBERS or brackets + body.count(b":") > _FEW_OBJECTS:
+        check_outline(body, kind)
 
 
 def _wrong_method(allowed: list[bytes]) -> Response:
