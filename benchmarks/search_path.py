@@ -94,6 +94,8 @@ def erase(client_toml: Path, options: argparse.Namespace, start_s: float) -> lis
 
 
 def spread_ms(latencies_s: np.ndarray | list[float]) -> str:
+    if not len(latencies_s):
+        return "none"
     return "p50 {:.1f} p99 {:.1f} worst {:.0f} ms".format(*1000 * np.percentile(latencies_s, [50, 99, 100]))
 
 
@@ -139,7 +141,7 @@ def main() -> None:
         for path, run, before_s, after_s in zip(options.clusters, runs, *readings, strict=True):
             statuses, latencies_s = np.concatenate([generator.result() for generator in run]).T
             served, used_s = latencies_s[statuses == 200], after_s - before_s
-            all_us, serving_us = np.array([used_s[0], used_s[1:].sum()]) * 1e6 / len(served)
+            all_us, serving_us = np.array([used_s[0], used_s[1:].sum()]) * 1e6 / max(1, len(served))
             print(
                 f"{path.parent.name}: {serving_us:.1f} us a search ({all_us:.1f} in all), "
                 f"{len(served) / options.seconds:.0f}/s, {spread_ms(served)}, "

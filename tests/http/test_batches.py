@@ -121,7 +121,8 @@ class Crowd:
 
     MATCH = Router({}).find(b"POST", b"/v1/tenants/t/search")
 
-    def __init__(self, cost_s):
+    def __init__(self, cost_s, reading_s=0.0):
+        self._reading_s = reading_s
         self.now_s, self.served, self.refused, self.longest_turn_s = 0.0, [], [], 0.0
         service = Recorder()
         service.search_many = lambda tenants, *_: [self._spend(cost_s) for _ in tenants]
@@ -136,7 +137,9 @@ class Crowd:
         while (ended := len(self.served) + len(self.refused) - settled) < len(times_s):
             if ended + len(waiting) == len(times_s):
                 self.now_s = max(self.now_s, waiting[-1])
-            while waiting and waiting[-1] <= self.now_s:
+            now_s = self.now_s
+            while waiting and waiting[-1] <= now_s:
+                self.now_s += self._reading_s
                 self._batches.add((Asker(self, waiting.pop()), self.MATCH, b"read", b'{"text": "a"}'))
             began_s = self.now_s
             await asyncio.sleep(0)
@@ -165,6 +168,12 @@ async def test_at_twice_its_peak_it_serves_its_peak_refuses_the_rest_soon_and_st
     refused = len(crowd.refused)
     await crowd.offer([3.1 + n / (0.9 * peak) for n in range(peak)])
     assert len(crowd.refused) == refused
+
+
+async def test_some_are_served_even_if_reading_them_takes_so_long_that_all_are_overdue():
+    crowd = Crowd(0.0002, reading_s=0.0001)
+    await crowd.offer([n / 10_000 for n in range(30_000)])
+    assert {int(sent_s) for sent_s, _ in crowd.served} == {0, 1, 2}
 
 
 async def test_what_a_short_stall_has_left_is_served():

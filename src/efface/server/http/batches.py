@@ -110,16 +110,12 @@ class Batches:
                 self._is_serving, self._late_since_s = False, None
 
     def _serve_slice(self) -> None:
+        self._cut(keep=1)  # or refusals could take all of its time
         now_s, slice_s = self._now_s(), self._capacity.slice_s
         ends_s = now_s + slice_s
         while self._cleared and now_s < ends_s:
             first = self._cleared[0]
-            if self._is_overdue(now_s, first.since_s):
-                searches, first.searches = first.searches, []
-                _refuse(searches)
-                while first.singles:
-                    first.singles.popleft().answer(None)
-            elif first.searches:
+            if first.searches:
                 width = max(1, int(slice_s / max(self._cost_s, slice_s / _WIDEST_SLICE)))
                 width = len(first.searches) // -(-len(first.searches) // width)  # no small remainder
                 searches, first.searches = first.searches[:width], first.searches[width:]
@@ -127,11 +123,20 @@ class Batches:
                 self._answer(searches, first.at, first.singles.append)
                 self._cost_s += ((self._cpu_s() - began_s) / width - self._cost_s) / 4
                 ends_s = min(ends_s, now_s + slice_s / 2)  # another of this width would not fit
-            elif first.singles:
+            else:
                 first.singles.popleft().run(first.at)
             if not first.searches and not first.singles:
                 self._cleared.popleft()
             now_s = self._now_s()
+        self._cut(keep=0)
+
+    def _cut(self, keep: int) -> None:
+        """Refuses the batches that are overdue, but for the newest few."""
+        while len(self._cleared) > keep and self._is_overdue(self._now_s(), self._cleared[0].since_s):
+            overdue = self._cleared.popleft()
+            _refuse(overdue.searches)
+            for single in overdue.singles:
+                single.answer(None)
 
     def _is_overdue(self, now_s: float, since_s: float) -> bool:
         """A queue that a stall or a burst has left is worked off. Only one that stands is cut, as in CoDel."""

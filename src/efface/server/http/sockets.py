@@ -17,6 +17,7 @@ from efface.base.failures import failure_of
 from efface.server.http.pacing import Pacer
 
 _SOCKETS_A_TURN = 256
+_FULL_TURN_REST_S = 0.004
 _READ_BYTES = 64 << 10  # the allocator serves this much without asking the kernel
 _READS_A_TURN = 16  # of one socket
 _HIGH_WATER_BYTES = 64 << 10
@@ -51,13 +52,15 @@ class Sockets:
     def _read(self) -> None:
         began_s, ready = monotonic(), self._epoll.poll(0, _SOCKETS_A_TURN)
         transports = [self._watched[fd] for fd, _ in ready]
-        has_more = len(ready) == _SOCKETS_A_TURN
+        has_more = False
         # Going in and out of the kernel evicts the interpreter from the caches, so all the reads come first.
         for transport, data in zip(transports, list(map(Plain.receive, transports)), strict=True):
             if data is not None and transport.deliver(data):
                 has_more = True
         self._all_read()
         rest_s = self._pacer.rest_s(began_s, len(ready), len(self._watched))
+        if len(ready) == _SOCKETS_A_TURN:  # reading without a pause would leave no time for serving
+            began_s, rest_s, has_more = monotonic(), _FULL_TURN_REST_S, False
         if rest_s and not self._beat:
             self._loop.remove_reader(self._epoll.fileno())
         elif self._beat and not rest_s:
