@@ -6,6 +6,7 @@ import json
 import pytest
 
 from efface.api import limits
+from efface.base.read_index import ReadIndex
 from efface.server.http.batches import Batches, Clocks
 from efface.server.http.capacity import Capacity
 from efface.server.http.router import Router
@@ -116,15 +117,17 @@ async def test_a_batch_that_fails_is_searched_one_by_one(batched, caplog):
     assert (await batched.ask(request("GET", "/healthz"))).status == 200
 
 
+BUSY, NEIGHBOUR = (Router({}).find(b"POST", b"/v1/tenants/%b/search" % name) for name in (b"busy", b"neighbour"))
+
+
 class Crowd:
     """Searches at a steady rate, on a clock that moves as they are served or, when none waits, to the next one."""
 
-    MATCH = Router({}).find(b"POST", b"/v1/tenants/t/search")
-
     def __init__(self, cost_s, reading_s=0.0):
-        self._reading_s = reading_s
+        self._reading_s, self.neighbours = reading_s, set()  # the times of another tenant's searches
         self.now_s, self.served, self.refused, self.longest_turn_s = 0.0, [], [], 0.0
         service = Recorder()
+        service.when_fresh = lambda callback, _: asyncio.get_running_loop().call_soon(callback, ReadIndex(1))
         service.search_many = lambda tenants, *_: [self._spend(cost_s) for _ in tenants]
         self._batches = Batches(service, Capacity(), Clocks(lambda: self.now_s, lambda: self.now_s))
 
@@ -140,7 +143,10 @@ class Crowd:
             now_s = self.now_s
             while waiting and waiting[-1] <= now_s:
                 self.now_s += self._reading_s
-                self._batches.add((Asker(self, waiting.pop()), self.MATCH, b"read", b'{"text": "a"}'))
+                sent_s = waiting.pop()
+                self._batches.add(
+                    (Asker(self, sent_s), NEIGHBOUR if sent_s in self.neighbours else BUSY, b"read", b'{"text": "a"}')
+                )
             began_s = self.now_s
             await asyncio.sleep(0)
             self.longest_turn_s = max(self.longest_turn_s, self.now_s - began_s)
@@ -168,6 +174,15 @@ async def test_at_twice_its_peak_it_serves_its_peak_refuses_the_rest_soon_and_st
     refused = len(crowd.refused)
     await crowd.offer([3.1 + n / (0.9 * peak) for n in range(peak)])
     assert len(crowd.refused) == refused
+
+
+@pytest.mark.parametrize("cost_s", [0.00005, 0.0003])
+async def test_the_tenant_that_overloads_it_is_the_one_that_is_refused(cost_s):
+    crowd = Crowd(cost_s)
+    crowd.neighbours = {0.5 + n * 0.00731 for n in range(200)}
+    await crowd.offer([n * cost_s / 2 for n in range(round(4 / cost_s))] + list(crowd.neighbours))
+    assert len(crowd.refused) > 1 / cost_s
+    assert len(crowd.neighbours & {sent_s for sent_s, _ in crowd.served}) >= 0.99 * len(crowd.neighbours)
 
 
 async def test_some_are_served_even_if_reading_them_takes_so_long_that_all_are_overdue():

@@ -4,11 +4,12 @@ The code and data of a stage so stay in the processor's caches. A batch only eve
 or that the service cannot answer at once, goes on as an ordinary exchange, which finds out why.
 
 Searches are served in slices of bounded time, and the rest of the process has its turn between them. While there are
-more than it can serve, those that have waited too long are refused. The figures are in journal/search-path.md.
+more than it can serve, the newest go first and those that have waited too long are refused. The figures are in
+journal/search-path.md.
 """
 
 import asyncio
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias
@@ -93,6 +94,7 @@ class Batches:
         elif self._cleared and self._cleared[-1].at is at:
             self._cleared[-1].searches += searches
         else:
+            searches = _in_turns(searches) if self._cleared else searches
             self._cleared.append(_Cleared(at, self._now_s(), searches, deque()))
             if not self._is_serving:
                 self._is_serving = True
@@ -113,20 +115,21 @@ class Batches:
         self._cut(keep=1)  # or refusals could take all of its time
         now_s, slice_s = self._now_s(), self._capacity.slice_s
         ends_s = now_s + slice_s
+        place = -1 if now_s < self._cutting_until_s else 0
         while self._cleared and now_s < ends_s:
-            first = self._cleared[0]
-            if first.searches:
+            batch = self._cleared[place]
+            if batch.searches:
                 width = max(1, int(slice_s / max(self._cost_s, slice_s / _WIDEST_SLICE)))
-                width = len(first.searches) // -(-len(first.searches) // width)  # no small remainder
-                searches, first.searches = first.searches[:width], first.searches[width:]
+                width = len(batch.searches) // -(-len(batch.searches) // width)  # no small remainder
+                searches, batch.searches = batch.searches[:width], batch.searches[width:]
                 began_s = self._cpu_s()
-                self._answer(searches, first.at, first.singles.append)
+                self._answer(searches, batch.at, batch.singles.append)
                 self._cost_s += ((self._cpu_s() - began_s) / width - self._cost_s) / 4
                 ends_s = min(ends_s, now_s + slice_s / 2)  # another of this width would not fit
             else:
-                first.singles.popleft().run(first.at)
-            if not first.searches and not first.singles:
-                self._cleared.popleft()
+                batch.singles.popleft().run(batch.at)
+            if not batch.searches and not batch.singles:
+                del self._cleared[place]
             now_s = self._now_s()
         self._cut(keep=0)
 
@@ -179,6 +182,17 @@ class Batches:
                 set_aside(_single(search))
             elif not search[0].answer(reply):
                 _single(search).answer(reply)
+
+
+def _in_turns(searches: list[Search]) -> list[Search]:
+    """Each tenant's first, then each one's second. A batch loses its end, so the busiest tenant is refused first."""
+    counts: Counter[str] = Counter()
+
+    def turn(search: Search) -> int:
+        counts[tenant := search[1].tenant] += 1
+        return counts[tenant]
+
+    return sorted(searches, key=turn)
 
 
 def _single(search: Search) -> Single:
