@@ -21,8 +21,8 @@ what is left in the kernel, for one `read` and one `write` a request. Only pipel
 
 ## What made the difference
 
-- **No Task for a search.** The freshness round calls back, and a service that answers at once is not awaited. Searches later
-  took on a Future, so that they could be [batched](search-path.md).
+- **No Task for a search.** The freshness round calls back, and a service that answers at once is not awaited. Searches were
+  later [batched](search-path.md#batches).
 - **Known heads.** The parser is C, so the guess was that parsing would be nearly free. Timed without sockets, getting from
   bytes to a queued request took 10.3 µs, because every header becomes Python objects. But a client's searches of one
   tenant repeat their head byte for byte. The bytes are now a key to the route, token and length that httptools found the
@@ -43,6 +43,26 @@ Two things were not foreseen:
   tiny objects took 2.4 GB and 17 s, and one of `1,1,1` took 1.4 GB. Commas and brackets are now counted first, which refuses
   those in under 0.2 s. The worst body found that passes the count takes 530 MB and, on the busy host, 3.8 s of one serving
   process. It needs a valid token, because a large body is not read without one.
+
+## Bodies that hold too much, or come too slowly
+
+Within those counts, a body could still hold a process for seconds before it was refused. Skipping JSON builds nothing, so a
+dense body is now first cut into pieces along its type (`server/http/outline.py`). A list is cut by a struct with one field more
+than the list may have items, since a list of raw pieces would itself be millions of objects. CPU seconds, three runs:
+
+| Body | Before | After |
+| --- | --- | --- |
+| 600,000 records, 22 MB | 1.8 to 2.1 | 0.13 |
+| A `meta` of 4 million keys, 49 MB | 3.7 to 4.8 | 0.41 |
+| A valid write of 384,000 numbers, 3 MB | 0.07 to 0.08 | 0.05 to 0.09 |
+
+The first version cut up every body with 200,000 commas, and the valid write took 0.11 to 0.13. Numbers are cheap to decode, so
+it now takes a million commas, or 100,000 keys and brackets. A key given twice would have hidden a long list from the outline, so
+values that belong to no field are counted too.
+
+Room for a body was reserved by its declared size, so four slow uploads of 64 MiB took all of it. It is now taken as the bytes
+arrive. That alone would let four fast uploads stop just short of their end, so bodies over 4 MiB must leave a quarter free. The
+price is that a body may be refused half-way.
 
 ## Tokens and large bodies
 

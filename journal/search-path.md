@@ -24,7 +24,7 @@ Serving CPU in µs a search, before → after. "Before" is the first design in e
 The fifth step was for latency: p50 had been three beats, because a sleep cut the next batch in half. It is now about 4.5 ms,
 against 2.6 before any of this. A 1 ms beat gave 2.6 ms, and half of the saving (100 → 92).
 
-- **Beats** (`server/http/pacing.py`, since changed as below) began when three replies leave at once, and end 20 ms after the last such time. At 100 and 500
+- **Beats** (since changed as below) began when three replies leave at once, and end 20 ms after the last such time. At 100 and 500
   searches/s a process the new path is no cheaper (370 → 428, 257 → 271). At 1,500 it is (147 → 120).
   They cost every hop through a busy serving process up to 2 ms, a write's and an erasure's too, and they slow a few clients that each
   wait for a reply before they ask again.
@@ -58,8 +58,8 @@ For searches the two are about equal at equal latency, which was not the guess. 
 and other calls of several hops do not pay a beat for each. A process with few connections, or whose clients all wait for it,
 no longer beats. At the full size the gain was smaller, 8% at 64 dimensions ([baseline.md](baseline.md)), for a reason that was not found.
 
-The loop does not say when it has no work left, so turns of under 20 µs count as empty. On a machine where an empty turn takes
-longer, a beating process would never rest. Here there are about 15 turns a beat.
+The loop does not say when it has no work left, so turns of under 20 µs counted as empty. On a machine where an empty turn takes
+longer, a beating process would never have rested. That is [gone](#batches).
 
 Tried beside it with `benchmarks/search_path.py`, six pairs each, and not kept:
 
@@ -71,6 +71,86 @@ Tried beside it with `benchmarks/search_path.py`, six pairs each, and not kept:
 
 Of what is left, `perf` gives 37% to the interpreter, 28% to the index, 25% to Linux and 4% to the event loop. Only a native path from
 the socket to the index would remove most of the first, and it would have to repeat the tokens, the decoding and the gate.
+
+## Batches
+
+**Problem.** A search still had an exchange, a future, a callback from its round and a gate call of its own. The pacer blocked the
+loop and guessed when it was idle. And nothing bounded the queue in time.
+
+- **Sockets.** The event loop cannot be made deaf to some of its sockets cheaply: pausing each costs a system call a beat. So
+  clients' sockets are in an epoll set of their own, which the loop watches as one descriptor, and a beat is a plain timer.
+  The price is our own transport, with TLS on memory buffers (`server/http/sockets.py`).
+- **One rule for the unusual.** The earlier shortcuts were dropped because they copied rules. A batch calls the same functions
+  for tokens, decoding and the gate, and only ever says yes. A search that fails any stage is handed, with its read index, to an
+  ordinary exchange, which meets the same fault and answers for it. That costs such a search a second decoding.
+- **The pacer** tests its own effect: it stops if the rate halves when beats begin. So it no longer needs 32 connections, and
+  starts at 2.5 requests a beat, not 14.
+
+`benchmarks/search_path.py`, 400,000 chunks of 64 dimensions in 250 tenants, all searches to one node, both clusters at once. Six
+cores of a machine at a load of 70 to 110, so latencies are mostly the machine's. Serving CPU in µs a search, every run:
+
+| | Before → after | p50, ms |
+| --- | --- | --- |
+| 8,000/s on two processes | 104 → 83, 95 → 84, 99 → 86, 106 → 93, 109 → 91, 103 → 92 | 9.7-12.1 → 8.8-9.9 |
+| TLS, 6,000/s on one | 104 → 98, 93 → 77, 106 → 93 | 10.2-12.3 → 9.6-12.3 |
+| TLS, 1,000/s on one, which now beats | 383 → 211, 282 → 204 | 1.7-2.1 → 6.4-7.1 |
+| TLS, 200/s on one | 654 → 638 | 1.6 → 1.6 |
+
+So batches gave 11 to 20% on plain connections. The guess was more. At 4,000/s a process `perf` still gives 42% to the interpreter,
+27% to Linux and 20% to the index, and about two fifths of it all is paid for each beat, not for each search.
+
+One thing was not foreseen. A TLS client under uvloop drops what it has not yet read when the stream ends, so the server waits a
+second for its goodbye before it closes.
+
+## Few, busy processes
+
+A process that beats used 0.11 to 0.15 core at 750 searches a second, and 0.28 at 3,000. What it pays for a beat cannot be
+shared with another process, so the way to pay less is to have fewer that beat. Three nodes, serving CPU in µs a search:
+
+| Searches a second | One process a node | Four, as the kernel spreads them | Four, with connections gathered |
+| --- | --- | --- | --- |
+| 3,000 | 260 to 333, with no beats | 522 | 205, 206 |
+| 9,000 | 90 to 100 | 184, 145 | 101, 88 |
+
+The last column counted only CPU time as load. As shipped, waiting for a CPU counts too, so on that crowded machine it gathered
+only partly (320 to 530, and 137 to 181). That is meant: a process that gets half a core is full at half a core.
+
+| Option | Verdict |
+| --- | --- |
+| Share one round a beat among a node's processes | Not built. The witness's side of a round was 0.02 to 0.03 core of the 0.13, and the wake-ups and cold caches would remain. The [relay](freshness.md#rounds-in-a-large-cluster) was this, and added 4 ms. |
+| Give new connections to the first process with room | Not built. Clients connect before they have load, so all would begin on one process, and a sudden load would be refused. |
+| Close connections until the kernel's hash puts them right | Not built. Each takes as many tries as there are processes. |
+| **Begin spread out, and move searching connections once the load is known** | Chosen. A plain socket passes to another process between two requests. A TLS client is asked to connect again, 20 a second, and its new socket is passed on before the handshake. |
+
+Plain connections that only write stay where they are, so ingest keeps all the processes. Background work went by the busiest
+process, and would have been held to its least share beside three idle cores. It now goes by their mean.
+
+## Overload
+
+**Problem.** Offered twice what it could serve, a process queued up to 4,096 searches, whatever they cost.
+
+A limit on the queue's length cannot suit both a search of 60 µs and one of 3 ms. A plain limit on its age would refuse what
+a pause of 50 ms leaves behind, which is common on a shared machine. So, as in CoDel, only a queue that has been over 25 ms
+for 250 ms is cut. Searches run in slices of about 3 ms, sized by their recent cost, with six turns of the loop between two
+slices, since one call between processes takes several.
+
+Hybrid searches for 100 hits of the largest tenant, on one process, with 10 erasures a second. Same crowded machine:
+
+| | Offered | Served | The rest | `blocked` p99, ms |
+| --- | --- | --- | --- | --- |
+| Oldest first, plain | 4,200/s | 3,469, p50 27 ms | 429, p99 162 ms | 55 |
+| | 8,400/s | 3,606 and 2,539, p50 34 and 35 ms | 429, p99 48 and 45 ms | 46, 46 |
+| Before, TLS | 7,000/s | 3,220, p50 2,230 ms | no answer in 2 s | 420 |
+| **Newest first**, TLS | 3,500/s | 3,371, p50 13 ms | 429, p99 58 ms | 49 |
+| | 7,000/s | 2,641 and 1,607, p50 14 and 15 ms | 429, p99 54 and 437 ms | 48, 99 |
+
+- **Newest first** came from a test of fairness. Putting tenants in turns within a batch saved only half of a small neighbour's
+  searches while the oldest went first. With the newest first, each batch has its beginning served, and the test's neighbour loses
+  under 1%. Turns count searches, not their cost.
+- **Refusals can take all the time.** Offered 40,000 cheap searches a second, four times its peak, the first version served none.
+  Now every slice serves something, and a full turn of reading is followed by a pause: it served 4,800.
+- A refusal is a read and a write, as a search is. So at twice the peak, 90% of it can be served only if a search costs over
+  ten refusals. The cheapest costs about four.
 
 ## How many serving processes
 
