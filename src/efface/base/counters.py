@@ -14,6 +14,8 @@ _APPLIED = 1024  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
 
+_BEATS_BUSY = 0.15  # what a serving process spends on its wake-ups and rounds, once it has searches
+
 
 class ServerLoad(NamedTuple):
     busy: float  # the share of its time that a serving process has lately spent working, or waiting for a CPU
@@ -52,7 +54,9 @@ class SharedCounters:
         return [ServerLoad(cells[at] / 1000, cells[at + 1], cells[at + 2] / 1000) for at in range(0, len(cells), 3)]
 
     def mean_busy(self) -> float:
-        return sum(self._loads[::3]) / len(self._announced) / 1000
+        """As it would be if all the serving processes took searches."""
+        workers = len(self._announced)
+        return (sum(self._loads[::3]) / 1000 + _BEATS_BUSY * (workers - self.width())) / workers
 
     def set_load(self, worker: int, load: ServerLoad) -> None:
         cells, at = self._loads, 3 * worker
