@@ -18,6 +18,18 @@ verification and the preview need to know nothing of it. A cluster that has lost
 
 The price: the log pairs those records' digests with their subjects' for ever, which `docs/proof.md` says.
 
+## A write that is logged and then refused
+
+`efface chaos` lost a bystander's record at a restore. A write had logged a new subject, whose erasure came while the write
+waited for the bundle, so it got `has_erased_subject`. The restore then counted the subject as added. A `conflict` did the
+same in the simulation, and so did a refusal of a repeat whose first try had got a 503.
+
+A refusal now first retracts the logged subjects that its record lacks, and waits for the bundle. Answering `unavailable`
+would only have passed the refusal to the client's next try. Retracting only the erased subject would have left the
+write's other new ones. A wrong retraction would be a leak, so three rules guard it: none while another write is adding
+that subject; a write logs a subject again if a retraction may be on its way, which makes that one void; and nothing is
+retracted that was logged before a loss. `models/subjects.py` does not have this yet; `test_refused_subjects.py` has the races.
+
 ## A note that outlives its ticket
 
 A tenant's first shard is saved last, so a snapshot may hold a note and not its ticket. The ticket then comes again as a

@@ -412,6 +412,14 @@ class LogSubjects(Base):
     subjects: dict[bytes, bytes]  # by record
 
 
+class RetractSubjects(Base):
+    """Logged subjects of writes that were then refused. One that has been logged again since `seen` stays."""
+
+    tenant: bytes
+    subjects: dict[bytes, bytes]  # by record
+    seen: int
+
+
 class LogReached(Base):
     """Records that erasures have reached, whose ids must stay erased after a restore."""
 
@@ -617,6 +625,7 @@ Command = (
     | ClaimBundle
     | Bundled
     | LogSubjects
+    | RetractSubjects
     | LogReached
     | Merged
     | Restored

@@ -22,12 +22,18 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS tombstones (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS subjects (
-    record BLOB, subject BLOB, position INTEGER NOT NULL, PRIMARY KEY (record, subject)
+    record BLOB, subject BLOB, position INTEGER NOT NULL, latest INTEGER NOT NULL, PRIMARY KEY (record, subject)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
+_LOG_SUBJECT = "INSERT INTO subjects VALUES (?1, ?2, ?3, ?3) ON CONFLICT DO UPDATE SET latest = ?3"
+_RETRACT_SUBJECT = "DELETE FROM subjects WHERE record = ? AND subject = ? AND latest <= ?"
+
+
+def _rows(subjects: dict[bytes, bytes], position: int) -> list[tuple[bytes, bytes, int]]:
+    return [(record, subject, position) for record, packed in subjects.items() for subject in unpack(packed)]
 
 
 class LocalLog:
@@ -57,10 +63,9 @@ class LocalLog:
                             steps = [(entry.position, command.records[at : at + INDEX_STEP_BYTES]) for at in starts]
                             self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", steps)
                         case c.LogSubjects():
-                            rows = [
-                                (r, s, entry.position) for r, all_ in command.subjects.items() for s in unpack(all_)
-                            ]
-                            self._db.executemany("INSERT OR IGNORE INTO subjects VALUES (?, ?, ?)", rows)
+                            self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, entry.position))
+                        case c.RetractSubjects():
+                            self._db.executemany(_RETRACT_SUBJECT, _rows(command.subjects, command.seen))
 
     def index_reached(self, steps: int) -> bool:
         """Returns whether there were any. A burst reaches so many that erasures would wait if they went in at once."""
@@ -144,6 +149,16 @@ class Tombstones:
             (apsw.carray(tuple(records)), through),
         )
         return list(rows)
+
+    def retractable(self, records: Sequence[bytes], after: int, seen: int) -> set[tuple[bytes, bytes]]:
+        """The records' subjects that were first logged after a position, and that a retraction with `seen` takes."""
+        if not records:
+            return set()
+        rows = self._db.execute(
+            "SELECT record, subject FROM carray(?) JOIN subjects ON record = value WHERE position > ? AND latest <= ?",
+            (apsw.carray(tuple(records)), after, seen),
+        )
+        return set(rows)
 
     def _among(self, table: str, digests: Sequence[bytes], through: int) -> set[bytes]:
         if not digests:

@@ -55,6 +55,8 @@ class Primary:
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
+        self.adding: list[dict[bytes, bytes]] = []  # for each write under way, the subjects that it logs, by record
+        self.retracted_through = self.state.position  # no RetractSubjects for this shard has a later `seen`
         self._announcer, self._probations = announcer, probations
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._link_count = 0

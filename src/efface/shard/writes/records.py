@@ -17,10 +17,11 @@ from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.subjects import bundle_subjects, outlived
+from efface.shard.writes.subjects import adding, bundle_subjects, outlived, retract_subjects
 from efface.shard.writes.updates import over
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
+_REFUSALS = ("has_erased_subject", "conflict", "too_many_subjects")  # which leave a living record as it was
 
 
 @dataclass
@@ -63,25 +64,42 @@ async def _write(
             return [("erased", None)] * len(call.drafts), {}
         drafts = list(zip(call.drafts[step], call.terms[step], strict=True))
         learnt = _Learnt(await outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts]))
-        while True:
-            async with primary.slice(call.tenant).writing:
-                plan, began_at = _Plan(primary, call.tenant, drafts, fence, learnt), state.position
-                while not plan.unbundled and (links := plan.unlinked(began_at)):
-                    places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
-                    linked |= {step.start + at: plan.outcomes[at] for at in places}
-                    await _link(primary, call.tenant, links)
-                    plan = _Plan(primary, call.tenant, drafts, fence, learnt)
-                if not plan.unbundled:
-                    primary.put(plan.slice, list(plan.changed.values()))
-                    fence.passed(plan.changed.values())
-                    break
-            try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
-                await bundle_subjects(primary, call.tenant, plan.unbundled)
-                learnt.bundled |= plan.unbundled
-            except Unavailable:
-                learnt.withheld.update(plan.unbundled)
-        outcomes += plan.outcomes
+        with adding(primary) as logs:
+            while True:
+                async with primary.slice(call.tenant).writing:
+                    plan, began_at = _Plan(primary, call.tenant, drafts, fence, learnt), state.position
+                    while not plan.unbundled and (links := plan.unlinked(began_at)):
+                        places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
+                        linked |= {step.start + at: plan.outcomes[at] for at in places}
+                        await _link(primary, call.tenant, links)
+                        plan = _Plan(primary, call.tenant, drafts, fence, learnt)
+                    if not plan.unbundled:
+                        primary.put(plan.slice, list(plan.changed.values()))
+                        fence.passed(plan.changed.values())
+                        break
+                logs |= {key: united(logs.get(key, b""), every) for key, every in plan.unbundled.items()}
+                try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
+                    await bundle_subjects(primary, call.tenant, plan.unbundled, plan.gained)
+                    learnt.bundled |= plan.unbundled
+                except Unavailable:
+                    learnt.withheld.update(plan.unbundled)
+        outcomes += await _once_retracted(primary, call.tenant, [draft.head for draft, _ in drafts], plan.outcomes)
     return outcomes, linked
+
+
+async def _once_retracted(
+    primary: Primary, tenant: bytes, drafts: list[Head], outcomes: list[calls.Outcome | None]
+) -> list[calls.Outcome | None]:
+    """A refusal says that nothing has changed, which holds only once the log has no subject of that write."""
+    places = [at for at, outcome in enumerate(outcomes) if outcome and outcome[0] in _REFUSALS]
+    refused: dict[bytes, bytes] = {}
+    for draft in map(drafts.__getitem__, places):
+        refused[draft.key] = refused.get(draft.key, b"") + draft.subjects
+    failed = await retract_subjects(primary, tenant, refused) if refused else set()
+    for at in places:
+        if drafts[at].key in failed:
+            outcomes[at] = "unavailable", None
+    return outcomes
 
 
 def _purge_if_struck(primary: Primary, tenant: bytes, draft: Head, planned: calls.Outcome) -> calls.Outcome | None:
@@ -122,7 +140,7 @@ class _Plan:
         self.changed: dict[bytes, Item] = {}
         self.unbundled: dict[bytes, bytes] = {}  # all the subjects of records that are written with another list
         self._learnt = learnt
-        self._gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
+        self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
         door, heads = self.slice.context.door, [draft.head for draft, _ in drafts]
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads)
@@ -131,12 +149,12 @@ class _Plan:
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
-        if not self._gained or self._tenant.shards[0] == self.slice.shard:
+        if not self.gained or self._tenant.shards[0] == self.slice.shard:
             return {}
         pending = self._primary.state.links.get(self.slice.tenant, Links()).pending
         return {
             key: subjects
-            for key, subjects in self._gained.items()
+            for key, subjects in self.gained.items()
             if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
         }
 
@@ -168,11 +186,11 @@ class _Plan:
             if len(head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:
                 return "too_many_subjects", None
             if head.subjects != old.head.subjects:
-                self._gained[head.key] = self._gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
+                self.gained[head.key] = self.gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
         else:
             number = self._number = self._number + 1
             if head.key in self._learnt.outlived:
-                self._gained[head.key] = head.subjects
+                self.gained[head.key] = head.subjects
         if listed != head.subjects or (old and listed != old.head.subjects):
             self._note_subjects(head, listed, old.head.subjects if old else listed)
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it

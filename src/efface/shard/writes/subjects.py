@@ -2,11 +2,14 @@
 
 A restore goes back to a snapshot, and the writes since then may be sent again in any order, or only some of them. With
 fewer subjects or with more, none may free the record from a person who was once in it (models/subjects.py).
+A write that is then refused retracts them before it says so, or a restore would give the record to a stranger.
 """
 
+import contextlib
 from collections.abc import Iterator, Mapping
 
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.errors import Unavailable
 from efface.cluster.control import commands as c
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
@@ -15,18 +18,56 @@ from efface.shard.routing import ask_primary
 COMMAND_BYTES = 64 << 10
 
 
-async def bundle_subjects(primary: Primary, tenant: bytes, subjects: Mapping[bytes, bytes]) -> None:
-    """`subjects` are by record. The log keeps each pair once, so it grows only with the subjects themselves."""
+@contextlib.contextmanager
+def adding(primary: Primary) -> Iterator[dict[bytes, bytes]]:
+    """For the subjects that a write logs. Nobody retracts them until it has been stored or refused."""
+    primary.adding.append(subjects := dict[bytes, bytes]())
+    try:
+        yield subjects
+    finally:
+        primary.adding = [other for other in primary.adding if other is not subjects]
+
+
+async def bundle_subjects(
+    primary: Primary, tenant: bytes, subjects: Mapping[bytes, bytes], gained: Mapping[bytes, bytes]
+) -> None:
+    """Both are by record. A pair is logged once, and again only if a retraction of it may be on its way."""
     position, lacking = 0, {record: dict.fromkeys(unpack(packed)) for record, packed in subjects.items()}
-    for record, subject, logged_at in primary.replica.context.door.logged.subjects(
-        list(subjects), primary.state.position
-    ):
-        if subject in lacking[record]:
+    logged, seen = primary.replica.context.door.logged, primary.retracted_through
+    at_risk = logged.retractable(list(gained), 0, max(seen, primary.state.tenants[tenant].flipped_at))
+    for record, subject, logged_at in logged.subjects(list(subjects), primary.state.position):
+        if subject in lacking[record] and not ((record, subject) in at_risk and subject in unpack(gained[record])):
             del lacking[record][subject]
             position = max(position, logged_at)
     for some in _in_commands({record: b"".join(left) for record, left in lacking.items() if left}):
         position = await primary.mirror.propose(c.LogSubjects(tenant, some))
     await primary.mirror.bundled(position)
+
+
+async def retract_subjects(primary: Primary, tenant: bytes, refused: Mapping[bytes, bytes]) -> set[bytes]:
+    """`refused` has the subjects that writes listed, by record. Returns the records that it has failed for.
+
+    It must begin in the step of the event loop that refused them. What was logged before a loss may be of a lost write.
+    """
+    seen, heads = primary.state.position, primary.slice(tenant).catalog.heads
+    logged = primary.replica.context.door.logged.retractable(list(refused), primary.state.losses.latest_at, seen)
+    stray, failed = dict[bytes, bytes](), set[bytes]()
+    for record in refused.keys() & {record for record, _ in logged}:
+        unstored = set(unpack(refused[record])).difference(unpack(heads[record].subjects) if record in heads else ())
+        subjects = sorted(subject for subject in unstored if (record, subject) in logged)
+        if any(not set(subjects).isdisjoint(unpack(other.get(record, b""))) for other in primary.adding):
+            failed.add(record)
+        elif subjects:
+            stray[record] = b"".join(subjects)
+    if stray:
+        primary.retracted_through = seen
+        try:
+            for some in _in_commands(dict(sorted(stray.items()))):
+                position = await primary.mirror.propose(c.RetractSubjects(tenant, some, seen))
+            await primary.mirror.bundled(position)
+        except Unavailable:
+            failed.update(stray)
+    return failed
 
 
 def _in_commands(subjects: dict[bytes, bytes]) -> Iterator[dict[bytes, bytes]]:
