@@ -11,7 +11,7 @@ A pass starts when erasures pause for half a second, or when one has waited `pur
 in about a second whatever the setting, and the setting matters only in a burst. The default went from 30 s to 120 s, so
 that a burst of a minute is one pass.
 
-Rebuilds wait while their process purges. Before that, the two ran together and rebuilding took about half of a store's
+Rebuilds wait while their process purges, unless they are few ([rebuild-holds.md](rebuild-holds.md)). Before that, the two ran together and rebuilding took about half of a store's
 samples. With both changes and twice the store processes, the last certificate came 11 s after the burst in place of 24 s (2
 million chunks, one run each, a busy machine), and the last summary no later.
 
