@@ -123,7 +123,17 @@ only partly (320 to 530, and 137 to 181). That is meant: a process that gets hal
 | **Begin spread out, and move searching connections once the load is known** | Chosen. A plain socket passes to another process between two requests. A TLS client is asked to connect again, 20 a second, and its new socket is passed on before the handshake. |
 
 Plain connections that only write stay where they are, so ingest keeps all the processes. Background work went by the busiest
-process, and would have been held to its least share beside three idle cores. It now goes by their mean.
+process, and would have been held to its least share beside three idle cores. So it was first changed to go by their mean.
+
+`efface bench` at a quarter of the size and 30,000 searches a second, on a quiet machine, three alternating runs each:
+
+| | Searches a CPU-second: burst; calm | Burst p50; worst p99, ms | `blocked` p99, ms | Last certificate, s | Write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Batches alone | 4,217 to 4,510; 7,599 to 8,819 | 7.1-7.4; 14-15 | 48 | 37-39 | 91, 109, 93 |
+| Gathered | 4,669 to 5,175; 9,724 to 11,710 | 8.3-8.6; 15-16 | 47-52 | 38-39 | 579, 254, 697 |
+
+That is 12% more searches for 1.2 ms. The slower writes were not expected. The guess is that the mean fell, so that background work
+rested less in the stores. The mean now counts the beats that the idle processes would have had.
 
 ## Overload
 
