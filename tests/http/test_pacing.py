@@ -26,11 +26,12 @@ def test_a_crowd_keeps_the_beat_going_and_it_stops_after_them():
     assert set(rests(pacer, range(100, 150), CROWD)[12:]) == {BEAT_S}
 
 
+@pytest.mark.parametrize("each_s", [BEAT_S / 5, BEAT_S / 20])
 @pytest.mark.parametrize("clients", [1, 8])
-def test_quick_clients_among_idle_ones_are_hardly_slowed(clients):
-    pacer, now_s, requests, each_s = Pacer(BEAT_S), 0.0, 0, BEAT_S / 5
+def test_quick_clients_among_idle_ones_are_hardly_slowed(clients, each_s):
+    pacer, now_s, requests = Pacer(BEAT_S), 0.0, 0
     while now_s < 10:
-        now_s += max(each_s, pacer.rest_s(now_s, clients, CONNECTIONS))
+        now_s += each_s + pacer.rest_s(now_s, clients, CONNECTIONS)
         requests += 1
     assert requests > 0.9 * 10 / each_s
 

@@ -32,6 +32,8 @@ class Server:
     async def handle(self, request):
         name, body = request.path, await request.read()
         if "versioning" in request.query:
+            if self.quirk == "keeps versions":
+                return web.Response(text="<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
             return web.Response(status={"forbids looking": 403}.get(self.quirk, 501))
         if request.method == "POST":
             return web.Response(text="<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>")
@@ -60,20 +62,22 @@ class Server:
             yield BucketStore("s3://efface", keys | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.port}"})
 
 
+@pytest.mark.parametrize("place", ["content", "bundle"])
 @pytest.mark.parametrize(
     ("quirk", "reason"),
     [
+        ("keeps versions", "old versions"),
         ("ignores If-Match", "ignores conditional"),
         ("ignores If-None-Match", "ignores conditional"),
         ("refuses all", "whose condition holds"),
         ("forbids looking", "allow s3:GetBucketVersioning"),
     ],
 )
-async def test_an_unfit_bucket_gets_no_content(quirk, reason):
+async def test_an_unfit_bucket_gets_no_content(quirk, reason, place):
     server = Server(quirk)
     async with server.store() as store:
         with pytest.raises(ArchiveError, match=reason):
-            await World(True, bundle=store).open()
+            await World(True, **{place: store}).open()
     assert not any(server.bodies)
 
 
