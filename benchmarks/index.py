@@ -24,8 +24,8 @@ from efface.engine.index.writer import IndexHeap, SliceIndex
 
 T = TypeVar("T")
 DETAIL = encode_detail(RecordDetail(["person"], [], b"{}"))
-SEARCHES = 30_000
-RECALL_QUERIES = 200
+SEARCHES, SEARCHES_A_BATCH = 30_000, 30
+RECALL_QUERIES = 400
 PURGE_PASSES = 2
 spent_s: dict[str, float] = {}
 
@@ -85,11 +85,15 @@ def work_since(before: Work, reader: IndexReader, searches: int) -> str:
 
 
 def search(name: str, reader: IndexReader, tenants: list[int], queries: list[Query]) -> None:
-    asked = [([(0, digest(tenant))], query) for tenant, query in zip(tenants, queries, strict=True)]
+    """In batches, as a serving process does it."""
+    asked = [((0,), digest(tenant), query) for tenant, query in zip(tenants, queries, strict=True)]
     before = reader.work
     with timing(name):
-        for slices, query in asked:
-            reader.search(slices, query)
+        for start in range(0, len(asked), SEARCHES_A_BATCH):
+            batch = asked[start : start + SEARCHES_A_BATCH]
+            for hits, (_, tenant, query) in zip(reader.search_plain(batch), batch, strict=True):
+                if not hits:
+                    reader.search([(0, tenant)], query)
     report(name, len(asked), "search", work_since(before, reader, len(asked)))
 
 
@@ -136,7 +140,7 @@ async def erase(workload: Workload, slices: list[SliceIndex]) -> None:
             with timing("purge"):
                 await index.purge()
             with timing("inspect"):
-                findings = await index.inspect(bool)
+                findings = await index.inspect(bool, lambda keys: (), audit=False)
             if not findings.clean:
                 raise RuntimeError(f"the purge left {findings.orphans} orphans")
     report("hide", workload.records // 10, "record")
@@ -144,15 +148,16 @@ async def erase(workload: Workload, slices: list[SliceIndex]) -> None:
     report("inspect", workload.records // 10, "record")
 
 
-async def single_adds(workload: Workload, slices: list[SliceIndex]) -> None:
-    rng, count = np.random.default_rng(3), 20_000
-    for number, tenant in enumerate(workload.query_tenants(rng, count).tolist(), workload.records):
-        batch = entries(workload.draw_records(tenant, np.array([number]), rng))
-        with timing("single add"):
-            slices[tenant].add(batch)
-            while slices[tenant].due:
-                await slices[tenant].maintain()
-    report("single add", count, "record")
+async def small_adds(workload: Workload, slices: list[SliceIndex]) -> None:
+    rng, number = np.random.default_rng(3), workload.records
+    for size, calls in (1, 20_000), (10, 3000):
+        for tenant in workload.query_tenants(rng, calls).tolist():
+            batch = entries(workload.draw_records(tenant, np.arange(number, number := number + size), rng))
+            with timing(f"add {size} at a time"):
+                slices[tenant].add(batch)
+                while slices[tenant].due:
+                    await slices[tenant].maintain()
+        report(f"add {size} at a time", size * calls, "record")
 
 
 @click.command()
@@ -167,7 +172,7 @@ def main(chunks: int, tenants: int, dim: int) -> None:
         searches(workload, reader)
         recall(workload, reader)
         await erase(workload, slices)
-        await single_adds(workload, slices)
+        await small_adds(workload, slices)
 
     asyncio.run(run())
 

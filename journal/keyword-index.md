@@ -52,3 +52,17 @@ Only the last was built. CPU µs a search, best of seven, with Zipf words and on
 | 200,000 | the three commonest, and one rare | 210 | 590 |
 
 Vector scores are cosines of two vectors, and needed nothing. Centroids still choose which lists are scanned until the purge.
+
+## An open run for small adds
+
+In the second engine ([vector-index.md](vector-index.md)) Python allocates. A run and a new root for every add then cost 2.6 blocks, and one
+record alone took 242 us against the old engine's 80. So there is a mutable tail after all: rows are appended to an *open run* of up to 4,096
+unsorted hashes, which a search reads whole. An add that fits takes no block, and changes two counts. With a cheaper check for upkeep, that gave 152 us against 89,
+and later changes, such as one loop over the items in place of eight, brought it to 1.05 to 1.4 times. The purge sorts an open run first, so it still knows one structure.
+
+- Scores are integers, so a sum does not depend on the order of its terms, and equal texts tie exactly. BM25 and the fusion now stand once,
+  in C. A merge of several nodes' answers calls the same functions.
+- A merge only joins runs. Leaving out hidden rows is a pass of its own, with no branch for each term.
+- A posting has the count itself, up to 255, since 16 bits are enough for a document.
+- The search waits for memory, not for arithmetic. Fetching each step of the dictionary's interpolation for all runs at once, and the rarest term's
+  documents ahead, took it from 1.08 and 1.14 of the old engine to 1.05 and 1.11 on a smaller workload, which is within the noise.

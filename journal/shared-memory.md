@@ -40,3 +40,22 @@ ones. The gain over small pages was not measured apart.
 - A reader that loaded the epoch, was descheduled and only then stored its pin could keep retired blocks unwiped after a
   purge had returned. Found by reading, not by a test. Such a reader has seen nothing yet, so after a revocation the writer
   ignores pins from before it.
+
+## In Python
+
+The second engine ([vector-index.md](vector-index.md)) keeps revocation, and drops the epochs. A reader's pin is a count that is
+odd while it is held. A writer notes the pins that are held once it has switched a word, and wipes when each has changed. It
+revokes by compare-and-swap, and the reader leaves by the same swap, so exactly one wins. There is no shared epoch to load
+first, so the race above cannot happen. The only atomic operation in C is that swap.
+
+- A batch has one pin, for any tenant. If it is revoked, each search is made again under a pin for its own tenant, so that other
+  tenants' purges cannot starve a long one.
+- Readers keep the directory's entries in a dictionary, and drop them all when a count of closed slices and new parts changes.
+- The allocator is best fit over a sorted list, some 4 to 6 us a call. That is too dear for each row, so hits and fine vectors lie
+  end to end in pages. The purge zeroes them in place, and the inspection checks that every byte of a page that no row owns is zero.
+  The price is that holes are not used again until a third of the pages is empty, when the survivors are moved.
+- A large table of rows reserves eight times its size in the sparse file, so numpy sees one flat array. It is copied on the event loop each time
+  that it outgrows that, which was not timed at the largest sizes.
+- The first touch of a huge page took 8 ms on this virtual machine, and is a fifth of what an add costs.
+
+The sanitisers now run in the test suite, on the test that stops, kills and revokes readers.

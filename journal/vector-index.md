@@ -118,3 +118,90 @@ Holes were the surprise, since the heap gives memory back only in stretches of 6
 Adding a record of four chunks takes 8 to 12 us and its share of training 9 to 11 us, at 64 dimensions. The aim was 10 us in all. In
 the profile the largest single item is the first touch of fresh memory in a virtual machine, about 6 us a record.
 Nothing of ours is over 9% of it.
+
+## Rebuilt in Python
+
+Everything above describes the first engine, at e2178d0. Its 3,500 lines of C held the allocator, the directory, visibility,
+training, the purge and verification. It ordered equal scores by row number, so replicas disagreed after a restart. And short
+real queries got a recall of 0.92 to 0.97. The second engine keeps the lists, the untrained codes, the strays, the groups and
+the rehearsal. Python owns the memory and the rules.
+
+**The aim was 700 lines of C, and it has 1,472** (1,280 without blanks and comments). None keeps state or allocates. The
+first version had 1,180, with long lines, and did the purge's and the inspection's passes in numpy. On 1,000 tenants those cost
+2.7 and 2.9 times the old engine's, since most tenants are small and a pass was some 80 numpy calls. As single counting loops
+in C they are about level.
+
+### Old against new
+
+Both engines in one process, taking turns every 1,200 searches or 50 adds, on the reference workload. Separate processes on the
+same busy machine differed by a quarter from run to run, which hid every change. Cells are new CPU over old, the lowest and highest of four runs.
+
+| | 4 million x 64 | 2 million x 384 |
+| --- | --- | --- |
+| vector search, in batches of 30 | 0.77 to 0.80 | 0.95 to 1.00 |
+| keyword search | 0.84 to 1.00 | 0.90 to 0.96 |
+| the same while an erasure waits | 0.98 to 1.09 | 1.00 to 1.05 |
+| hybrid search | 0.80 to 0.82 | 0.98 to 1.02 |
+| search filtered by subject | 2.0 to 2.2 (15 to 20 us more) | 2.1 to 2.4 |
+| purge | 0.76 to 0.90 | 0.99 to 1.16 |
+| inspection, which now also checks the bytes that no row owns | 1.16 to 1.25 | 1.10 to 1.28 |
+| adding 250 records a call | 1.07 to 1.09 | 1.06 to 1.09 |
+| their training and merging | 1.06 to 1.15 | 0.89 to 1.05 |
+| adding 1 record a call, upkeep included | 1.05 to 1.11 | 1.19 to 1.41 |
+| adding 10 records a call, upkeep included | 1.25 to 1.36 | 1.33 to 1.51 |
+
+**Small writes were meant to cost no more, and do:** 0.1 to 0.2 ms more for a call of ten records. It was kept, since the
+reference cluster would lose 15 to 35 ms of CPU a second by that, and gain about 400 in searches at 64 dimensions. At 384 the two about cancel. A chunk takes 528 bytes for 590, and 1,255 for 1,427. With no text in memory it takes 171 for 383,
+in a tenant of a million chunks of 384 dimensions. A tenant of eight chunks takes 11.5 KB for 10.7, and twice as long to open and fill.
+
+One tenant of 480,000 x 384 on 12 shards of a node, one run each: vector 335 → 176 us, words 840 → 88, both 2,461 → 368. One call
+now carries one threshold through all of them, and renders only the winners. Each shard still has lists of its own.
+
+### What is different, and why
+
+- **A list is blocks that never move, named by an immutable table with a mask for each.** A row goes into any free lane, and
+  the purge zeroes lanes in place. Lists as single extents would need a call to the allocator for each one that fills, or is purged.
+- **New rows lie loose,** where every search scans them, until there are 160 or a twelfth of a usual scan. Sorting them into
+  lists is some 25 numpy calls however few they are. They also make catching up after a training trivial.
+- **Two bits above 192 dimensions, in place of sifting by signs.** That halves the codes and removes a second layout. A search
+  scores 27 rows in full, not 14, and reads as many from disk when memory is short. The search is no faster for it at the
+  reference size: what it saves goes into the recall below. Centroids have 4 bits, so one loop scores rows, centroids and groups.
+- **The scan works in rounds.** It scores a queue of blocks without a branch, and only then asks whether the best are live.
+- **Scoring in full has two passes.** With one window below the tenth best *estimate*, e5 got 0.942 to 0.956 though it scanned
+  half or more of its rows: the best estimates are mostly too high. A wider window, with the floor then set from the true scores of the first 15, gave 0.976 to 0.987.
+- **Ties go by 32 bits of the item's key, less the chunk's number.** Score and tie are one integer, and postings' documents carry
+  the tie, so no row is read for it. Rows on disk are scored by the same loop as those in memory. Two tied rows with the same
+  32 bits can still swap.
+
+### Short queries
+
+25,000 Python docstrings of up to 50 words, and 500 queries that are the name or the first five words of another. Recall@10 with
+3,000, 15,000 and 25,000 of them:
+
+| | all-MiniLM-L6-v2 | e5-small-v2 |
+| --- | --- | --- |
+| first engine | 0.918, 0.966, 0.945 | 0.972, 0.958, 0.943 |
+| now | 0.971, 0.975, 0.976 | 0.993, 0.994, 0.992 |
+
+The guess was that the rehearsal is too easy. It was the choice of the *cheapest* rule: all shapes reach the target on stored
+rows, and the cheap ones stop early for a query that is far from every centroid. MiniLM, with the target at 0.98:
+
+| weights of the tenth best score, and of the best centroid | short queries, 24,000 rows | stored chunks as queries | rows scanned, reference 60,000 x 64 |
+| --- | --- | --- | --- |
+| 0.5, 0 | 0.897 | 0.982 | 4,154 |
+| 1, 0 | 0.925 | 0.977 | 3,779 |
+| 0.5, 0.5 | 0.953 | 0.981 | 4,177 |
+| 0.6, 0.8 | 0.972 | 0.981 | 5,016 |
+| 0.5, 1 | 0.976 | 0.981 | 5,640 |
+
+The shape is now fixed at 0.65 and 0.7. It was chosen on these same queries, so the figures above flatter it somewhat. e5 now scans nearly
+all its rows. Subtracting a mean might cure that, and was not tried, since a mean of stored rows is derived data.
+
+### What went wrong
+
+- A search took a list's number from its centroid's tag. A purge that empties the list zeroes the tag, so list 0 was scanned
+  twice and a record came twice. The test with readers in other processes caught it.
+- Fine vectors that were not scaled to their own length after rounding got 0.92 among near-duplicates.
+- Rehearsing with centroids that were the mean of all rows flattered the real ones, which lack the rows that came since. Now 12% are left
+  out, and each calibration averages the real ones again.
+- At 384 dimensions, 1.5, 2.2 and 3 times the root of the rows as lists gave 1.02, 0.93 and 0.94 of the old search, and 0.83, 0.99 and 1.22 of its training.

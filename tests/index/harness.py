@@ -78,8 +78,9 @@ class Shelves:
 
 
 class Node:
-    def __init__(self, memory_mb: int = 1024, run: Any = at_once, readers: int = 1) -> None:
+    def __init__(self, memory_mb: int = 1024, run: Any = at_once, readers: int = 1, seed: bytes = b"") -> None:
         self.fd = create_arena(1, readers, memory_mb)
+        os.pwrite(self.fd, seed, 24)
         self.shelves = Shelves([None])
         self.heap = IndexHeap(self.fd, 0, run)
         self.reader = IndexReader(self.fd, 0, self.shelves)

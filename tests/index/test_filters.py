@@ -52,7 +52,7 @@ def meets(value, condition):
 )
 def test_tags_match_exactly_what_meets_the_condition(stored, condition):
     check_conditions({"f": condition})
-    asked = set(unpack(filter_tags(None, {"f": condition})))
+    asked = set(unpack(*filter_tags(None, {"f": condition})))
     for value in stored + (list(condition.values()) if isinstance(condition, dict) else []):
         expected = any(meets(each, condition) for each in (value if isinstance(value, list) else [value]))
         assert asked.isdisjoint(unpack(meta_tags({"f": value}))) is not expected, value

@@ -1,4 +1,4 @@
-"""What only a large slice has: groups of centroids, pages of rows, a grown table of keys, and sifting by signs."""
+"""What only a large slice has: groups of centroids, grown tables of rows and keys, and several pages of payloads."""
 
 import asyncio
 import os
@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from efface.engine.index.kernel import lib
+from efface.engine.index.lanes import rows_in
 from tests.index.harness import clustered, digest, numbered, record, unit
 
 LISTS = 2048
@@ -14,14 +15,14 @@ LISTS = 2048
 
 @pytest.fixture
 def grouped(monkeypatch):
-    monkeypatch.setattr("efface.engine.index.part._lists_for", lambda rows, _: LISTS if rows > 9999 else 1)
+    monkeypatch.setattr("efface.engine.index.part.lists_for", lambda rows, _: LISTS if rows > 9999 else 0)
 
 
-def group_centroids(node, width: int) -> tuple[int, int]:
+def group_centroids(node) -> tuple[int, int]:
     """Their size and their place in the arena."""
-    (part,) = node.index._parts
-    each = 4 + width
-    return LISTS // lib.GROUP_LISTS * each, part.shared.lists + -(-(32 + 12 * LISTS) // 64) * 64 + LISTS * each
+    centroids = node.index._parts[0].lists.centroids
+    each = 4 * centroids.lines
+    return LISTS // lib.GROUP_LISTS * each, centroids.at + LISTS * each
 
 
 @pytest.mark.parametrize(
@@ -55,9 +56,10 @@ async def test_topics_that_arrive_after_grouping_are_found(node, rng, grouped):
 @pytest.mark.parametrize("audit", [False, True])
 async def test_the_centroid_of_a_group_is_purged_and_verified(node, rng, grouped, audit):
     await node.load(numbered(clustered(rng, 12_000, 64)))
-    size, place = group_centroids(node, 64)
+    size, place = group_centroids(node)
     before = os.pread(node.fd, size, place)
-    node.hide(17)
+    lists = node.index._parts[0].lists
+    node.hide(*rows_in(node.heap.arena, lists.layout.lanes[: lists.layout.starts[8]])[1])  # a quarter of one group
     await node.index.purge()
     assert (await node.index.inspect(bool, audit=audit)).clean
     os.pwrite(node.fd, before, place)
@@ -65,13 +67,13 @@ async def test_the_centroid_of_a_group_is_purged_and_verified(node, rng, grouped
 
 
 @pytest.mark.parametrize("dim", [128, 200, 768])
-async def test_signs_rule_out_far_rows_and_no_near_one(node, rng, dim):
-    """One list holds them all, so whatever is missed, sifting has missed."""
+async def test_codes_rule_out_far_rows_and_no_near_one(node, rng, dim):
+    """All are scanned, so whatever is missed, the codes have missed."""
     axes = rng.standard_normal((6, dim))
     vectors, queries = (unit(rng.standard_normal((count, 6)) @ axes) for count in (8000, 100))
     node.add(numbered(vectors))
     assert node.recall(vectors, queries) >= 0.995
-    assert node.reader.work.scanned < len(vectors) * len(queries) / 2
+    assert node.reader.work.rescored < len(vectors) * len(queries) / 20
 
 
 def test_keys_are_found_after_any_adds_and_hides(node, rng):
@@ -89,7 +91,7 @@ def test_keys_are_found_after_any_adds_and_hides(node, rng):
 
 
 async def test_rows_of_many_pages_are_evicted_and_wiped(make_node, rng):
-    node, vectors = make_node(memory_mb=4), unit(rng.standard_normal((40_000, 8)))
+    node, vectors = make_node(memory_mb=1), unit(rng.standard_normal((40_000, 8)))
     await node.load(numbered(vectors))
     for row in (0, 16_383, 16_384, 39_999):
         reads = node.shelves.reads
@@ -106,8 +108,8 @@ async def test_a_slice_that_is_known_to_grow_is_not_trained_again(node, rng, tol
     for end in range(2000, 60_001, 2000):
         node.add(numbered(vectors[end - 2000 : end], end - 2000))
         while await node.index.maintain(growth=30_000 / min(end, 30_000) if told else 1):
-            list_counts.add(node.index._parts[0].shared.list_count)
-    assert len(list_counts - {1}) == trainings
+            list_counts.add(lists.centroids.count if (lists := node.index._parts[0].lists) else 0)
+    assert len(list_counts - {0}) == trainings
     assert node.recall(vectors, clustered(rng, 100, 160)) >= 0.95
 
 
@@ -116,9 +118,8 @@ async def test_a_shallow_inspection_reads_the_postings_of_a_rewritten_run(node, 
     assert (await node.index.inspect(bool, audit=False)).clean
     node.hide(3)
     await node.index.purge()
-    (run,) = node.index._parts[0]._runs
-    postings_at = int.from_bytes(os.pread(node.fd, 4, run + 12), "little")
-    os.pwrite(node.fd, (99 << 12).to_bytes(4, "little"), run + postings_at)
+    (run,) = node.index._parts[0].runs
+    os.pwrite(node.fd, (99 << 16).to_bytes(4, "little"), run.at + 8 * run.documents)
     for _ in range(2):
         assert (await node.index.inspect(bool, audit=False)).orphans == 1
 
@@ -128,9 +129,9 @@ async def test_new_topics_in_a_large_slice_get_a_part_of_their_own(node, rng, mo
     centres = np.repeat(rng.standard_normal((10, 64)), 400, axis=0)
     vectors = np.vstack([clustered(rng, 20_000, 64, noise=0.5), unit(centres + 0.5 * rng.standard_normal((4000, 64)))])
     await node.load(numbered(vectors), batch=200)
-    old, new = (part.shared for part in node.index._parts)
-    assert old.strays < 600
-    assert new.taken > 3000
+    old, new = node.index._parts
+    assert old.lists.sizes[-1] < 600
+    assert new.rows.taken > 3000
     assert node.recall(vectors, unit(centres[::40] + 0.5 * rng.standard_normal((100, 64)))) >= 0.95
 
 
@@ -148,7 +149,7 @@ async def test_a_long_training_holds_back_only_what_it_reads(make_node, rng):
     await begun.wait()
     for start in range(4000, 6000, 10):
         node.add(numbered(vectors[start : start + 10], start))
-    assert lib.ix_retired_bytes(node.index._writer) == 0
+    assert node.index._blocks.retired_bytes == 0
     may_go_on.set()
     await training
     assert node.recall(vectors, clustered(rng, 50, 64)) >= 0.95
@@ -164,5 +165,5 @@ async def test_a_load_that_leaves_upkeep_few_turns_is_trained_on_the_way(node, r
         if turn % 5 == 0:
             await node.index.maintain()
     (part,) = node.index._parts
-    assert part.shared.list_count > 1
-    assert len(part._runs) < 20
+    assert part.lists.centroids.count > 1
+    assert len(part.runs) < 20

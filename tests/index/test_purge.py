@@ -7,6 +7,8 @@ import pytest
 
 from efface.base.items import Head, Item, Kind
 from efface.engine.index.arena import create_arena
+from efface.engine.index.kernel import lib
+from efface.engine.index.lanes import rows_in
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from tests.index.harness import TENANT, Node, at_once, clustered, digest, numbered, query, record, unit
@@ -16,18 +18,12 @@ def anything(key: bytes) -> bool:
     return True
 
 
-def without_seed(node: Node, seed_from: Node) -> None:
-    os.pwrite(node.fd, os.pread(seed_from.fd, 8, 24), 24)
-
-
 @pytest.mark.parametrize("bystanders", [20, 6000])
 async def test_nothing_of_a_purged_row_is_left(make_node, rng, bystanders):
     """Two arenas differ only in the content of rows that are then purged. Anything made from it would differ too."""
     vectors, late = clustered(rng, bystanders, 64), numbered(clustered(rng, 10, 64), bystanders)
-    first, second = make_node(), make_node()
-    second.index.close()
-    without_seed(second, first)
-    second.index = second.heap.open(0, TENANT, "0/tenant")
+    seed = os.urandom(8)
+    first, second = make_node(seed=seed), make_node(seed=seed)
     secrets = []
     for node, name in ((first, "alice"), (second, "carol")):
         await node.load(numbered(vectors))
@@ -46,6 +42,9 @@ async def test_nothing_of_a_purged_row_is_left(make_node, rng, bystanders):
     assert digest("alice@example.com") not in memory
     assert b"row3 common" in memory
     assert len(only_first) > 25
+    second.hide("carol@example.com")
+    await second.index.purge()
+    only_first -= pieces(second)  # bystanders' keys, which carol's had pushed aside in their table
     # What is left of the difference is offsets and the ends of bystanders' postings: small numbers.
     assert not [piece for piece in only_first & pieces(first) if piece >> 32 > 1 << 26 and piece & 0xFFFFFFFF > 1 << 26]
 
@@ -143,8 +142,8 @@ async def test_a_shallow_inspection_finds_a_centroid_that_the_purge_did_not_aver
     await node.load(numbered(clustered(rng, 3000, 64)))
     assert (await node.index.inspect(anything, audit=False)).clean
     (part,) = node.index._parts
-    centroids = part.shared.lists + -(-(32 + 12 * part.shared.list_count) // 64) * 64
-    before = os.pread(node.fd, part.shared.list_count * 4 * (1 + 64 // 4), centroids)
+    centroids = part.lists.centroids.at
+    before = os.pread(node.fd, part.lists.centroids.size, centroids)
     node.hide(*range(20))
     await node.index.purge()
     os.pwrite(node.fd, before, centroids)
@@ -156,9 +155,40 @@ async def test_inspection_finds_a_centroid_that_is_not_the_mean_of_its_rows(node
     await node.load(numbered(clustered(rng, 3000, 64)))
     assert (await node.index.inspect(anything, audit=audit)).clean
     (part,) = node.index._parts
-    second_line = part.shared.lists + -(-(32 + 12 * part.shared.list_count) // 64) * 64 + 64
+    second_line = part.lists.centroids.at + 64
     os.pwrite(node.fd, struct.pack("4B", 1, 127, 1, 127), second_line)
     assert (await node.index.inspect(anything, audit=audit)).orphans == 1
+
+
+@pytest.mark.parametrize("left", ["hit", "code", "loose code"])
+async def test_inspection_finds_bytes_that_no_row_points_to(node, rng, left):
+    await node.load(numbered(clustered(rng, 30 if left == "loose code" else 3000, 64)))
+    assert (await node.index.inspect(anything, audit=False)).clean
+    (part,) = node.index._parts
+    if left == "hit":
+        place = int(part.rows.table["place"][5]) >> lib.HIT_BITS
+    else:
+        lanes = part.lists.layout.lanes if part.lists else np.array(part.loose[0].lanes)
+        rows, numbers, _ = rows_in(node.heap.arena, lanes)
+        place = int(rows[numbers == 5][0]) + 64
+    before = os.pread(node.fd, 4, place)
+    node.hide(5)
+    await node.index.purge()
+    os.pwrite(node.fd, before, place)
+    assert (await node.index.inspect(anything, audit=False)).orphans == 1
+
+
+async def test_what_a_large_erasure_leaves_is_moved_together(node, rng):
+    vectors, rows = clustered(rng, 8000, 64), np.arange(8000)
+    await node.load(numbered(vectors))
+    full = node.heap.used_bytes
+    node.hide(*rows[rows % 10 > 0])
+    while await node.index.maintain():
+        pass
+    assert node.heap.used_bytes < full / 3
+    assert node.recall(vectors, clustered(rng, 30, 64), rows % 10 == 0) >= 0.99
+    assert [hit["text"] for hit in node.search(text="row70")] == ["row70 common"]
+    assert (await node.index.inspect(anything)).clean
 
 
 def test_a_tiny_slice_is_tiny(node, rng):

@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,6 +15,7 @@ import pytest
 
 from efface.base import memory
 from efface.engine.index.kernel import lib
+from efface.engine.native import build
 from tests.index.harness import clustered, digest, numbered, record
 from tests.index.searcher import ANCHORS, ERASED, SEARCHES, STOP, text_of
 
@@ -106,9 +108,30 @@ async def test_a_slice_of_several_parts(node, rng, monkeypatch):
     assert (await node.index.inspect(lambda key: True)).clean
 
 
-@pytest.mark.parametrize("level", range(lib.ix_cpu_level()))
+@pytest.mark.parametrize("level", range(lib.cpu_level()))
 def test_kernels_for_older_processors_pass_too(level):
     chosen = "any_dimension or (calibrated and clusters) or scores_are_bm25 or nothing_of_a_purged"
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
     run = subprocess.run(command, cwd=ROOT, env={**os.environ, "EFFACE_KERNEL_LEVEL": str(level)}, capture_output=True)
     assert run.returncode == 0, run.stdout.decode()
+
+
+def test_the_kernel_passes_under_the_sanitizers(tmp_path):
+    """They see the readers' and the writer's own memory, with readers revoked in the middle of searches."""
+    compiler = build.system_compiler()
+    asked = (
+        subprocess.run([*compiler, "-print-file-name=libasan.so"], capture_output=True, text=True) if compiler else None
+    )
+    if not asked or not os.path.isabs(runtime := asked.stdout.strip()):
+        pytest.skip("this compiler has no address sanitizer")
+    for source in build.FOLDER.glob("*.[ch]"):
+        shutil.copy(source, tmp_path)
+    checks = ["-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    library = build.compile_folder(tmp_path / "kernel.so", [*build.kernel_flags(lib.cpu_level()), *checks])
+    redirect = f"from efface.engine.native import build\nbuild.library_path = lambda _: {str(library)!r}\n"
+    (tmp_path / "sitecustomize.py").write_text(redirect)
+    settings = {"PYTHONPATH": str(tmp_path), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}
+    chosen = "stopped_and_killed or any_dimension or any_script or several or group_is or equal or budget or as_one"
+    command = [sys.executable, "-m", "pytest", "-qs", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
+    run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
+    assert run.returncode == 0, (run.stdout + run.stderr).decode()

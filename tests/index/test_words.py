@@ -119,7 +119,8 @@ async def test_the_kernel_and_the_merge_fuse_alike(node, rng):
     texts = [" ".join(["common"] * (1 + n % 7) + ["filler"] * (n // 7)) for n in range(800)]
     await node.load([record(str(n), chunk) for n, chunk in enumerate(zip(texts, vectors, strict=True))])
     for vector in clustered(rng, 10, 32):
-        alone, merged = (node.search(vector, text="common", shards=shards) for shards in ([0], [0, 1]))
+        alone, asked = node.search(vector, text="common"), query(vector, text="common")
+        merged = json.loads(merge([node.reader.gather([(0, TENANT)], asked)], asked)[0])
         assert [hit["score"] for hit in alone] == pytest.approx([hit["score"] for hit in merged], abs=2e-4)
         assert alone[0]["record"] == merged[0]["record"]
 

@@ -107,7 +107,7 @@ def test_searches_that_wait_for_a_slow_node_hold_only_so_many_hits(monkeypatch):
 
 def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is_made(monkeypatch):
     steps, make, finish = [], LocalIndex.search, Exchange._finish
-    requests = [s.Search(text="common", k=100 + n, kinds=["chunk"]) for n in range(5)]
+    requests = [s.Search(text="common", k=100 + n, kinds=["chunk", "summary"]) for n in range(5)]
 
     async def script(clients: Clients) -> None:
         world = clients.world
@@ -123,7 +123,7 @@ def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is
 
 def test_a_crowd_of_large_searches_that_waited_for_the_gate_is_answered_over_several_turns(monkeypatch):
     monkeypatch.setattr(search, "TURN_BYTES", 1)
-    request, turns = s.Search(text="common", k=100, kinds=["chunk"]), []
+    request, turns = s.Search(text="common", k=100, kinds=["chunk", "summary"]), []
 
     async def script(clients: Clients) -> None:
         world = clients.world

@@ -16,16 +16,17 @@ class Query(Struct, array_like=True):
 
 
 class Matches(Struct, array_like=True):
-    """One slice's best keyword matches, with what is needed to score them again under a whole tenant's statistics."""
+    """One node's best keyword matches, with what is needed to score them again under a whole tenant's statistics."""
 
     rows: int
     words: int
     rows_by_term: list[int]
     hits: list[bytes]  # JSON objects with no score
-    counts: bytes  # uint32, for each hit: its length in words, then how often it holds each term
+    ties: list[int]  # what orders hits of equal score
+    counts: bytes  # uint16, for each hit and term: how often it holds the term << 8 | a code for its length
 
 
 class Gathered(Struct, array_like=True):
-    nearest: list[tuple[float, bytes]]  # cosine, and a JSON object with no score
+    nearest: list[tuple[int, bytes]]  # the cosine in fixed point << 32 | what breaks ties, and a JSON object
     matches: list[Matches]
     partial: bool

@@ -15,7 +15,7 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.query import Gathered, Query
 from efface.gate.gate import Gate
 
-squared_length = lib.ix_squared_length  # of packed float32s; a quarter of what numpy takes to get started
+squared_length = lib.squared_length  # of packed float32s; a quarter of what numpy takes to get started
 
 
 class SearchView(Struct, gc=False):

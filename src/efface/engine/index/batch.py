@@ -1,68 +1,92 @@
-"""Flattens items into the arrays that the kernel takes, so that a whole batch costs one call."""
+"""Flattens items into the arrays that the kernel takes, so that a whole batch costs a few calls."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Head, Kind, record_detail
-from efface.engine.index.hits import encode_hit_lines, make_hit
+from efface.base.items import Body, Head, Item, Kind, record_detail
+from efface.engine.index.hits import RECORD_LABEL, ArtifactHit, ChunkHit, encode_hit_lines
 from efface.engine.index.kernel import lib
 from efface.engine.index.tags import label_tag, meta_tags
-from efface.engine.index.terms import words
+from efface.engine.index.terms import batch_words
 
-Entry = tuple[Head, Body, Sequence[int]]
+Entry = tuple[Item, Sequence[int]]  # with the locators of its chunks
 MoreTags = Callable[[Head, Body], list[bytes]]
+
+RECORD, ARTIFACT = 1, 2  # a live row's byte; a dead one's is 0
+ANY_KIND = RECORD | ARTIFACT
+
+_MOST_ROWS, _MOST_TEXT_CHARS = 4096, 2 << 20  # This keeps the working memory in the cache, and every run small.
 
 
 class Batch:
-    """Items that have chunks, with distinct keys. If `resident`, their text and fine vectors stay in memory."""
+    """Takes entries with distinct keys until it is full. If `resident`, their text and fine vectors stay in memory."""
 
-    def __init__(self, entries: Sequence[Entry], dim: int, resident: bool, more_tags: MoreTags) -> None:
-        self.keys = keys = b"".join([head.key for head, _, _ in entries])
-        chunks = [chunk for _, body, _ in entries for chunk in body.chunks]
-        locators = [locator for _, _, some in entries for locator in some]
-        vectors = [chunk.vector for chunk in chunks if chunk.vector]
-        self.rows = len(chunks)
-        self.dim = dim or (len(vectors[0]) // 4 if vectors else 0)
-        if set(map(len, vectors)) - {4 * self.dim} or self.dim > lib.MAX_DIM:
-            raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
-        if len(locators) != self.rows or len(keys) != DIGEST_BYTES * len(entries):
-            raise ValueError("every item needs a digest as its key, and a locator for each chunk")
-
-        tags = _tags(entries, more_tags)
-        text = b"\xff".join([*[words(chunk.text) for chunk in chunks], b""])
-        hits = _hit_lines(entries) if resident else b""
-        self.arguments = (  # as `ix_add` takes them
-            *(len(entries), self.rows, self.dim, keys),
-            bytes([head.kind != Kind.RECORD for head, _, _ in entries]),
-            [len(body.chunks) for _, body, _ in entries],
-            *(b"".join(tags), [len(some) // DIGEST_BYTES for some in tags], locators),
-            *(bytes([bool(chunk.vector) for chunk in chunks]), b"".join(vectors)),
-            *(text, len(text), hits, len(hits)),
-        )
-
-
-def _hit_lines(entries: Sequence[Entry]) -> bytes:
-    return encode_hit_lines(
-        [
-            make_hit(body.label, body.id, head.version, index, chunk.text)
-            for head, body, _ in entries
-            for index, chunk in enumerate(body.chunks)
-        ]
+    __slots__ = (
+        *(
+            "chunk_counts",
+            "dim",
+            "has_vector",
+            "hits",
+            "is_full",
+            "items",
+            "keys",
+            "kinds",
+            "locators",
+            "most_postings",
+        ),
+        *("rowless", "rows", "tag_counts", "tags", "vector_count", "vectors", "words"),
     )
 
+    def __init__(self, entries: Iterator[Entry], dim: int, resident: bool, more_tags: MoreTags) -> None:
+        keys, kinds, chunk_counts, tags, tag_counts, texts, vectors = [], [], [], [], [], [], []
+        hits: list[ChunkHit | ArtifactHit] = []
+        self.locators: list[int] = []
+        self.rowless: list[Item] = []
+        self.is_full, chars, by_meta = False, 0, {b"{}": b"", b"": b""}
+        record = Kind.RECORD
+        for item, locators in entries:
+            head, body = item.head, item.body
+            if body is None or not body.chunks:
+                self.rowless.append(item)
+                continue
+            id_, label, index = body.id, body.label, 0
+            is_chunk = label == RECORD_LABEL
+            for chunk in body.chunks:
+                texts.append(text := chunk.text)
+                vectors.append(chunk.vector or b"")
+                if resident:
+                    hits.append(ChunkHit(id_, index, text) if is_chunk else ArtifactHit(label, id_, head.version, text))
+                chars, index = chars + len(text), index + 1
+            if head.kind is record:
+                if (meta := record_detail(body.detail).meta) not in by_meta:
+                    by_meta[meta] = meta_tags(msgspec.json.decode(meta))
+                own = head.subjects + by_meta[meta]
+                kinds.append(RECORD)
+            else:
+                own = label_tag(label)
+                kinds.append(ARTIFACT)
+            if more := more_tags(head, body):
+                own += b"".join(more)
+            keys.append(head.key)
+            tags.append(own)
+            tag_counts.append(len(own) // DIGEST_BYTES)
+            chunk_counts.append(index)
+            self.locators += locators
+            if len(texts) >= _MOST_ROWS or chars >= _MOST_TEXT_CHARS:
+                self.is_full = True
+                break
 
-def _tags(entries: Sequence[Entry], more_tags: MoreTags) -> list[bytes]:
-    by_meta = {b"{}": b"", b"": b""}
-    tags = []
-    for head, body, _ in entries:
-        more = b"".join(more_tags(head, body))
-        if head.kind != Kind.RECORD:
-            tags.append(label_tag(body.label) + more)
-            continue
-        meta = record_detail(body.detail).meta
-        if meta not in by_meta:
-            by_meta[meta] = meta_tags(msgspec.json.decode(meta))
-        tags.append(head.subjects + by_meta[meta] + more)
-    return tags
+        self.items, self.rows, self.keys, self.kinds = len(keys), len(texts), b"".join(keys), bytes(kinds)
+        sizes = set(map(len, vectors))
+        self.dim = dim or max(sizes, default=0) // 4
+        if not sizes <= {0, 4 * self.dim} or self.dim > lib.MAX_DIM:
+            raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
+        if len(self.locators) != self.rows or len(self.keys) != DIGEST_BYTES * self.items:
+            raise ValueError("every item needs a digest as its key, and a locator for each chunk")
+        self.has_vector = bytes(map(bool, vectors)) if 0 in sizes else b"\1" * self.rows
+        self.vector_count, self.vectors = self.has_vector.count(1), b"".join(vectors)
+        self.chunk_counts, self.tags, self.tag_counts = chunk_counts, b"".join(tags), tag_counts
+        self.words, self.hits = batch_words(texts), encode_hit_lines(hits)
+        self.most_postings = self.words.count(0) + len(self.tags) // DIGEST_BYTES

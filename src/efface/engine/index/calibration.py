@@ -1,84 +1,158 @@
-"""Works out how far a search must go in one part, by rehearsing searches whose exact answers are known."""
+"""Works out how far a search must go in one part, by rehearsing searches whose answers are known.
+
+The queries are rows of items that k-means has not seen. For the rehearsal those items are in no list and no centroid.
+"""
 
 import math
-from itertools import product
+import struct
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from efface.engine.index.kernel import Pointer, ffi, lib
+from efface.engine.index.heap import Blocks
+from efface.engine.index.kernel import Array, Pointer, ffi, i32, lib, u8, u32, u64
+from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of, rows_in
+from efface.engine.index.lists import MOST_FLAT_LISTS, Centroids, Layout
+from efface.engine.index.rows import NO_ROW
+from efface.engine.index.training import HELD_OUT, lots
 
-TARGET_RECALL = 0.98  # 0.95 is promised. The rest is for sampling error, and for growth between calibrations.
-_LEAST_QUERIES, _MOST_QUERIES = 192, 1024  # More for more lists, since a large part counts for more.
+TARGET_RECALL = 0.972  # 0.95 is promised. The rest is for the codes, and for queries unlike the stored rows.
+PART_FORMAT = struct.Struct("2Q6I")  # the start of Part in native/api.h
+
+_RULE_FORMAT = struct.Struct("6f4I")
+_LEAST_QUERIES, _ROWS_A_QUERY, _MOST_QUERIES = 192, 96, 1024  # A large part counts for more.
+_PILOTS, _BEYOND_THE_PILOTS = 24, 2  # The first few scan everything, and the others twice as far as those had to.
 _LEAST_GROUPS, _MISSED_BY_GROUPS = 16, 0.005
-_SHAPES = np.array(list(product((0.0, 0.5, 1.0), (0.0, 0.5))), np.float32)
-
-Floats = NDArray[np.float32]
-Counts = NDArray[np.uint32]
+_NOT_AVERAGED = 0.12  # of the rows stand for those that will come later, and be in no centroid's mean
+_FIRST_SHARE = 0.3  # of the usual lists are scanned before the rule is first asked
+# Short queries are farther from every row and centroid than stored chunks are, and their neighbours lie in more lists.
+# Weights that add up to well over 1 make a search go that much farther for them (journal/vector-index.md).
+_BY_KTH, _BY_BEST = 0.65, 0.7
+# Rehearsed neighbours are picked by the same codes that picked their lists. Holding much out makes up for that.
+_FLATTERY = {4: 0.0, 2: 0.006}
+_SAMPLING_ERROR = 0.04  # of the recall of one query
+# By bits, in deviations of the codes' error: how far below the last winner's estimate a row is kept, how far below its
+# true score a row is then scored in full, and the same for a row whose rank only adds to a fused score.
+_WINDOWS = {4: (3.2, 2.5, 3.2), 2: (2.7, 2.0, 1.0)}
+_WHEN_SMALL, _SMALL_ROWS = 1.5, 400  # times as far, where that costs next to nothing
 
 
 class Rule(NamedTuple):
-    """`Rule` in native/api.h."""
+    """A search stops at a centroid whose cosine is below by_kth * (the tenth best so far) + by_best * (the best
+    centroid's) + constant."""
 
-    by_kth: float
-    by_best: float
-    constant: float
-    mean_rows: int
-    groups: int = 0
-    least_fit: float = 0
+    by_kth: float = 0
+    by_best: float = 0
+    constant: float = 0
+    usual_rows: int = 0  # how many this makes a typical search scan
+    first_lists: int = 1
+    groups: int = 0  # only the lists of this many nearest groups are considered
+    least_fit: float = -2  # a new row is a stray if no centroid has this cosine with it
+
+    def packed(self, code: Code, rows: int) -> bytes:
+        error = code.deviation * (_WHEN_SMALL if rows < _SMALL_ROWS else 1)
+        return _RULE_FORMAT.pack(*self[:3], *[error * each for each in _WINDOWS[code.bits]], *self[3:6], 0)
 
 
-def calibrate(writer: Pointer, part: Pointer, table: int, lists: int) -> None:
-    wanted = min(max(_LEAST_QUERIES, lists), _MOST_QUERIES)
-    kth, cosines = np.empty(wanted, np.float32), np.empty((wanted, lists), np.float32)
-    homes, sizes = np.zeros((wanted, lib.CALIBRATION_DEPTH), np.uint32), np.empty(lists, np.uint32)
-    floats = (ffi.from_buffer("float[]", array) for array in (kth, cosines))
-    counts = (ffi.from_buffer("uint32_t[]", array) for array in (homes, sizes))
-    groups = np.empty((wanted, lists // lib.GROUP_LISTS if lists > lib.MOST_FLAT_LISTS else 0), np.int32)
-    queries = lib.ix_rehearse(writer, part, table, wanted, *floats, ffi.from_buffer("int32_t[]", groups), *counts)
-    kth, cosines, homes = kth[:queries], cosines[:queries], homes[:queries]
+def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: Rule) -> Rule:
+    arena, count = blocks.arena, len(layout.starts) - 2
+    rows, numbers, places = rows_in(arena, layout.lanes)
+    wanted = min(max(_LEAST_QUERIES, len(rows) // _ROWS_A_QUERY), _MOST_QUERIES)
+    share = min(HELD_OUT, max(4 * wanted / len(rows), 2**-12))
+    held_out = lots(table) < share
+    if not wanted / 8 <= np.count_nonzero(held_out[numbers]) <= len(rows) / 2:  # a few items have most of the rows
+        held_out = np.arange(len(table)) % round(1 / HELD_OUT) == numbers[0] % round(1 / HELD_OUT)
+    queries = np.random.default_rng(len(rows)).permutation(rows[held_out[numbers]])[:wanted]
+    homes = np.full(len(table) + 1, count, np.uint32)  # the last is for a neighbour that was not found
+    homes[numbers] = layout.owners()[places]
+    sizes = np.bincount(homes[numbers], minlength=count + 1)
+
+    def without(left_out: Array) -> Layout:
+        gone = left_out[numbers]
+        masks = np.bincount(places[gone], 1 << (rows[gone] >> 2 & LANES - 1), len(layout.lanes)).astype(np.uint16)
+        return layout.with_masks(masks_of(layout.lanes) & ~masks)
+
+    centroids, layout_at = Centroids(blocks, code, count), without(held_out).store(blocks)
+    try:
+        centroids.average(without(held_out | (lots(table) > 1 - _NOT_AVERAGED)))
+        cosines = _cosines(blocks, centroids, queries)
+        part = PART_FORMAT.pack(0, 0, len(table), *code, 0, 0, 0) + centroids.packed(layout_at, len(layout.lanes))
+        work, pin, allowed = ffi.new("Work *"), ffi.new("uint64_t *"), ~held_out
+        reader = ffi.new("Reader *", {"arena": arena.base, "pin": pin, "work": work})
+
+        def rehearse(some: slice, lists: int) -> tuple[Array, Array]:
+            """The tenth best estimate of each query, and its neighbours' lists."""
+            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0)
+            tenth, neighbours = _rehearse(reader, part + rule, allowed, queries[some])
+            return tenth, homes[np.minimum(neighbours, len(table))]
+
+        pilots, others = slice(_PILOTS), slice(_PILOTS, None)
+        found = rehearse(pilots, count)
+        farthest = _needed(cosines[pilots, :count], found[1]).min(axis=1)
+        reach = max(LANES, int((cosines[pilots, :count] >= farthest[:, None]).sum(axis=1).max()))
+        kth, found_in = map(
+            np.concatenate, zip(found, rehearse(others, min(count, _BEYOND_THE_PILOTS * reach)), strict=True)
+        )
+    finally:
+        blocks.free(centroids.at)
+        blocks.free(layout_at)
+    cosines, of_groups = cosines[:, :count], cosines[:, count:]
     # Set once: later samples hold strays, which would lower it.
-    least_fit = lib.ix_rule(writer, table).least_fit or _least_fit(cosines)
-    considered = _keep_nearest_groups(groups[:queries], cosines, homes) if groups.size else 0
-    rule = cheapest_rule(kth, cosines, homes, sizes)
-    lib.ix_set_rule(writer, table, rule._replace(groups=considered, least_fit=least_fit))
+    least_fit = before.least_fit if before.usual_rows else _least_fit(cosines)
+    groups = _keep_nearest_groups(of_groups, cosines, found_in) if centroids.groups else 0
+    items = min(len(queries), int(np.count_nonzero(table["chunk"][held_out] == lib.HAS_VECTOR)) + 1)
+    target = TARGET_RECALL + _SAMPLING_ERROR / math.sqrt(items) + _FLATTERY[code.bits] * (1 - share / HELD_OUT)
+    return _fit_rule(kth, cosines, found_in, sizes, target)._replace(groups=groups, least_fit=least_fit)
 
 
-def _keep_nearest_groups(ranks: NDArray[np.int32], cosines: Floats, homes: Counts) -> int:
+def _cosines(blocks: Blocks, centroids: Centroids, queries: Array) -> Array:
+    """With every list's centroid, and then every group's."""
+    lanes = lanes_at(centroids.at, (centroids.count + centroids.groups) // LANES, centroids.lines)
+    scores = np.empty((len(queries), len(lanes) * LANES), np.int32)
+    lib.score_rows(blocks.arena.base, u64(queries), len(queries), *centroids.code, u64(lanes), len(lanes), i32(scores))
+    return scores.astype(np.float32) / np.float32(lib.ONE)
+
+
+def _rehearse(reader: Pointer, part: bytes, allowed: Array, queries: Array) -> tuple[Array, Array]:
+    neighbours, tenth = np.full((len(queries), lib.REHEARSED), NO_ROW, np.uint32), np.empty(len(queries), np.int32)
+    described = ffi.from_buffer("Part *", part)
+    lib.rehearse(reader, described, u8(allowed), u64(queries), len(queries), u32(neighbours), i32(tenth))
+    return np.multiply(tenth, 1 / lib.ONE, dtype=np.float32), neighbours
+
+
+def _needed(cosines: Array, homes: Array) -> Array:
+    """The cosine of each neighbour's list. The strays are always scanned."""
+    count = cosines.shape[1]
+    return np.where(homes == count, np.inf, np.take_along_axis(cosines, np.minimum(homes, count - 1), axis=1))
+
+
+def _keep_nearest_groups(of_groups: Array, cosines: Array, homes: Array) -> int:
     """How many of a query's nearest groups hold nearly all its neighbours. Puts the other lists out of reach."""
-    places = np.argsort(np.argsort(-ranks, axis=1), axis=1)
-    needed = np.take_along_axis(places, homes // lib.GROUP_LISTS, axis=1)
-    needed[homes == cosines.shape[1] - 1] = 0
+    places = np.argsort(np.argsort(-of_groups, axis=1), axis=1)
+    listed = homes < cosines.shape[1]
+    needed = np.take_along_axis(places, homes * listed // lib.GROUP_LISTS, axis=1) * listed
     # Twice as many, since the few queries that need the most make a poor sample, and a group costs little.
     considered = _LEAST_GROUPS + 2 * int(np.quantile(needed, 1 - _MISSED_BY_GROUPS))
-    cosines[np.repeat(places >= considered, lib.GROUP_LISTS, axis=1)] = -np.inf
+    cosines[np.repeat(places >= considered, lib.GROUP_LISTS, axis=1)] = -4
     return considered
 
 
-def _least_fit(cosines: Floats) -> float:
+def _least_fit(cosines: Array) -> float:
     """About one in 300 ordinary rows fits worse, and fewer in a large part, since every search scans them all.
 
     Taken from the bulk, so that a few odd rows cannot move it.
     """
     fits = np.sort(cosines.max(axis=1))
     low, middle = fits[len(fits) // 20], fits[len(fits) // 2]
-    spreads = 1.65 + 0.125 * max(0, math.log2(cosines.shape[1] / lib.MOST_FLAT_LISTS))
+    spreads = 1.65 + 0.125 * max(0, math.log2(cosines.shape[1] / MOST_FLAT_LISTS))
     return float(min(middle - spreads * (middle - low), middle - 0.05))
 
 
-def cheapest_rule(kth: Floats, cosines: Floats, homes: Counts, sizes: Counts) -> Rule:
-    """Of several shapes of rule, each set to reach the target, the one that scans the fewest rows."""
-    best = cosines.max(axis=1)
-    needed = np.take_along_axis(cosines, homes, axis=1)
-    needed[(needed == best[:, None]) | (homes == len(sizes) - 1)] = np.inf  # These two lists are always scanned.
-    misses = int(needed.size * (1 - TARGET_RECALL))
-    weights = sizes.astype(np.float32)
-    rules = []
-    for by_kth, by_best in _SHAPES:
-        moving = (by_kth * kth + by_best * best)[:, None]
-        constant = min(np.partition((needed - moving).ravel(), misses)[misses], (best[:, None] - moving).min())
-        scanned = cosines >= moving + constant
-        rows = np.einsum("ql,l->", scanned, weights) / len(kth)
-        rules.append(Rule(float(by_kth), float(by_best), float(constant), int(rows)))
-    return min(rules, key=lambda rule: rule.mean_rows)
+def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: float) -> Rule:
+    best, needed = cosines.max(axis=1), _needed(cosines, homes)
+    needed[needed == best[:, None]] = np.inf
+    misses, moving = max(0, int(needed.size * (1 - target))), (_BY_KTH * kth + _BY_BEST * best)[:, None]
+    constant = min(np.partition((needed - moving).ravel(), misses)[misses], (best[:, None] - moving).min())
+    scanned = np.count_nonzero(cosines >= moving + constant, axis=0) / len(kth)
+    rows, first_lists = int((scanned * sizes[:-1]).sum()), math.ceil(_FIRST_SHARE * scanned.sum())
+    return Rule(_BY_KTH, _BY_BEST, float(constant), max(1, rows), max(2, first_lists))

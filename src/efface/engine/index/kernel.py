@@ -1,26 +1,36 @@
-"""Loads the fastest build of the C kernel that this processor can run. Every call into it releases the GIL."""
+"""Loads the fastest build of the C loops that this processor can run. Every call into them releases the GIL."""
 
+import hashlib
 import os
+from functools import partial
 from typing import Any
 
+import numpy as np
 from cffi import FFI
+from numpy.typing import NDArray
 
 from efface.engine.native.build import FOLDER, library_path
 
 Pointer = Any  # cffi's values have no static types
+Array = NDArray[Any]
 
 ffi: Any = FFI()
 ffi.cdef((FOLDER / "api.h").read_text())
 
 
 def _load() -> Any:
-    level = ffi.dlopen(str(library_path(0))).ix_cpu_level()
+    level = ffi.dlopen(str(library_path(0))).cpu_level()
     ceiling = int(os.environ.get("EFFACE_KERNEL_LEVEL", level))
     return ffi.dlopen(str(library_path(min(level, ceiling))))
 
 
 lib = _load()
 
+NUMBERS = ffi.typeof("uint32_t[]")
+u8, u16, u32, u64, i32 = (
+    partial(ffi.from_buffer, ffi.typeof(f"{name}_t[]")) for name in ("uint8", "uint16", "uint32", "uint64", "int32")
+)
 
-def last_error(what: str) -> OSError:
-    return OSError(ffi.errno, f"{what}: {os.strerror(ffi.errno)}")
+# Of the rotation. It is the same everywhere, so that no code depends on anybody else's data.
+_SIGNS = np.frombuffer(hashlib.shake_128(b"efface rotation").digest(4 * lib.MAX_DIM), np.uint8) % 2
+SIGNS = ffi.from_buffer("float[]", _SIGNS.astype(np.float32) * 2 - 1)

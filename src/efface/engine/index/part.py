@@ -1,257 +1,397 @@
-"""One part of a slice: up to 33 million rows, their vector lists and their runs of postings, and the upkeep of each.
+"""One part of a slice: up to 16.7 million rows, their lists and their runs of postings, and the upkeep of each.
 
-Methods run on the event loop. What they hand to `run` only reads published blocks and builds unpublished ones, so rows
-can be added and hidden meanwhile.
+Methods run on the event loop. What they hand to a thread only reads blocks that stay in place and builds unpublished
+ones, so rows can be added and hidden meanwhile. Each change ends with `publish`, which gives readers a new root.
 """
 
-import math
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+import asyncio
+from array import array
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from typing import Protocol, TypeVar
 
-from efface.base.digests import DIGEST_BYTES
-from efface.engine.index.batch import Batch
-from efface.engine.index.calibration import calibrate
-from efface.engine.index.inspection import Proven
-from efface.engine.index.kernel import Pointer, ffi, lib
+import numpy as np
+
+from efface.engine.index import runs
+from efface.engine.index.arena import COUNTED, GENERATION, LIVE, MANY, ONLY_LIVE, ROOT, SWAPS, THINNED, WORDS
+from efface.engine.index.batch import ANY_KIND, RECORD, Batch
+from efface.engine.index.calibration import PART_FORMAT, Rule, calibrate
+from efface.engine.index.heap import STEP_BYTES, Blocks
+from efface.engine.index.kernel import NUMBERS, SIGNS, Array, Pointer, ffi, lib, u8, u32, u64
+from efface.engine.index.lanes import LANES, Code, Loose, rows_in
+from efface.engine.index.lists import LISTS_FORMAT, Lists
+from efface.engine.index.payloads import LOCATOR_BYTES, Payloads, fine_bytes
+from efface.engine.index.rows import MOST_ROWS, Rows
+from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, RUNS_A_MERGE, OpenRun, Run, Scratch, described
+from efface.engine.index.training import LEAST_TRAINED_ROWS, SAMPLE_ROWS_A_LIST, lists_for, train
 
 T = TypeVar("T")
 
-STEP_BYTES = 2 << 20  # about what can be copied or wiped in half a millisecond
-STEP_ITEMS = 1000
+STEP_ROWS = 4096
 
-_LANES = 16
-_LEAST_TRAINED_ROWS = 1024
-_LEAST_TRAINED_BYTES = 56 << 10  # Codes smaller than this are scanned faster than they are routed.
-_SAMPLE_ROWS_A_LIST = 32
-_TRAINING_ROUNDS = 5
 _RETRAIN_AFTER = 2  # times as many rows added or removed as the lists were planned for
 _MOST_GROWTH_PLANNED = 9
-_RECALIBRATE_AFTER = 1 / 3  # of the present rows
+_RECALIBRATE_AFTER = 0.43  # of the present rows, which is once between two trainings of a part that grows
 _MOST_STRAY_SHARE, _MOST_STRAYS = 0.125, 1 << 17  # Every search scans them.
+_LEAST_LOOSE_ROWS, _LOOSE_SHARE = 160, 1 / 12  # of the rows that a search scans anyway
+_THINNED_SHARE = 0.25  # With more rows than this dead, a search counts its effort in live ones.
 _CATCH_UP_ROUNDS = 8
 
-_RUNS_A_MERGE = 4
+_MOST_OPEN_POSTINGS = 4096  # Every search of words reads them all.
 _RUNS_A_STEP = 16
-_INLINE_RUN_SIZE = 1 << 15  # postings; smaller merges are cheaper than a hand-over to a thread
-_ON_LOOP_RUN_SIZE = 4 * _INLINE_RUN_SIZE
-_FULL_RUN_SIZE = 1 << 18  # Never merged again, which bounds what erasing one row rewrites.
+_INLINE_POSTINGS = 1 << 15  # smaller merges are cheaper than a hand-over to a thread
+_ON_LOOP_POSTINGS = 4 * _INLINE_POSTINGS
+_ON_LOOP_SWEEP_POSTINGS = 1 << 20
+
+_PART_POINTER, KNOWN_POINTER = ffi.typeof("Part *"), ffi.typeof("Known *")
+_NO_CODE, _NO_RULE, _NO_LISTS = Code.of(0), Rule(), bytes(LISTS_FORMAT.size)
 
 
-class Run(Protocol):
+class OnThread(Protocol):
     def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
 
 
 class Part:
-    def __init__(self, writer: Pointer) -> None:
-        self._writer = writer
-        self.shared = lib.ix_add_part(writer)
-        self.hidden: list[int] = []  # first rows of the items that the next purge removes
-        self.hides = 0  # how many items have ever been hidden
-        self.proven = Proven()  # only for `inspect_part`
-        self._runs: dict[int, int] = {}  # offset -> size
-        self._tiers: dict[int, list[int]] = {}  # the runs that wait for others of their size
+    def __init__(self, blocks: Blocks, scratch: Scratch, entry: int) -> None:
+        self._blocks, self._scratch, self.entry = blocks, scratch, entry // 8
+        self.rows = Rows(blocks)
+        self.payloads = Payloads(blocks, self.rows)
+        self.code, self.rule, self.vectors = _NO_CODE, _NO_RULE, 0
+        self.lists: Lists | None = None
+        self.loose = [Loose()]  # rows are added to the last
+        self.is_frozen = False  # while the lists are purged or inspected, new rows stay loose
+        self.runs: dict[Run, bytes] = {}
+        self._open: OpenRun | None = None
+        self.is_settled = True  # no upkeep can have come due since it was last asked for
+        self.proven: Array | None = None  # only for the inspection
+        self._tiers: dict[int | None, list[Run]] = {}  # the runs that wait for others of their size
+        self._late: list[Loose] | None = None  # during a training, what has been sorted into the old lists
+        self._root, self._described, self._sort_at = 0, b"", STEP_ROWS
+        self._shared: Pointer = None
+        self._shared_open: Pointer = None
         self._trained_rows = self._planned_rows = 0
-        self._changes_since_training = self._changes_since_calibration = 0
-        self._evicted_until = 0
+        self._changes = self._calibrated_at = 0  # rows added or removed since the training, now and then
         self._drifted = False
+
+    # What readers see
+
+    @property
+    def open_run(self) -> bytes:
+        """As far as it has been written."""
+        return RUN_FORMAT.pack(self._open.at, self._open.documents, 0, 0, 0) if self._open else b""
+
+    def packed_runs(self) -> bytes:
+        return b"".join([self._open.packed() if self._open else b"", *self.runs.values()])
+
+    def root(self) -> bytes:
+        rows, runs, loose = self.rows, self.packed_runs(), self.loose
+        self._described = self._described or (
+            (self.lists.packed() if self.lists else _NO_LISTS) + self.rule.packed(self.code, self.vectors)
+        )
+        counts = len(runs) // RUN_FORMAT.size, sum([some.blocks for some in loose]), self.payloads.any_on_disk
+        head = PART_FORMAT.pack(rows.at, rows.live_at, rows.capacity, *self.code, *counts)
+        return b"".join(
+            [head, self._described, runs, *[some.lanes[: some.blocks] for some in loose[:-1]], loose[-1].lanes]
+        )
+
+    def publish(self) -> None:
+        """Only two counts in a root ever change, as rows are appended: its loose blocks, and its open postings."""
+        arena, old = self._blocks.arena, self._root
+        self._root, self.is_settled = self._blocks.store(self.root()), False
+        arena.publish(self.entry + ROOT, self._root)
+        self._shared = ffi.cast(_PART_POINTER, arena.base + self._root)
+        self._shared_open = ffi.cast(RUN_POINTER, self._shared + 1)
+        if old:
+            self._blocks.retire(old)
+
+    def announce(self, generation: int) -> None:
+        """After rows were shown, hidden or purged: whoever reads the new generation and then searches finds that."""
+        arena, rows, entry = self._blocks.arena, self.rows, self.entry
+        words, tally, many = arena.words, rows.tally, int((1 - _THINNED_SHARE) * rows.taken)
+        words[entry + COUNTED], words[entry + LIVE], words[entry + WORDS] = rows.taken, rows.live_count, tally[0]
+        words[entry + MANY] = many
+        words[entry + THINNED] = (rows.live_count < many) << ANY_KIND | (tally[RECORD] < many) << RECORD
+        arena.publish(entry + GENERATION, generation)
+
+    def count_swap(self) -> None:
+        self._blocks.arena.publish(self.entry + SWAPS, self._blocks.arena.words[self.entry + SWAPS] + 1)
+
+    def count_only_live(self, only_live: bool) -> None:
+        """Leaving hidden rows out of scores costs a look at every posting, so it waits for an erasure."""
+        self._blocks.arena.publish(self.entry + ONLY_LIVE, only_live)
 
     # Rows
 
     @property
     def is_closed(self) -> bool:
         """A large part whose new rows are unlike its old ones would be trained again and again, at a great cost."""
-        return bool(self._drifted and self.shared.taken > _MOST_STRAYS / _MOST_STRAY_SHARE)
+        return self._drifted and self.rows.taken > _MOST_STRAYS / _MOST_STRAY_SHARE
 
     def add_hidden(self, batch: Batch) -> Pointer:
-        """Returns the first row of each item."""
-        firsts = ffi.new("uint32_t[]", len(batch.keys) // DIGEST_BYTES)
-        vectors = self.shared.vectors
-        self._replace_runs([], lib.ix_add(self._writer, self.shared, firsts, *batch.arguments))
-        self._count_changes(self.shared.vectors - vectors)
+        """Returns the first row of each item. A small batch usually fits, and costs no block and no new root."""
+        arena, rows, vectors = self._blocks.arena, self.rows, batch.vector_count
+        capacity, taken = rows.capacity, rows.take(batch.rows, batch.items)
+        loose, open_, payload = self.loose[-1], self._open, 0
+        fits = (
+            open_ is not None
+            and open_.has_room(batch)
+            and loose.count + vectors <= LANES * len(loose.lanes)
+            and loose.count + vectors < self._sort_at
+            and rows.capacity == capacity
+            and batch.dim == self.code.dim
+            and (bool(batch.hits) or self.payloads.any_on_disk)
+        )
+        if not fits or open_ is None:
+            loose, open_ = self._make_room(batch)
+        if batch.hits:
+            size = len(batch.hits) + (LOCATOR_BYTES - 1) * batch.rows + vectors * fine_bytes(batch.dim)
+            payload = self.payloads.place(size, taken)
+        else:
+            self.payloads.any_on_disk = True
+        numbers, firsts, blocks = u32(taken), ffi.new(NUMBERS, batch.items), loose.blocks
+        lib.write_rows(
+            *(arena.base, rows.pointer, numbers, batch.items, batch.keys, batch.chunk_counts, batch.locators),
+            *(batch.has_vector, batch.vectors, *self.code, SIGNS, u64(loose.lanes), loose.count),
+            *(batch.hits, len(batch.hits), payload, firsts),
+        )
+        loose.count += vectors
+        self.vectors, self._changes = self.vectors + vectors, self._changes + vectors
+        open_.append(arena, self._shared_open if fits else described(bytearray(open_.packed())), batch, rows, numbers)
+        if fits:
+            self._shared.loose += loose.blocks - blocks
+            return firsts
+        if open_.most_documents > lib.OPEN_DOCS or open_.room > _MOST_OPEN_POSTINGS:
+            self._close_run()
+        if self.needs_sorting:
+            self._sort_oldest()
+        if self.vectors < LEAST_TRAINED_ROWS + vectors:
+            self._described = b""
+        self.publish()
         return firsts
 
-    def show(self, firsts: Pointer) -> None:
-        lib.ix_show(self._writer, self.shared, firsts, len(firsts))
+    def _make_room(self, batch: Batch) -> tuple[Loose, OpenRun]:
+        self.code, open_ = Code.of(batch.dim), self._open
+        if self.loose[-1].count >= STEP_ROWS:
+            self._begin_loose()
+        if (loose := self.loose[-1]).count + batch.vector_count > LANES * len(loose.lanes):
+            loose.grow(self._blocks, batch.vector_count, self.code.lines)
+        if not (open_ and open_.has_room(batch)):
+            self._close_run()
+            # Room for more batches like this one, but no more than a small part holds anyway.
+            times = max(1, min(_MOST_OPEN_POSTINGS // batch.most_postings, self.rows.taken // (2 * batch.rows)))
+            documents = max(batch.rows, min(lib.OPEN_DOCS, 2 * times * batch.rows))
+            self._open = open_ = OpenRun(self._blocks, documents, times * batch.most_postings, self.rows.hides)
+        return loose, open_
 
-    def holds_any(self, keys: bytes) -> bool:
-        return bool(lib.ix_holds_any(self._writer, self.shared, keys, len(keys) // DIGEST_BYTES))
-
-    def tagged(self, tag: bytes) -> bytes:
-        """The keys of the live items that carry the tag."""
-        count = lib.ix_tagged(self._writer, self.shared, tag, ffi.NULL)
-        keys = ffi.new("char[]", count * DIGEST_BYTES)
-        if count:
-            lib.ix_tagged(self._writer, self.shared, tag, keys)
-        return bytes(ffi.buffer(keys))
-
-    def hide(self, keys: bytes) -> None:
-        firsts = ffi.new("uint32_t[]", len(keys) // DIGEST_BYTES)
-        count = lib.ix_hide(self._writer, self.shared, keys, len(firsts), firsts)
-        self.hidden += ffi.unpack(firsts, count)
-        self.hides += count
-
-    def release(self, firsts: list[int]) -> Iterator[None]:
-        for start in range(0, len(firsts), STEP_ITEMS):
-            some = firsts[start : start + STEP_ITEMS]
-            lib.ix_release(self._writer, self.shared, some, len(some))
-            yield
-
-    @property
-    def has_payloads(self) -> bool:
-        return bool(self.shared.on_disk < self.shared.taken)
-
-    def evict_some(self) -> None:
-        start = self._evicted_until % self.shared.high_water
-        self._evicted_until = lib.ix_evict(self._writer, self.shared, start, 4 * STEP_ITEMS)
-
-    def retire(self) -> Iterator[None]:
-        """Everything in it, once no reader can see it."""
-        if self.shared.lists:
-            lib.ix_publish_lists(self._writer, self.shared, 0)
-        self._replace_runs(list(self._runs), 0)
-        while self.has_payloads:
-            self.evict_some()
-            yield
-        lib.ix_retire_rows(self._writer, self.shared)
-        yield
+    def release(self, numbers: "array[int]") -> Iterator[None]:
+        for start in range(0, len(numbers), STEP_ROWS):
+            if start:
+                yield
+            self.payloads.note_wiped(self.rows.release(numbers[start : start + STEP_ROWS], self.code.dim))
 
     # Vectors
 
+    def _begin_loose(self) -> None:
+        self.loose.append(Loose(self._sort_at // LANES + 4 if self.lists else 1))
+
+    @property
+    def needs_sorting(self) -> bool:
+        return bool(self.lists and not self.is_frozen and (len(self.loose) > 1 or self.loose[0].count >= self._sort_at))
+
+    async def sort_some(self) -> None:
+        if self.needs_sorting:
+            self._sort_oldest()
+            self.publish()
+
+    def _sort_oldest(self) -> None:
+        assert self.lists
+        loose = self.loose.pop(0)
+        if not self.loose:
+            self._begin_loose()
+        self._sort(self.lists, self.rule, [loose], self._scratch.work)
+        self.lists.store_layout()
+        self._described = b""
+        if self._late is None:
+            self._retire(loose.slabs)
+        else:
+            self._late.append(loose)
+
+    def _sort(self, lists: Lists, rule: Rule, loose: list[Loose], work: Pointer) -> None:
+        rows, _, _ = rows_in(self._blocks.arena, _lanes_of(loose))
+        lists.insert(rows, lists.centroids.assign(rows, work, rule.least_fit))
+
+    def _retire(self, offsets: list[int]) -> None:
+        for offset in offsets:
+            self._blocks.retire(offset)
+
     def sweep_lists(self) -> Iterator[None]:
-        start = 0
-        while start < self.shared.list_count:
-            vectors = self.shared.vectors
-            start = lib.ix_sweep_lists(self._writer, self.shared, start, STEP_BYTES)
-            self._count_changes(vectors - self.shared.vectors)
-            yield
+        """The part must be frozen."""
+        base, lines = self._blocks.arena.base, self.code.lines
+        for number, some in enumerate(list(self.loose)):
+            if number:
+                yield
+            lanes = some.lanes[: some.blocks]
+            lost = lib.zero_dead(base, u64(lanes), len(lanes), lines, self.rows.live_pointer, u8(bytearray(len(lanes))))
+            some.holes, self.vectors, self._changes = some.holes + lost, self.vectors - lost, self._changes + lost
+        if lists := self.lists:
+            for first, end in lists.steps():
+                if first:
+                    yield
+                lost = lists.sweep(self.rows.live_pointer, first, end)
+                self.vectors, self._changes = self.vectors - lost, self._changes + lost
+            lists.store_layout()
+            self._described = b""
+            self.publish()
 
-    def _count_changes(self, rows: int) -> None:
-        self._changes_since_training += rows
-        self._changes_since_calibration += rows
-
-    def needs_training(self, dim: int) -> bool:
-        if self.shared.list_count <= 1:
-            return _lists_for(self.shared.vectors, dim) > 1
-        rows = self.shared.vectors
+    @property
+    def needs_training(self) -> bool:
+        rows, lists = self.vectors, self.lists
+        if lists is None:
+            return lists_for(rows, self.code) > 0 or self.loose[0].holes > max(_LEAST_LOOSE_ROWS, rows / 2)
+        if not lists.centroids.count:
+            return lists_for(rows, self.code) > 0 or len(lists.layout.lanes) * 16 > 3 * rows + _LEAST_LOOSE_ROWS
         most = min(_MOST_STRAY_SHARE * rows, _MOST_STRAYS)
-        drifted = self.shared.strays > max(_LEAST_TRAINED_ROWS / 2, most) and self._changes_since_training > most
-        return bool(
-            drifted
-            or self._changes_since_training >= _RETRAIN_AFTER * self._planned_rows
-            or rows < self._trained_rows / 3
-        )
+        drifted = self._changes > most and lists.sizes[-1] > max(LEAST_TRAINED_ROWS / 2, most)
+        return bool(drifted or self._changes >= _RETRAIN_AFTER * self._planned_rows or rows < self._trained_rows / 3)
 
-    async def train(self, dim: int, growth: float, run: Run) -> None:
+    async def train(self, growth: float, run: OnThread) -> None:
         """Plans for `growth` times the present rows, if those are sample enough for that many lists."""
-        writer, shared = self._writer, self.shared
-        self._trained_rows = rows = shared.vectors
-        self._drifted = shared.list_count > 1 and shared.strays > _MOST_STRAYS
-        grown = min(int(rows * growth), lib.PART_ROWS)
-        foreseeable = growth <= _MOST_GROWTH_PLANNED and rows >= 1.5 * _SAMPLE_ROWS_A_LIST * _lists_for(grown, dim)
+        blocks, code, old, table = self._blocks, self.code, self.lists, self.rows.table
+        self._trained_rows = rows = self.vectors
+        self._drifted = bool(old and old.centroids.count and old.sizes[-1] > _MOST_STRAYS)
+        grown = min(int(rows * growth), MOST_ROWS)
+        foreseeable = growth <= _MOST_GROWTH_PLANNED and rows >= 1.25 * SAMPLE_ROWS_A_LIST * lists_for(grown, code)
         self._planned_rows = grown if foreseeable else rows
-        lists = _lists_for(self._planned_rows, dim)
-        done = ffi.new("uint32_t[]", shared.list_count)
-        self._changes_since_training = self._changes_since_calibration = 0
+        count = lists_for(self._planned_rows, code)
+        self._changes = self._calibrated_at = 0
+        done = list(self.loose)
+        lanes = np.concatenate([_lanes_of(done), *([old.layout.lanes] if old else [])])
 
-        def build() -> int:
-            table: int = lib.ix_train(writer, shared, lists, _SAMPLE_ROWS_A_LIST, _TRAINING_ROUNDS)
-            lib.ix_transfer(writer, shared, table, done)
-            if lists > 1:
-                calibrate(writer, shared, table, lists)
-            return table
+        def build() -> tuple[Lists, Rule]:
+            lists = train(blocks, code, count, lanes, table)
+            return lists, calibrate(blocks, code, lists.layout, table, _NO_RULE) if count else _NO_RULE
 
-        table = await run(build)
-        catch_up = partial(lib.ix_transfer, writer, shared, table, done)
-        for _ in range(_CATCH_UP_ROUNDS):
-            if shared.vectors - sum(done) <= STEP_ITEMS:
-                break
-            await run(catch_up)
-        catch_up()
-        lib.ix_publish_lists(writer, shared, table)
+        self._begin_loose()
+        self.publish()
+        late: list[Loose] = []
+        self._late = late
+        try:
+            lists, rule = await run(build)
+            for _ in range(_CATCH_UP_ROUNDS):
+                more = [some for some in late + self.loose[:-1] if some not in done]
+                if sum(some.count for some in more) <= STEP_ROWS:
+                    break
+                await run(partial(self._sort, lists, rule, more, ffi.new("Work *")))
+                done += more
+        finally:
+            self._late = None
+        for some in done:
+            self._retire(some.slabs)
+        if old:
+            self._retire([old.centroids.at, old.layout_at, *old.slabs])
+        self.loose = [some for some in late + self.loose if some not in done]
+        self.lists, self.proven = lists, None
+        lists.store_layout()
+        self._follow(rule)
+
+    def _follow(self, rule: Rule) -> None:
+        self.rule, self._described = rule, b""
+        self._sort_at = min(STEP_ROWS, max(_LEAST_LOOSE_ROWS, int(_LOOSE_SHARE * rule.usual_rows)))
+        self.publish()
 
     @property
     def needs_calibration(self) -> bool:
-        return bool(
-            self.shared.list_count > 1 and self._changes_since_calibration > _RECALIBRATE_AFTER * self.shared.vectors
-        )
+        return self.rule is not _NO_RULE and self._changes - self._calibrated_at > _RECALIBRATE_AFTER * self.vectors
 
-    async def recalibrate(self, run: Run) -> None:
-        self._changes_since_calibration = 0
-        await run(partial(calibrate, self._writer, self.shared, self.shared.lists, self.shared.list_count))
+    async def recalibrate(self, run: OnThread) -> None:
+        assert self.lists
+        self._calibrated_at = self._changes
+        if self.lists.sizes.any():
+            for step in self.lists.steps():
+                self.lists.average(*step)
+                await asyncio.sleep(0)
+            work = partial(calibrate, self._blocks, self.code, self.lists.layout, self.rows.table, self.rule)
+            self._follow(await run(work))
 
     # Words
 
-    def merge_small_runs(self) -> None:
-        """Only once the newest rows are shown, since a merge leaves out hidden ones.
+    def _close_run(self) -> None:
+        if open_ := self._open:
+            self._open = None
+            self._replace_runs([], open_.sorted(self._blocks))
+            self._blocks.retire(open_.at)
+            self._merge_small_runs()
 
-        Larger ones too if they pile up, as they do while a slice is loaded: each add publishes the list of all runs.
-        """
-        while runs := self._mergeable():
-            piled = len(self._tiers[_tier(self._runs[runs[0]])]) >= 2 * _RUNS_A_MERGE
-            if self._size(runs) > (_ON_LOOP_RUN_SIZE if piled else _INLINE_RUN_SIZE):
+    def _merge_small_runs(self) -> None:
+        """Larger ones too if they pile up, as they do while a slice is loaded: each add publishes all runs."""
+        while waiting := self._mergeable():
+            some = waiting[:RUNS_A_MERGE]
+            piled = len(waiting) >= 2 * RUNS_A_MERGE
+            if sum([run.postings for run in some]) > (_ON_LOOP_POSTINGS if piled else _INLINE_POSTINGS):
                 return
-            self._replace_runs(runs, lib.ix_merge_runs(self._writer, self.shared, runs, len(runs)))
+            self._replace_runs(some, runs.merge(self._blocks, some))
+
+    def _mergeable(self) -> list[Run]:
+        full = [tier for tier, waiting in self._tiers.items() if len(waiting) >= RUNS_A_MERGE and tier]
+        return self._tiers[min(full)] if full else []
 
     @property
     def needs_merge(self) -> bool:
         return bool(self._mergeable())
 
-    async def merge(self, run: Run) -> None:
-        await self._rewrite(self._mergeable(), run)
+    async def merge(self, run: OnThread) -> None:
+        if some := self._mergeable()[:RUNS_A_MERGE]:
+            if sum([each.postings for each in some]) <= _ON_LOOP_POSTINGS:
+                self._replace_runs(some, runs.merge(self._blocks, some))
+            else:
+                await self._rewrite(some, partial(runs.merge, self._blocks, some), run)
+            self.publish()
 
-    async def sweep_runs(self, run: Run, pause: Callable[[], Awaitable[None]]) -> None:
-        """A run that is merged meanwhile needs no sweep, since a merge leaves out hidden rows too."""
-        for place, offset in enumerate(list(self._runs), 1):
-            if offset in self._runs and lib.ix_run_is_stale(self._writer, self.shared, offset):
-                await self._rewrite([offset], run)
-                await pause()
-            elif place % _RUNS_A_STEP == 0:
-                await pause()
+    async def sweep_runs(self, hides: int, run: OnThread, pause: Callable[[], Awaitable[None]]) -> None:
+        """Until no run holds any of the first `hides` rows that were hidden, though small ones merge meanwhile."""
+        effort, rows, base = 0, self.rows, self._blocks.arena.base
+        if self._open and self._open.swept < hides:
+            self._close_run()
+        while stale := [each for each in self.runs if each.swept < hides]:
+            for each in filter(self.runs.__contains__, stale):
+                live = ffi.new(KNOWN_POINTER, (rows.live_pointer, rows.live_pointer, rows.high_water))
+                effort += STEP_BYTES // _RUNS_A_STEP
+                if not lib.check_run(base, described(each.packed), live, False):
+                    each.swept = hides
+                elif each.postings <= _ON_LOOP_SWEEP_POSTINGS:
+                    self._replace_runs([each], runs.without_dead(self._blocks, each, rows.live_pointer, hides))
+                    effort += 4 * each.postings
+                else:  # from a copy, so that no item is hidden half way
+                    work = partial(runs.without_dead, self._blocks, each, u8(rows.live.copy()), hides)
+                    await self._rewrite([each], work, run)
+                if effort >= STEP_BYTES:
+                    self.publish()
+                    await pause()
+                    effort = 0
+        self.publish()
 
-    def _mergeable(self) -> list[int]:
-        full = [tier for tier, runs in self._tiers.items() if len(runs) >= _RUNS_A_MERGE]
-        return self._tiers[min(full)][:_RUNS_A_MERGE] if full else []
-
-    def _size(self, runs: Sequence[int]) -> int:
-        return sum(self._runs[offset] for offset in runs)
-
-    async def _rewrite(self, runs: list[int], run: Run) -> None:
-        self._withdraw(runs)
-        work = partial(lib.ix_merge_runs, self._writer, self.shared, runs, len(runs))
-        self._replace_runs(runs, work() if self._size(runs) <= _ON_LOOP_RUN_SIZE else await run(work))
-
-    def _withdraw(self, runs: Sequence[int]) -> None:
-        for offset in runs:
-            waiting = self._tiers.get(_tier(self._runs[offset]), [])
-            if offset in waiting:
-                waiting.remove(offset)
-
-    def _replace_runs(self, old: Sequence[int], new: int) -> None:
+    async def _rewrite(self, old: list[Run], work: Callable[[], Run], run: OnThread) -> None:
         self._withdraw(old)
-        for offset in old:
-            del self._runs[offset]
-        if new:
-            size = self._runs[new] = lib.ix_run_size(self._writer, new)
-            if size < _FULL_RUN_SIZE:
-                self._tiers.setdefault(_tier(size), []).append(new)
-        lib.ix_publish_runs(self._writer, self.shared, list(self._runs), len(self._runs))
-        for offset in old:
-            lib.ix_retire(self._writer, offset)
+        self.publish()
+        self._replace_runs(old, await run(work))
+
+    def _withdraw(self, old: list[Run]) -> None:
+        for run in old:
+            if run in (waiting := self._tiers.get(run.tier, [])):
+                waiting.remove(run)
+
+    def _replace_runs(self, old: list[Run], new: Run) -> None:
+        self._withdraw(old)
+        for run in old:
+            del self.runs[run]
+            self._blocks.retire(run.at)
+        if not new.documents:
+            self._blocks.free(new.at)
+            return
+        self.runs[new] = new.packed
+        if tier := new.tier:
+            self._tiers.setdefault(tier, []).append(new)
 
 
-def _lists_for(rows: int, dim: int) -> int:
-    if rows < _LEAST_TRAINED_ROWS or rows * (4 + max(dim, 32) // 2) < _LEAST_TRAINED_BYTES:
-        return 1
-    # Wide centroids cost more to train and to consult, so there are fewer of them.
-    lists = (3 if dim <= 128 else 2) * math.sqrt(rows)
-    if lists <= lib.MOST_FLAT_LISTS:
-        return _LANES * math.ceil(lists / _LANES)
-    # Only a few groups of them are consulted, so there can be more.
-    unit: int = _LANES * lib.GROUP_LISTS
-    most: int = 1 << lib.LIST_BITS
-    return unit * round(min(2.5 * lists, most) / unit)
-
-
-def _tier(size: int) -> int:
-    return max(size, 64).bit_length() // 2
+def _lanes_of(loose: list[Loose]) -> Array:
+    return np.frombuffer(b"".join([some.lanes[: some.blocks] for some in loose]), np.uint64)

@@ -4,31 +4,44 @@ A search sees every add and hide that returned before it began. It reads the dis
 memory budget. One reader serves one thread.
 """
 
+import math
 import struct
 from bisect import insort
-from collections.abc import Sequence
-from itertools import pairwise
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from itertools import count, pairwise
+from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
-from efface.base.digests import DIGEST_BYTES
-from efface.engine.index.arena import map_arena
-from efface.engine.index.hits import RECORD_LABEL, encode_hit, make_hit
-from efface.engine.index.kernel import Pointer, ffi, lib
-from efface.engine.index.merging import Ranking, best_first, depth, final_reply, merge
-from efface.engine.index.tags import filter_tags, label_tag
-from efface.engine.index.terms import words
+from efface.api.limits import HITS
+from efface.engine.index.arena import ANY_TENANT, GENERATION, ROOT, SWAPS, Arena, scope_of
+from efface.engine.index.batch import ANY_KIND
+from efface.engine.index.filters import Filter, plain_kinds
+from efface.engine.index.hits import encode_hit, make_hit
+from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u16
+from efface.engine.index.merging import PRECISE, Ranking, final_reply, merge
+from efface.engine.index.payloads import ON_DISK
+from efface.engine.index.runs import RUN_FORMAT
+from efface.engine.index.terms import query_words
 from efface.engine.query import Gathered, Matches, Query
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
+T = TypeVar("T")
+Name = tuple[int, bytes]  # a shard and a tenant
+
 _TRIES = 2  # A row that is gone from the disk has usually just been replaced, which a second search will see.
-_EVERYTHING = lib.SEARCH_RECORDS | lib.SEARCH_ALL_KINDS
-_FOR_MERGE, _NO_SLICE = lib.SEARCH_FOR_MERGE, lib.SEARCH_NO_SLICE
-_pack_plain = struct.Struct("=16s5I").pack  # Plain in native/api.h
-_SKIPPED = _pack_plain(b"", 0, 0, 0, 0, 0)
-_NULL, _unpack, _search = ffi.NULL, ffi.unpack, lib.ix_search
+_TRIES_AROUND_SWAPS = 3  # The writer may be paused in one, or may never stop replacing.
+_REPLY_BYTES = 1 << 20
+_USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more buys more effort.
+_ROWS_A_HIT = 16
+_LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
+_SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
+
+_REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("3Q2I")  # as in native/api.h
+_SKIPPED = bytes(_REQUEST.size)
+_PART_BYTES, _TIE = ffi.sizeof("Part"), 0xFFFFFFFF
 
 
 class StoredChunk(Protocol):
@@ -47,9 +60,8 @@ class StoredChunk(Protocol):
 
 
 class Work(NamedTuple):
-    """Counts of rows, by how much of each was read: its signs, its code, its vector."""
+    """Counts of rows, by how much of each was read: its code, its vector."""
 
-    sifted: int
     scanned: int
     rescored: int
 
@@ -58,143 +70,279 @@ class Chunks(Protocol):
     def read(self, folder: str, locator: int) -> StoredChunk | None: ...
 
 
+class _Row(NamedTuple):
+    rank: int
+    hit: bytes  # empty for a row on disk
+    folder: bytes
+    locator: int
+
+
+class _Found(NamedTuple):
+    """Copied out of the arena, so that the disk is read with no pin held."""
+
+    nearest: list[_Row]
+    estimates: list[_Row]
+    matches: list[_Row]
+    counts: bytes
+
+
 class IndexReader:
     def __init__(self, arena_fd: int, slot: int, chunks: Chunks) -> None:
-        self._arena = map_arena(arena_fd)
-        reader = lib.ix_reader(self._arena, slot)
-        if not reader:
-            raise ValueError(f"the index has no place for serving process {slot}")
-        self._reader = ffi.gc(reader, lib.ix_close_reader)
-        self._results = lib.ix_results(reader)
+        self._arena = arena = Arena(arena_fd)
+        self._pin = arena.pin_word(slot)
+        self._work, self._replies = ffi.new("Work *"), ffi.new("char[]", _REPLY_BYTES)
+        self._written = ffi.buffer(self._replies)
+        shared = {"arena": arena.base, "signs": SIGNS, "pin": arena.word_pointer + self._pin, "seed": arena.seed}
+        self._reader = ffi.new("Reader *", {**shared, "work": self._work})
         self._chunks = chunks
+        self._changes = arena.changes
+        self._entries: dict[Name, list[int]] = {}
+        self._sources: dict[Name, bytes] = {}  # the same, as the kernel takes them
+        self._on_disk: set[bytes] = set()  # tenants whose last search read the disk
         self._missed = False
-        self._on_disk: set[tuple[int, bytes]] = set()  # slices whose last search read the disk
-
-    def search(self, slices: Sequence[tuple[int, bytes]], query: Query) -> tuple[bytes, bool]:
-        """The JSON array of hits, and whether a row had to be left out because it could not be read."""
-        if len(slices) != 1:
-            return merge([self.gather(slices, query)], query)
-        for _ in range(_TRIES):
-            size = self._call(slices[0], query, 0)
-            if size > 0 or size == _NO_SLICE:
-                self._on_disk.discard(slices[0])
-                return _unpack(self._results.reply, size) if size > 0 else b"[]", False
-            self._on_disk.add(slices[0])
-            self._missed = False
-            nearest, matches = self._nearest(query), self._ranking(self._results.matches)
-            if not self._missed:
-                break
-        return final_reply(nearest, [scored for scored in matches if scored[1]], query), self._missed
+        self._leave(self._enter(ANY_TENANT))  # the slot's last reader may have been killed in a search
 
     def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
         """The hits of many (shards, tenant, query) in one call. Empty for each that needs `search` after all.
 
-        Those are the ones that have a filter or several shards, or whose rows are on disk.
+        Those are the ones that filter by more than whether a hit is a record's, or whose rows are on disk.
         """
         packed: list[bytes] = []
-        on_disk = self._on_disk  # they would be scanned twice
-        for shards, tenant, query in searches:
-            is_plain = len(shards) == 1 and query.kinds is None and query.subject is None and not query.meta
-            if is_plain and not (on_disk and (shards[0], tenant) in on_disk):
-                vector, text = query.vector or b"", _c_words(query.text) + b"\0" if query.text else b""
+        pin = self._enter(ANY_TENANT)
+        known, on_disk = self._sources, self._on_disk
+        try:
+            for shards, tenant, query in searches:
+                is_plain = query.kinds is None and query.subject is None and not query.meta
+                if not (kinds := ANY_KIND if is_plain else plain_kinds(query)) or (on_disk and tenant in on_disk):
+                    packed.append(_SKIPPED)
+                    continue
+                sources = known.get((shards[0], tenant)) if len(shards) == 1 else None
+                sources = sources or b"".join([self._sources_of((shard, tenant)) for shard in shards])
+                vector, text = query.vector or b"", query_words(query.text) if query.text else b""
                 packed += (
-                    _pack_plain(tenant, shards[0], len(vector), len(text), query.k, query.candidates),
+                    _head(len(sources), len(vector), len(text), query.k, query.candidates, 0, kinds),
+                    sources,
                     vector,
                     text,
                 )
-            else:
-                packed.append(_SKIPPED)
-        bounds = _unpack(lib.ix_search_plain(self._reader, b"".join(packed), len(searches)), len(searches) + 1)
-        replies = ffi.buffer(self._results.reply, bounds[-1])
-        return [replies[start:end] for start, end in pairwise(bounds)]
+            ends = ffi.new("uint32_t[]", len(searches) + 1)
+            lib.search(self._reader, b"".join(packed), len(searches), self._replies, _REPLY_BYTES, ends + 1)
+        finally:
+            is_valid = self._leave(pin)
+        if not is_valid or self._arena.changes != self._changes:
+            return [b""] * len(searches)
+        written = self._written
+        return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
 
-    def gather(self, slices: Sequence[tuple[int, bytes]], query: Query) -> Gathered:
-        """This node's contribution to `merge`."""
+    def search(self, slices: Sequence[Name], query: Query) -> tuple[bytes, bool]:
+        """The JSON array of hits, and whether a row had to be left out because it could not be read."""
         for _ in range(_TRIES):
+            found = self._pinned(slices, lambda entries: self._search(entries, query, 0))
+            if isinstance(found, bytes):
+                self._on_disk.discard(slices[0][1] if slices else b"")
+                return found, False
+            if any(not row.hit for row in found.estimates + found.matches):
+                self._on_disk.add(slices[0][1])
             self._missed = False
-            nearest: Ranking = []
-            matches = []
-            for name in slices:
-                if self._call(name, query, _FOR_MERGE) != _NO_SLICE:
-                    nearest += self._nearest(query)
-                    matches += [self._matches()] if query.text else []
+            nearest = self._nearest(found, query)
+            matches = [ranked for ranked in self._read_hits(found.matches) if ranked[1]]
             if not self._missed:
                 break
-        return Gathered(best_first(nearest)[: depth(query)], matches, self._missed)
+        return final_reply(nearest, matches, self._work.word_scale, query), self._missed
+
+    def gather(self, slices: Sequence[Name], query: Query) -> Gathered:
+        """This node's contribution to `merge`."""
+        for _ in range(_TRIES):
+            found = self._pinned(slices, lambda entries: self._search(entries, query, lib.FOR_MERGE))
+            if isinstance(found, bytes):
+                return Gathered([], [], False)
+            self._missed, work, counts = False, self._work, found.counts
+            nearest, hits = self._nearest(found, query), self._read_hits(found.matches)
+            if not self._missed:
+                break
+        holders = [weight.holders for weight in work.weights[0 : work.terms]]
+        ties = [rank & _TIE for rank, _ in hits]
+        matches = Matches(work.rows, work.words, holders, [hit for _, hit in hits], ties, counts)
+        return Gathered(nearest, [matches] if holders else [], self._missed)
 
     def generation(self, shard: int, tenant: bytes) -> int:
         """Changes with every add or hide, and never comes back to a value. 0 for a slice that is not open."""
-        return int(lib.ix_generation(self._reader, shard, tenant))
+        arena = self._arena
+        while True:
+            entries = self._entries_of((shard, tenant))
+            generation = arena.words[entries[0] // 8 + GENERATION] if entries else 0
+            if arena.changes == self._changes:
+                return generation
+            self._forget_entries()
 
     def wipe(self) -> None:
         """Zeroes what past searches have left in this reader's own memory."""
-        lib.ix_wipe_reader(self._reader)
+        for buffer in self._buffers():
+            buffer.fill(0)
 
     def unwiped_buffers(self) -> int:
-        return int(lib.ix_unwiped_buffers(self._reader))
+        return sum(bool(buffer.max()) for buffer in self._buffers())
+
+    def _buffers(self) -> list[Array]:
+        return [np.frombuffer(ffi.buffer(buffer), np.uint8) for buffer in (self._work, self._replies)]
 
     @property
     def work(self) -> Work:
         """What this reader has done since it was opened."""
-        return Work(self._results.rows_sifted, self._results.rows_scanned, self._results.rows_rescored)
+        return Work(self._reader.scanned, self._reader.rescored)
 
-    def _call(self, name: tuple[int, bytes], query: Query, flags: int) -> int:
-        vector = query.vector or b""
-        text = _c_words(query.text) if query.text else _NULL
-        if query.kinds is None and query.subject is None and not query.meta:
-            tags, required, labels = _NULL, 0, 0
-            flags |= _EVERYTHING
-        else:
-            tags = filter_tags(query.subject, query.meta)
-            required = len(tags) // DIGEST_BYTES
-            kinds = [RECORD_LABEL] if query.kinds is None else query.kinds
-            flags |= lib.SEARCH_RECORDS if RECORD_LABEL in kinds else 0
-            labels = len(kinds)
-            tags += b"".join(map(label_tag, kinds))
-        size: int = _search(
-            self._reader, *name, vector, len(vector), text, query.k, query.candidates, tags, required, labels, flags
-        )
-        return size
+    # The directory and the pin
 
-    def _ranking(self, ranking: Pointer) -> Ranking:
-        """A row that cannot be read has an empty hit."""
-        if not ranking.count:
-            return []
-        hits = _unpack(ranking.hits, ranking.hits_bytes - 1).split(b"\n")
-        if not all(hits):
-            hits = [hit or _encode(self._read(ranking.locators[place])) for place, hit in enumerate(hits)]
-        return list(zip(_unpack(ranking.scores, ranking.count), hits, strict=True))
+    def _enter(self, scope: int) -> int:
+        pin = self._reader.mine = self._arena.pin(self._pin, scope)
+        if self._arena.changes != self._changes:
+            self._forget_entries()
+        return pin
 
-    def _matches(self) -> Matches:
-        results = self._results
-        hits = [hit for _, hit in self._ranking(results.matches)]
-        counts = ffi.buffer(results.counts, 4 * len(hits) * (1 + results.terms))[:]
-        return Matches(results.rows, results.words, _unpack(results.rows_by_term, results.terms), hits, counts)
+    def _leave(self, pin: int) -> bool:
+        if not (kept := self._arena.unpin(self._pin, pin)):
+            self.wipe()  # it has worked on memory that was being wiped
+        return kept
 
-    def _nearest(self, query: Query) -> Ranking:
-        """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
-        nearest, estimates = self._ranking(self._results.nearest), self._results.estimates
-        if not estimates.count or not query.vector:
-            return nearest
-        wanted, window, vector = depth(query), self._results.window, np.frombuffer(query.vector, "<f4")
-        for place, estimate in enumerate(_unpack(estimates.scores, estimates.count)):
-            if len(nearest) >= wanted and estimate + window < nearest[wanted - 1][0]:
+    def _forget_entries(self) -> None:
+        self._changes = self._arena.changes
+        self._entries.clear()
+        self._sources.clear()
+        self._on_disk.clear()
+
+    def _entries_of(self, name: Name) -> list[int]:
+        entries = self._entries.get(name) or self._arena.find(*name, self._changes)
+        if entries:
+            self._entries[name] = entries
+        return entries
+
+    def _sources_of(self, name: Name) -> bytes:
+        sources = self._sources.get(name) or b"".join([_SOURCE.pack(at, 0, 0, 0, 0) for at in self._entries_of(name)])
+        if sources:
+            self._sources[name] = sources
+        return sources
+
+    def _pinned(self, slices: Sequence[Name], work: Callable[[list[int]], T]) -> T:
+        """A search that overlaps a replacement could see both versions, or neither, so it is made again."""
+        arena, scopes = self._arena, {scope_of(tenant) for _, tenant in slices}
+        for tries in count(1):
+            pin = self._enter(min(scopes) if len(scopes) == 1 else ANY_TENANT)
+            try:
+                entries = [entry for name in slices for entry in self._entries_of(name)]
+                if arena.changes != self._changes:
+                    continue
+                swaps = [arena.words[at // 8 + SWAPS] & ~1 for at in entries]  # an odd count is then never the same
+                result = work(entries)
+                is_calm = arena.changes == self._changes and swaps == [arena.words[at // 8 + SWAPS] for at in entries]
+            finally:
+                is_valid = self._leave(pin)
+            if is_valid and (is_calm or tries >= _TRIES_AROUND_SWAPS):
                 break
-            chunk = self._read(estimates.locators[place])
-            if chunk and chunk.vector:
-                score = float(vector.dot(np.frombuffer(chunk.vector, "<f4")))
-                insort(nearest, (score, _encode(chunk)), key=lambda scored: -scored[0])
+        return result
+
+    def _copy_held(self, offset: int, size: int) -> bytes:
+        """Zeros once the pin is lost. The offset must have been read before."""
+        copy = bytes(self._arena.bytes[offset : offset + size]) if self._is_held else b""
+        return copy if offset and self._is_held else bytes(size)
+
+    @property
+    def _is_held(self) -> bool:
+        return self._arena.swap(self._pin, self._reader.mine, self._reader.mine)
+
+    # One search
+
+    def _search(self, entries: list[int], query: Query, flags: int) -> bytes | _Found:
+        if not entries:
+            return b"[]"
+        kinds, kept = plain_kinds(query), list[Pointer]()
+        filter_ = None if kinds else Filter(query)
+        sources = [self._filtered(at, filter_, kept) if filter_ else _SOURCE.pack(at, 0, 0, 0, 0) for at in entries]
+        vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+        asked = query.k, query.candidates, flags | lib.DESPITE_SWAPS, kinds or ANY_KIND
+        head = _head(len(entries) * _SOURCE.size, len(vector), len(text), *asked)
+        end, work = ffi.new("uint32_t *"), self._work
+        request = b"".join([head, *sources, vector, text])
+        lib.search(self._reader, request, 1, self._replies, _REPLY_BYTES, end)
+        if end[0]:
+            return bytes(self._written[: end[0]])
+        counts = np.empty(work.matches.count * work.terms if flags else 0, np.uint16)
+        if len(counts):
+            lib.read_counts(self._reader, u16(counts))
+        nearest, estimates, matches = (self._rows(best, entries) for best in (work.nearest, work.on_disk, work.matches))
+        return _Found(nearest, estimates, matches, counts.tobytes())
+
+    def _filtered(self, entry: int, filter_: Filter, kept: list[Pointer]) -> bytes:
+        """`kept` keeps the arrays that the source points to."""
+        arena = self._arena
+        root = arena.words[entry // 8 + ROOT]
+        part = ffi.from_buffer("Part *", self._copy_held(root, _PART_BYTES))
+        runs = self._copy_held(root + _PART_BYTES, part.runs * RUN_FORMAT.size)
+        allowed, count, few = filter_.allowed(arena, part.live, part.capacity, runs)
+        kept += allowed, few
+        scanned = min(1, max(part.rule.usual_rows, _LEAST_THINNED_ROWS) / (count + 1)) * part.capacity
+        is_exact = few and not part.on_disk and count * _SCANS_A_RESCORING < scanned
+        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, part.capacity, count)
+
+    def _rows(self, best: Pointer, entries: list[int]) -> list[_Row]:
+        if not best.count:
+            return []
+        arena, rows = self._arena, []
+        found = np.frombuffer(ffi.buffer(best.found, 32 * best.count), np.int64).reshape(-1, 4)
+        for rank, row, place, _ in found.tolist():
+            place = place % (1 << 64) or arena.words[row % (1 << 48) // 8 + 2]
+            if place >= ON_DISK:
+                rows.append(_Row(rank, b"", arena.folder(entries[row >> 48]), place - ON_DISK))
+            elif arena.words[self._pin] == self._reader.mine:
+                start, size = divmod(place, 1 << lib.HIT_BITS)
+                rows.append(_Row(rank, bytes(arena.bytes[start : start + size]), b"", 0))
+        return rows
+
+    # The disk
+
+    def _read_hits(self, rows: list[_Row]) -> Ranking:
+        """A row that cannot be read has an empty hit."""
+        return [(row.rank, row.hit or _encode(self._read(row))) for row in rows]
+
+    def _nearest(self, found: _Found, query: Query) -> Ranking:
+        """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
+        nearest, work = self._read_hits(found.nearest), self._work
+        wanted = work.nearest.room
+        for row in found.estimates:
+            last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
+            if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
+                break
+            chunk = self._read(row)
+            if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):
+                score = lib.score_vector(self._reader, chunk.vector, len(chunk.vector) // 4)
+                if (ranked := (score << 32 | row.rank & _TIE, _encode(chunk))) not in nearest:
+                    insort(nearest, ranked, key=lambda each: -each[0])
         return nearest[:wanted]
 
-    def _read(self, locator: int) -> StoredChunk | None:
-        chunk = self._chunks.read(ffi.string(self._results.folder).decode(), locator)
+    def _read(self, row: _Row) -> StoredChunk | None:
+        chunk = self._chunks.read(row.folder.decode(), row.locator)
         self._missed |= chunk is None
         return chunk
 
 
-def _c_words(text: str) -> bytes:
-    """The kernel takes a C string, and treats a NUL as a separator anyway."""
-    return words(text).replace(b"\0", b" ")
+@lru_cache(1024)
+def _head(
+    source_bytes: int, vector_bytes: int, text_bytes: int, k: int, candidates: int, flags: int, kinds: int
+) -> bytes:
+    """How many rows a search keeps, and the least that it scans: as a share of the usual, and in rows."""
+    k, deep = max(k, 1), max(k, candidates, 1)
+    if deep > HITS:
+        raise ValueError(f"a search has at most {HITS} hits and candidates")
+    effort = max(candidates / _USUAL_CANDIDATES, math.sqrt(k / lib.REHEARSED))
+    rows = max(candidates, _ROWS_A_HIT * k)
+    usual = (0.25, rows, False) if effort <= 1 else (1.5 * effort, rows, True)
+    thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * k), True
+    depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k
+    sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes
+    return _REQUEST.pack(*sizes, k, depth, deep, flags, kinds, *usual, *thinned)
+
+
+def _address(pointer: Pointer) -> int:
+    return int(ffi.cast("uintptr_t", pointer))
 
 
 def _encode(chunk: StoredChunk | None) -> bytes:

@@ -15,8 +15,6 @@ from efface.api.conditions import is_operation
 from efface.api.limits import BOUND_BYTES
 from efface.base.digests import DIGEST_BYTES
 
-END_OF_GROUP = bytes(DIGEST_BYTES)  # as in native/filters.c
-
 _DEPTH = 1 + BOUND_BYTES + 1  # the type, a bound, and the zero that makes it the next value after itself
 _BYTES = [bytes([byte]) for byte in range(256)]
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
@@ -46,18 +44,17 @@ def meta_tags(meta: Mapping[str, Any]) -> bytes:
     return b"".join(tags)
 
 
-def filter_tags(subject: bytes | None, meta: Mapping[str, Any] | None) -> bytes:
-    """What a filter asks for."""
-    tags = [subject, END_OF_GROUP] if subject else []
+def filter_tags(subject: bytes | None, meta: Mapping[str, Any] | None) -> list[bytes]:
+    """What a filter asks for: one tag of each of these groups."""
+    groups = [subject] if subject else []
     for name, condition in (meta or {}).items():
         field = tag(b"field", name.encode())
         if is_operation(condition) and "$in" not in condition:
-            tags += _range(field, condition)
+            groups.append(b"".join(_range(field, condition)))
         else:
             values = condition["$in"] if is_operation(condition) else [condition]
-            tags += (tag(b"equal", field + _path(value)) for value in values)
-        tags.append(END_OF_GROUP)
-    return b"".join(tags)
+            groups.append(b"".join([tag(b"equal", field + _path(value)) for value in values]))
+    return groups
 
 
 def _range(field: bytes, bounds: dict[str, Any]) -> Iterator[bytes]:

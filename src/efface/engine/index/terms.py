@@ -19,10 +19,24 @@ class _Separators(dict[int, int]):
 
 
 _SEPARATORS = _Separators()
+_FOLD = bytes(byte if byte >= 128 or chr(byte).isalnum() or byte == ord("_") else 0 for byte in range(256)).lower()
+_END = bytes(8)  # the kernel reads eight bytes at a time
 
 
-def words(text: str) -> bytes:
-    """Text in which every word is delimited by ASCII. The kernel does the rest, so ASCII text needs nothing here."""
+def query_words(text: str) -> bytes:
+    """Words in lower case, each followed by a zero."""
+    return (text.encode() if text.isascii() else _delimited(text)).translate(_FOLD) + _END
+
+
+def batch_words(texts: list[str]) -> bytes:
+    """The same, with the byte 0xFF after each text."""
+    if all(map(str.isascii, texts)):
+        return "\0\xff".join([*texts, "\0" * len(_END)]).encode("latin-1").translate(_FOLD)
+    return b"\0\xff".join([*map(_delimited, texts), _END]).translate(_FOLD)
+
+
+def _delimited(text: str) -> bytes:
+    """Text in which every word is delimited by ASCII."""
     if not text.isascii():
         folded = caseless(_UNSEEN_SEPARATORS.sub(" ", text)).translate(_SEPARATORS)
         text = _UNSPACED.sub(_singles_and_pairs, folded)

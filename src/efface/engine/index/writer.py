@@ -7,24 +7,24 @@ from a row that was hidden before it is left in the arena. No reader can hold th
 import asyncio
 from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain, filterfalse, repeat
+from itertools import chain, count, filterfalse, repeat
 from typing import Any, TypeVar
 
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
-from efface.base.items import Item
-from efface.engine.index.arena import map_arena
+from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
 from efface.engine.index.batch import Batch, Entry, MoreTags
-from efface.engine.index.inspection import Findings, Proven, inspect_part
-from efface.engine.index.kernel import Pointer, ffi, last_error, lib
-from efface.engine.index.part import STEP_BYTES, STEP_ITEMS, Part, Run
+from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
+from efface.engine.index.inspection import Findings, Inspection
+from efface.engine.index.kernel import ffi, lib
+from efface.engine.index.part import STEP_ROWS, OnThread, Part
+from efface.engine.index.rows import MOST_ROWS, NO_ROW
+from efface.engine.index.runs import Scratch, mark_tagged
 
 T = TypeVar("T")
 
-_PART_ROWS = lib.PART_ROWS
-_BATCH_ROWS = 4096
-_BATCH_TEXT_CHARS = 2 << 20
+_PART_ROWS = MOST_ROWS
 _PATIENCE_POLLS, _POLL_S = 200, 0.001  # for a reader, which then has to start its search again
 _LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE = 256, 0.3  # Past both, replaced rows are purged with no erasure asking for it.
 _EVICT_PAST_BYTES = 1 << 20  # over the budget
@@ -33,29 +33,26 @@ _EVICT_PAST_BYTES = 1 << 20  # over the budget
 class IndexHeap:
     """One writer's share of an arena. A slot can be claimed once in the arena's life."""
 
-    def __init__(self, arena_fd: int, slot: int, run: Run) -> None:
-        self._arena = map_arena(arena_fd)
-        if lib.ix_claim(self._arena, slot):
-            raise last_error(f"cannot write to part {slot} of the index")
-        self._run = run
+    def __init__(self, arena_fd: int, slot: int, run: OnThread) -> None:
+        self.arena = Arena(arena_fd)
+        self.heap, self.slot, self.run, self.scratch = Heap(self.arena, slot), slot, run, Scratch()
+        self.generations = count(slot << 48 | 1)
         self._open: dict[tuple[int, bytes], SliceIndex] = {}
         self._closed: dict[int, dict[SliceIndex, bytes]] = {}  # by shard, with their tenants, until they hold nothing
 
     @property
     def used_bytes(self) -> int:
-        return int(lib.ix_used_bytes(self._arena))
+        return self.heap.used_bytes
 
     def open(self, shard: int, tenant: bytes, folder: str, more_tags: MoreTags = lambda *_: []) -> "SliceIndex":
         """`more_tags` gives an item's tags for `SliceIndex.tagged`."""
         name = shard, tenant
         if len(tenant) != DIGEST_BYTES or name in self._open:
             raise ValueError("a slice is named by a tenant's digest, and can be open only once")
-        self._open[name] = SliceIndex(
-            self._arena, shard, tenant, folder, self._run, partial(self._retire, shard, tenant), more_tags
-        )
+        self._open[name] = SliceIndex(self, shard, tenant, folder, more_tags)
         return self._open[name]
 
-    def _retire(self, shard: int, tenant: bytes) -> None:
+    def note_closed(self, shard: int, tenant: bytes) -> None:
         self._closed.setdefault(shard, {})[self._open.pop((shard, tenant))] = tenant
 
     def _unwiped(self, shard: int, tenant: bytes | None) -> list["SliceIndex"]:
@@ -95,7 +92,7 @@ class _Rowless:
             self.keys.setdefault(tag, {})[key] = None
 
     def remove(self, keys: Iterable[bytes]) -> None:
-        for key in filter(self.tags.__contains__, keys) if self.tags else ():
+        for key in filter(self.tags.__contains__, keys):
             for tag in self.tags.pop(key):
                 del self.keys[tag][key]
                 if not self.keys[tag]:
@@ -103,79 +100,107 @@ class _Rowless:
 
 
 class SliceIndex:
-    def __init__(
-        self,
-        arena: Pointer,
-        shard: int,
-        tenant: bytes,
-        folder: str,
-        run: Run,
-        forget: Callable[[], object],
-        more_tags: MoreTags,
-    ) -> None:
-        self._arena, self._run, self._forget = arena, run, forget
-        self._writer = ffi.gc(lib.ix_open(arena, shard, tenant, folder.encode()), lib.ix_close_writer)
+    def __init__(self, writer: IndexHeap, shard: int, tenant: bytes, folder: str, more_tags: MoreTags) -> None:
+        self._writer, self._arena, self._name, self._folder = writer, writer.arena, (shard, tenant), folder
+        self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._parts: list[Part] = []
         self._more_tags, self._rowless = more_tags, _Rowless()
         self._dim = 0
         self._published = True
-        self._closed = self._destroyed = False
-        self._erasures = 0
+        self._closed = False
+        self._erasures = self._purged_erasures = 0
         self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
+        self._add_part()
 
-    def add(self, entries: Sequence[tuple[Item, Sequence[int]]]) -> None:
+    def _add_part(self) -> Part:
+        arena, (shard, tenant), folder = self._arena, self._name, self._folder.encode()
+        entry = self._blocks.store(bytes(8 * NAME) + NAME_FORMAT.pack(tenant, shard, len(folder)) + folder)
+        self._parts.append(part := Part(self._blocks, self._writer.scratch, entry))
+        part.announce(next(self._writer.generations))
+        if self._erasures > self._purged_erasures:
+            part.count_only_live(True)
+        bucket = arena.bucket(self._writer.slot, shard, tenant)
+        arena.words[part.entry + NEXT] = arena.words[bucket]
+        arena.publish(bucket, entry)
+        if len(self._parts) > 1:
+            arena.count_change()
+        return part
+
+    def _announce(self) -> None:
+        generation = next(self._writer.generations)
+        for part in self._parts:
+            part.announce(generation)
+
+    def add(self, entries: Sequence[Entry]) -> None:
         """Replaces by key. An item with no body or no chunks has no rows, and hides those that its key had."""
         if not self._published:
             return
-        latest = {item.head.key: (item.head, item.body, locators) for item, locators in entries}
-        filled = [(head, body, locators) for head, body, locators in latest.values() if body and body.chunks]
-        self._rowless.remove(latest)
-        for some in _batches(filled):
-            self._add(Batch(some, self._dim, resident=lib.ix_spare_bytes(self._arena) > 0, more_tags=self._more_tags))
-        if len(filled) < len(latest):
-            self.hide(latest.keys() - {head.key for head, _, _ in filled})
-            for head, body, _ in latest.values():
-                if body and not body.chunks:
-                    self._rowless.add(head.key, self._more_tags(head, body))
+        latest = {entry[0].head.key: entry for entry in entries} if len(entries) > 1 else None
+        if self._rowless.tags:
+            self._rowless.remove([item.head.key for item, _ in entries])
+        left, is_full = iter(latest.values() if latest else entries), bool(entries)
+        while is_full:
+            batch = Batch(left, self._dim, self._arena.spare_bytes > 0, self._more_tags)
+            is_full = batch.is_full
+            if batch.rows:
+                self._add(batch)
+            if batch.rowless:
+                self.hide([item.head.key for item in batch.rowless])
+            for item in batch.rowless:
+                if item.body:
+                    self._rowless.add(item.head.key, self._more_tags(item.head, item.body))
         self._reclaim_some()
 
     def _add(self, batch: Batch) -> None:
-        self._dim = batch.dim
-        roomy = (part for part in self._parts if part.shared.taken + batch.rows <= _PART_ROWS)
-        part = next((part for part in roomy if not part.is_closed), None)
-        if part is None:
-            self._parts.append(part := Part(self._writer))
-        firsts = part.add_hidden(batch)
-        if any(other.holds_any(batch.keys) for other in self._parts):
-            lib.ix_count_swap(self._writer)
-            for other in self._parts:
-                other.hide(batch.keys)
-            part.show(firsts)
-            lib.ix_count_swap(self._writer)
+        self._dim, scratch = batch.dim, self._writer.scratch.rows
+        for part in self._parts:
+            if part.rows.taken + batch.rows <= _PART_ROWS and not part.is_closed:
+                break
         else:
-            part.show(firsts)
-        part.merge_small_runs()
+            part = self._add_part()
+        firsts, replaced = part.add_hidden(batch), []
+        for other in self._parts:
+            if old := other.rows.find(batch.keys):
+                replaced.append((other, old))
+        if replaced:
+            part.count_swap()
+        for other, old in replaced:
+            other.rows.hide(old, scratch)
+        part.rows.show(firsts, batch.kinds, scratch)
+        if replaced:
+            part.count_swap()
+        self._announce()
 
     def hide(self, keys: Iterable[bytes]) -> None:
         if self._published:
-            keys = sorted(keys) if isinstance(keys, set | frozenset) else keys  # Sets have no repeatable order.
+            keys = sorted(keys) if isinstance(keys, (set, frozenset)) else keys  # Sets have no repeatable order.
             packed = b"".join(keys)
-            self._rowless.remove(unpack(packed))
+            if self._rowless.tags:
+                self._rowless.remove(unpack(packed))
             for part in self._parts if packed else ():
-                part.hide(packed)
+                if firsts := part.rows.find(packed):
+                    part.rows.hide(firsts, self._writer.scratch.rows)
+                    self._announce()
 
     def note_erasure(self) -> None:
         """From now until the end of a later purge, no hidden row counts for a score: an old version may be hers too."""
         self._erasures += 1
-        for part in self._parts:
-            part.shared.has_erased = True
+        for part in self._parts if self._published and self._erasures == self._purged_erasures + 1 else ():
+            part.count_only_live(True)
 
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the items that carry the tag and are not hidden."""
         if not self._published:
             return []
-        return [*unpack(b"".join([part.tagged(tag) for part in self._parts])), *self._rowless.keys.get(tag, ())]
+        keys: list[bytes] = []
+        scratch = self._writer.scratch.rows
+        for part in self._parts:
+            marks, live = bytearray(part.rows.capacity), part.rows.live_pointer
+            if marks and (tagged := mark_tagged(self._arena, part.packed_runs(), tag, live, marks, scratch)):
+                found = part.rows.table.take(np.frombuffer(ffi.buffer(scratch, 4 * tagged), np.uint32))
+                keys += unpack(found["key"][found["chunk"] % lib.HAS_VECTOR == 0].tobytes())
+        return [*keys, *self._rowless.keys.get(tag, ())]
 
     async def purge(self) -> None:
         await self._in_turn(self._purge)
@@ -190,19 +215,20 @@ class SliceIndex:
 
     def mark(self) -> list[int]:
         """For a verifier, before the purge."""
-        return [part.hides for part in self._parts]
+        return [part.rows.hides for part in self._parts]
 
     def lacking(self, keys: bytes) -> list[bytes]:
         """Those of the concatenated keys of which no search can find a row."""
-        live = bytearray(len(keys) // DIGEST_BYTES)
-        for part in self._parts if self._published and live else ():
-            lib.ix_mark_live(self._writer, part.shared, keys, len(live), ffi.from_buffer(live))
-        places = np.flatnonzero(np.frombuffer(live, np.uint8) == 0) * DIGEST_BYTES
+        lacks = np.ones(len(keys) // DIGEST_BYTES, bool)
+        for part in self._parts if self._published and keys else ():
+            if firsts := part.rows.find(keys):
+                lacks &= np.frombuffer(ffi.buffer(firsts), np.uint32) == NO_ROW
+        places = np.flatnonzero(lacks) * DIGEST_BYTES
         return [keys[at : at + DIGEST_BYTES] for at in places.tolist()]
 
     @property
     def held_blocks(self) -> int:
-        return int(lib.ix_held_blocks(self._writer))
+        return len(self._blocks.sizes)
 
     async def inspect(
         self,
@@ -228,22 +254,24 @@ class SliceIndex:
             if not self._published:
                 return
             # Any add retires blocks, which a search may hold up. Those have their chance, and then none may be left.
-            began = lib.ix_mark(self._writer)
-            await self._reclaim_all()
-            findings.orphans += lib.ix_retired_before(self._writer, began)
+            self._blocks.readers()
+            began = self._blocks.retirements
+            if self._blocks.retired_until(began):
+                await self._reclaim_all()
+                findings.orphans += self._blocks.retired_until(began)
             self._inspecting = True
             try:
                 for part, marked in zip(list(self._parts), chain(mark, repeat(0)), strict=False):
-                    overdue = max(0, len(part.hidden) - (part.hides - marked))
-                    if audit:
-                        part.proven = Proven()
-                    steps = inspect_part(
-                        self._writer, part.shared, part.hidden, overdue, part.proven, not_live, findings
-                    )
-                    for _ in steps:
+                    overdue = max(0, len(part.rows.hidden) - (part.rows.hides - marked))
+                    part.is_frozen = True
+                    for _ in Inspection(self._arena, self._writer.scratch, part, overdue, audit, findings).steps(
+                        not_live
+                    ):
                         await asyncio.sleep(0)
             finally:
                 self._inspecting = False
+                for part in self._parts:
+                    part.is_frozen = part.is_settled = False
 
         await self._in_turn(walk)
         findings.keys += filterfalse(has_id or test, doubtful(b"".join(self._rowless.tags)))
@@ -253,8 +281,15 @@ class SliceIndex:
     def unpublish(self) -> None:
         if self._published:
             self._published, self._rowless = False, _Rowless()
-            lib.ix_unpublish(self._writer)
-            self._forget()
+            arena, entries = self._arena, {8 * part.entry for part in self._parts}
+            link = arena.bucket(self._writer.slot, *self._name)
+            while entry := arena.words[link]:
+                if entry in entries:
+                    arena.publish(link, arena.words[entry // 8 + NEXT])
+                else:
+                    link = entry // 8 + NEXT
+            arena.count_change()
+            self._writer.note_closed(*self._name)
 
     def close(self) -> None:
         """Unpublishes at once. A slice that is large or busy is wiped in the background: see `wait_closed`."""
@@ -263,7 +298,7 @@ class SliceIndex:
         self._closed = True
         self.unpublish()
         idle = (self._latest is None or self._latest.done()) and not self._has_thread
-        if idle and sum(part.shared.taken for part in self._parts) <= 4 * STEP_ITEMS:
+        if idle and sum(part.rows.taken for part in self._parts) <= STEP_ROWS:
             for _ in self._wipe():
                 pass
         else:
@@ -296,7 +331,7 @@ class SliceIndex:
     async def _run_holding_blocks(self, work: Callable[[], T]) -> T:
         self._set_thread(True)
         try:
-            result = await self._run(partial(_while_mapped, self._arena, work))
+            result = await self._writer.run(work)
         except Exception:  # Not on cancellation, when the thread may still be running.
             self._set_thread(False)
             raise
@@ -304,26 +339,34 @@ class SliceIndex:
         return result
 
     def _set_thread(self, has_thread: bool) -> None:
+        held, self._blocks.held = self._blocks.held, [] if has_thread else None
         self._has_thread = has_thread
-        lib.ix_set_thread(self._writer, has_thread)
+        for offset in held or ():
+            self._blocks.retire(offset)
 
     def _next_chore(self, growth: float = 1) -> Callable[[], Coroutine[Any, Any, None]] | None:
         if not self._published:
             return None
         run = self._run_holding_blocks
         for part in self._parts:
-            hidden = part.shared.taken - part.shared.live
-            if hidden > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.shared.taken):
+            if len(part.rows.hidden) > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.rows.taken):
                 return self._purge
-            if part.needs_training(self._dim):
-                return partial(part.train, self._dim, growth, run)
+            if part.is_settled:
+                continue
+            if part.needs_training:
+                return partial(part.train, growth, run)
+            if part.needs_sorting:
+                return part.sort_some
             if part.needs_merge:
                 return partial(part.merge, run)
             if part.needs_calibration:
                 return partial(part.recalibrate, run)
-        if lib.ix_retired_bytes(self._writer) > STEP_BYTES:
+            if part.payloads.is_wasteful:
+                return partial(self._move_payloads, part)
+            part.is_settled = True
+        if self._blocks.retired_bytes > STEP_BYTES:
             return self._reclaim_all
-        if lib.ix_spare_bytes(self._arena) < -_EVICT_PAST_BYTES and any(part.has_payloads for part in self._parts):
+        if self._arena.spare_bytes < -_EVICT_PAST_BYTES and any(part.payloads.pages for part in self._parts):
             return self._evict
         return None
 
@@ -336,29 +379,42 @@ class SliceIndex:
 
     async def _evict(self) -> None:
         """The compact index has grown into the budget, so text and fine vectors make way."""
-        next(part for part in self._parts if part.has_payloads).evict_some()
+        part = next(part for part in self._parts if part.payloads.pages)
+        part.payloads.evict_oldest(self._dim)
+        part.publish()
         await self._reclaim_all()
+
+    async def _move_payloads(self, part: Part) -> None:
+        part.payloads.tidy_oldest(self._dim)
 
     async def _purge(self) -> None:
         if not self._published:
             return
         swept, erasures = [], self._erasures
-        for part in list(self._parts):
-            if hidden := len(part.hidden):
-                for _ in part.sweep_lists():
-                    await self._pause()
-                await part.sweep_runs(self._run_holding_blocks, self._pause)
-                swept.append((part, hidden))
-        for part in self._parts if erasures == self._erasures else ():
-            part.shared.has_erased = False
-        await self._reclaim_all()
+        try:
+            for part in list(self._parts):
+                if hidden := len(part.rows.hidden):
+                    hides, part.is_frozen = part.rows.hides, True
+                    for _ in part.sweep_lists():
+                        await self._pause()
+                    await part.sweep_runs(hides, self._run_holding_blocks, self._pause)
+                    swept.append((part, hidden))
+            await self._reclaim_all()
+        finally:
+            for part in self._parts:  # Only now may a lane be used again: a reader's older table still counted it.
+                part.is_frozen = part.is_settled = False
         for part, hidden in swept:
-            firsts = part.hidden[:hidden]
-            del part.hidden[:hidden]
-            for _ in part.release(firsts):
+            numbers = part.rows.hidden[:hidden]
+            del part.rows.hidden[:hidden]
+            for _ in part.release(numbers):
                 await asyncio.sleep(0)
-        # A row table that grew meanwhile has left a copy behind.
-        if lib.ix_retired_bytes(self._writer):
+        self._announce()
+        if erasures == self._erasures > self._purged_erasures:
+            self._purged_erasures = erasures
+            for part in self._parts:
+                part.count_only_live(False)
+        # A table of rows that grew meanwhile has left a copy behind.
+        if self._blocks.retired_bytes:
             await self._reclaim_all()
 
     async def _pause(self) -> None:
@@ -366,49 +422,30 @@ class SliceIndex:
         await asyncio.sleep(0)
 
     def _reclaim_some(self) -> None:
-        if not self._inspecting:
-            lib.ix_reclaim(self._writer, STEP_BYTES)
+        if self._blocks.retired_bytes and not self._inspecting:
+            self._blocks.reclaim()
 
     async def _reclaim_all(self) -> None:
         """Waits out every search now under way, and wipes everything retired so far."""
-        mark = lib.ix_mark(self._writer)
+        pins = self._blocks.readers()
         for _ in range(_PATIENCE_POLLS):
-            if not lib.ix_readers_before(self._writer, mark):
+            if not self._arena.any_held(pins):
                 break
             await asyncio.sleep(_POLL_S)
-        lib.ix_revoke(self._writer, mark)
-        while lib.ix_reclaim(self._writer, STEP_BYTES):
+        for pin in pins:
+            self._arena.unpin(*pin)
+        while self._blocks.reclaim():
             await asyncio.sleep(0)
 
     def _wipe(self) -> Iterator[None]:
-        lib.ix_revoke_for_good(self._writer)
-        parts, self._parts = self._parts, []
-        for part in parts:
-            for _ in part.retire():
-                while lib.ix_reclaim(self._writer, STEP_BYTES):
-                    yield
-                yield
-        lib.ix_destroy(self._writer)
-        self._destroyed = True
+        self._parts = []
+        self._blocks.retire_all()
+        for pin in self._blocks.readers():
+            self._arena.unpin(*pin)
+        while self._blocks.reclaim():
+            yield
 
     async def _wipe_in_steps(self) -> None:
-        if not self._has_thread and not self._destroyed:
+        if not self._has_thread and self.held_blocks:
             for _ in self._wipe():
                 await asyncio.sleep(0)
-
-
-def _while_mapped(arena: Pointer, work: Callable[[], T]) -> T:
-    """Holds the mapping for a thread, which may outlive everything else that does."""
-    return work()
-
-
-def _batches(entries: list[Entry]) -> Iterator[list[Entry]]:
-    """Cuts at a size that keeps the kernel's working memory in the cache, and every run small."""
-    start = rows = chars = 0
-    for end, (_, body, _) in enumerate(entries, 1):
-        rows += len(body.chunks)
-        for chunk in body.chunks:
-            chars += len(chunk.text)
-        if rows >= _BATCH_ROWS or chars >= _BATCH_TEXT_CHARS or end == len(entries):
-            yield entries[start:end]
-            start, rows, chars = end, 0, 0

@@ -1,157 +1,120 @@
-/* What Python may call. cffi reads this file too, so it holds plain declarations and no preprocessor lines. */
+/* What Python may call, and the records that both sides read. cffi reads this file too, so it has no preprocessor
+   lines. No function keeps state or allocates. Python owns every array, and sets the numbers that steer a search. */
 
 typedef uint64_t Offset; /* from the start of the arena; 0 is "none" */
-typedef struct Arena Arena;
-typedef struct Writer Writer;
-typedef struct Reader Reader;
+typedef uint64_t Lanes;  /* a block's offset << 16 | a bit for each of its 16 lanes that counts */
 
-enum { MAX_DIM = 4096, PART_ROWS = 33538048, CALIBRATION_DEPTH = 10, FUSION_OFFSET = 60 };
-enum { MOST_FLAT_LISTS = 1024, GROUP_LISTS = 32, LIST_BITS = 15 }; /* more lists than that are gathered in groups */
-enum { SEARCH_FOR_MERGE = 1, SEARCH_RECORDS = 2, SEARCH_ALL_KINDS = 4 };
-enum { SEARCH_RANKED = -1, SEARCH_NO_SLICE = -2 };
+enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX_CANDIDATES = 16384, MAX_DOCS = 65536 };
+enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576 };
+enum { OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
 
-/* When a search may stop: at a list whose centroid's cosine with the query is below
-   by_kth * (the tenth best score so far) + by_best * (the best centroid's cosine) + constant. */
+/* `place` is the hit's offset << HIT_BITS | its length, or else the top bit | its locator. Before a hit lie the fine
+   vector, if there is one, and the locator. `next` is the item's next row, or its own number in the last. */
+typedef struct { uint64_t key[2], place; uint32_t next; uint16_t words, chunk; } Row;
+
+/* A run is its documents, `room` for its postings (document << 16 | count << 8 | length code), and its sorted terms.
+   While `terms` is OPEN, rows are still appended, and there is a hash for each posting, which counts one word. */
+typedef struct { Offset at; uint32_t documents, postings, terms, room; } Run;
+typedef struct { uint32_t row, tie; } Document; /* the top bit of `row`: it has the tags of the one before */
+
+/* List `count` holds the strays, and has no centroid. The centroids of the `groups` follow those of the lists. */
+typedef struct { Offset centroids, starts, lanes; uint32_t count, groups, blocks, spare; } Lists;
 typedef struct {
-    float by_kth, by_best, constant;
-    uint32_t mean_rows; /* how many rows this makes a typical search scan */
-    uint32_t groups;    /* only the lists of this many nearest groups are considered */
-    float least_fit;    /* a new row is a stray if no centroid has this cosine with it */
+    float by_kth, by_best, constant, kept, scored, ranked; /* see index/calibration.py */
+    uint32_t usual_rows, first_lists, groups, spare;
 } Rule;
+typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; } Part;
+/* A part's place in the directory. Its runs and its loose blocks follow the Part at `root`. A search is
+   thinned if its filter allows fewer than `many` rows, or if it has none and `thinned` has bit number `kinds`. */
+typedef struct { Offset next, root; uint64_t swaps, generation, counted, live, words, only_live, thinned, many; } Entry;
 
-/* Rows that share one set of centroids. A slice gets another part when one is full, or closed to new topics. */
+typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
-    Offset next, rows, lists, runs, keys;
-    uint32_t taken; /* rows that are live or await the purge */
-    uint32_t live;
-    uint32_t on_disk; /* taken rows that have no payload */
-    uint32_t vectors; /* entries in the lists */
-    uint32_t strays;  /* entries in the last list */
-    uint32_t list_count;
-    uint32_t capacity, high_water, first_free;
-    uint32_t items, key_slots; /* of the table of keys */
-    uint32_t has_erased;       /* hidden rows may be those of an erasure, and then count for no score */
-    uint64_t live_words;
-} Part;
+    uint32_t sources, vector_bytes, text_bytes, k, depth, estimates, flags, kinds;
+    Effort usual, thinned;
+} Request;
+/* With a filter, `allowed` has a byte for each of `rows` rows, of which `count` are set. If `few` lists those, nothing
+   is scanned. A byte must share a bit with the request's `kinds`. */
+typedef struct { Offset entry; const uint8_t *allowed; const uint32_t *few; uint32_t rows, count; } Source;
 
-typedef struct {
-    uint64_t count;
-    Offset runs[];
-} Runs;
+typedef struct { int64_t rank; uint64_t row, place, origin; } Found; /* score << 32 | tie; source << 48 | offset */
+typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
+typedef struct { float scale; int32_t sum; int8_t values[MAX_DIM]; } Probe;
+typedef struct { uint64_t hash, holders; float bound; uint32_t order; } Weight;
 
-/* A search's best rows by one measure, best first. */
+/* A reader's working memory. It must be zero at first. */
 typedef struct {
-    uint32_t count;
-    float *scores;
-    uint64_t *locators;
-    char *hits; /* one line each; empty for a row that is on disk */
-    uint64_t hits_bytes;
-} Ranking;
+    float turned[MAX_DIM];
+    int32_t scores[MAX_DOCS], sums[MAX_DOCS], ranks[MAX_LISTS], estimates[MAX_CANDIDATES];
+    uint32_t touched[MAX_DOCS], made[OPEN_DOCS];
+    uint64_t candidates[MAX_CANDIDATES], ids[2000];
+    Lanes route[2048], queue[QUEUE_BLOCKS];
+    Weight weights[MAX_TERMS];
+    Best nearest, on_disk, matches, fused;
+    Probe probe;
+    uint64_t rows, words;
+    uint32_t terms, sources;
+    float error, deep_error, word_scale;
+} Work;
 
-typedef struct {
-    char *reply, *folder;
-    Ranking nearest, matches;
-    Ranking estimates; /* candidates by vector that are on disk */
-    float window;      /* how far an estimate can be from the cosine */
-    uint32_t terms;
-    uint64_t rows, words, *rows_by_term;
-    uint32_t *counts;
-    uint64_t rows_sifted, rows_scanned, rows_rescored; /* since the reader was opened */
-} Results;
+/* Offsets that were read from the arena are trusted only while `*pin` is still `mine`. */
+typedef struct { const char *arena; const float *signs; const uint64_t *pin; uint64_t mine, seed, scanned, rescored;
+                 Work *work; } Reader;
 
-/* An unfiltered search in a batch. Its vector follows, then its words with a NUL. */
-typedef struct {
-    char tenant[16];
-    uint32_t shard, vector_bytes, words_bytes, k, candidates; /* k is 0 to skip it */
-} Plain;
+/* For an inspection: a row may be named if it is live or excused. */
+typedef struct { const uint8_t *live, *excused; uint32_t rows; } Known;
 
 /* codes.c */
-float ix_squared_length(const char *vector, uint32_t bytes);
-
-/* cpu.c */
-int ix_cpu_level(void);
-
-/* arena.c */
-int ix_format(int fd, uint32_t writers, uint32_t readers, uint64_t heap_bytes, uint64_t budget_bytes, uint64_t seed);
-Arena *ix_map(int fd);
-void ix_unmap(Arena *arena);
-int ix_claim(Arena *arena, uint32_t slot);
-uint64_t ix_used_bytes(const Arena *arena);
-int64_t ix_spare_bytes(const Arena *arena);
-
-/* slices.c */
-Writer *ix_open(Arena *arena, uint32_t shard, const char *tenant, const char *folder);
-Part *ix_add_part(Writer *writer);
-void ix_unpublish(Writer *writer);
-void ix_destroy(Writer *writer);
-void ix_close_writer(Writer *writer);
-void ix_set_thread(Writer *writer, int has_thread);
-int ix_reclaim(Writer *writer, uint64_t limit_bytes);
-uint64_t ix_retired_bytes(const Writer *writer);
-uint64_t ix_held_blocks(const Writer *writer);
-uint64_t ix_mark(Writer *writer);
-int ix_readers_before(Writer *writer, uint64_t mark);
-void ix_revoke(Writer *writer, uint64_t mark);
-void ix_revoke_for_good(Writer *writer);
+int cpu_level(void);
+float squared_length(const char *vector, uint32_t bytes);
+void score_rows(const char *arena, const Offset *rows, uint32_t count, uint32_t dim, uint32_t bits, const Lanes *blocks,
+                uint32_t block_count, int32_t *scores);
+int32_t score_vector(const Reader *reader, const char *vector, uint32_t dim);
+void average(const char *arena, const Lanes *lanes, const uint32_t *starts, const uint32_t *lists, uint32_t count,
+             uint32_t dim, uint32_t bits, char *centroids);
+void place_rows(char *arena, const Offset *rows, const uint32_t *homes, uint32_t count, uint32_t lines, Lanes *lanes,
+                uint32_t *cursors);
+uint32_t zero_dead(char *arena, Lanes *lanes, uint32_t count, uint32_t lines, const uint8_t *live, uint8_t *lost);
+uint32_t check_lanes(const char *arena, const Lanes *lanes, uint32_t count, uint32_t lines, const Known *known,
+                     uint8_t *seen, uint32_t *sums);
 
 /* rows.c */
-Offset ix_add(Writer *writer, Part *part, uint32_t *firsts, uint32_t items, uint32_t rows, uint32_t dim,
-              const char *keys, const char *is_artifact, const uint32_t *chunk_counts, const char *tags,
-              const uint32_t *tag_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
-              const char *words, uint64_t words_bytes, const char *hits, uint64_t hits_bytes);
-void ix_show(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count);
-uint32_t ix_hide(Writer *writer, Part *part, const char *keys, uint32_t count, uint32_t *firsts);
-void ix_count_swap(Writer *writer);
-void ix_release(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count);
-uint32_t ix_evict(Writer *writer, Part *part, uint32_t from, uint32_t count);
-void ix_retire_rows(Writer *writer, Part *part);
+int swap_word(uint64_t *word, uint64_t expected, uint64_t value);
+uint64_t write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
+                    const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
+                    uint32_t dim, uint32_t bits, const float *signs, const Lanes *blocks, uint32_t lane,
+                    const char *hits, uint64_t hits_bytes, Offset payload, uint32_t *firsts);
+void note_items(const Row *rows, uint32_t *slots, uint32_t slot_count, const uint32_t *firsts, uint32_t count);
+uint32_t forget_items(const Row *rows, uint32_t *slots, uint32_t slot_count, const uint32_t *numbers, uint32_t count);
+uint32_t find_items(const Row *rows, const uint8_t *live, const uint32_t *slots, uint32_t slot_count, const char *keys,
+                    uint32_t count, uint32_t *firsts);
+void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32_t count, const char *values,
+                  uint32_t *switched, int64_t *tally);
+void copy_spans(char *arena, const Offset *from, const Offset *to, const uint64_t *sizes, uint32_t count);
+uint64_t wipe_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t count, uint32_t dim);
+uint64_t check_rows(const Row *rows, uint32_t from, uint32_t to, const Known *known, char *keys);
+uint32_t check_page(const char *arena, Offset from, Offset to, const Row *rows, const uint32_t *owners,
+                       uint32_t count, uint32_t dim);
 
-/* keys.c */
-int ix_holds_any(Writer *writer, Part *part, const char *keys, uint32_t count);
-void ix_mark_live(Writer *writer, Part *part, const char *keys, uint32_t count, char *live);
-
-/* filters.c */
-uint32_t ix_tagged(Writer *writer, Part *part, const char *tag, char *keys);
-
-/* lists.c */
-uint32_t ix_sweep_lists(Writer *writer, Part *part, uint32_t from, uint64_t limit_bytes);
-uint32_t ix_transfer(Writer *writer, Part *part, Offset table, uint32_t *done);
-void ix_publish_lists(Writer *writer, Part *part, Offset table);
-Rule ix_rule(Writer *writer, Offset table);
-void ix_set_rule(Writer *writer, Offset table, Rule rule);
-
-/* training.c */
-Offset ix_train(Writer *writer, Part *part, uint32_t list_count, uint32_t rows_a_list, uint32_t rounds);
-
-/* rehearsal.c */
-uint32_t ix_rehearse(Writer *writer, Part *part, Offset table, uint32_t queries, float *kth, float *cosines,
-                     int32_t *group_ranks, uint32_t *homes, uint32_t *sizes);
-
-/* runs.c */
-uint32_t ix_run_size(Writer *writer, Offset run);
-int ix_run_is_stale(Writer *writer, Part *part, Offset run);
-Offset ix_merge_runs(Writer *writer, Part *part, const Offset *runs, uint32_t count);
-void ix_publish_runs(Writer *writer, Part *part, const Offset *runs, uint32_t count);
-void ix_retire(Writer *writer, Offset block);
-
-/* inspect.c */
-void ix_excuse(Writer *writer, Part *part, const uint32_t *firsts, uint32_t count, char *excused);
-uint32_t ix_inspect_rows(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *keys,
-                         uint32_t *key_count);
-uint32_t ix_inspect_lists(Writer *writer, Part *part, uint32_t from, uint32_t count, const char *excused, char *seen,
-                          uint64_t *proven);
-uint32_t ix_inspect_run(Writer *writer, Part *part, Offset run, const char *excused, char *seen, uint64_t *proven);
-int ix_retired_before(const Writer *writer, uint64_t mark);
-const Runs *ix_runs(Writer *writer, Part *part);
+/* words.c */
+void append_words(char *arena, Run *run, uint32_t document, const char *text, const char *tags,
+                  const uint32_t *tag_counts, uint64_t seed, Row *rows, const uint32_t *numbers, uint32_t count);
+void pack_run(char *arena, Run *run, const Run *open, uint64_t *order);
+void merge_runs(char *arena, Run *run, const Run *four);
+void filter_run(char *arena, Run *run, const Run *old, const uint8_t *live, uint32_t *scratch);
+uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings);
+uint32_t tagged_rows(const char *arena, const Run *runs, uint32_t run_count, const char *tags, uint32_t tag_count,
+                     uint64_t seed, const uint8_t *among, uint8_t *marks, uint32_t capacity, uint32_t *rows,
+                     uint32_t room);
+void read_counts(const Reader *reader, uint16_t *counts);
+double score_counts(Weight *weights, uint32_t terms, uint64_t rows, uint64_t words, const uint16_t *counts,
+                    uint32_t hits, int32_t *scores);
 
 /* search.c */
-Reader *ix_reader(Arena *arena, uint32_t slot);
-void ix_close_reader(Reader *reader);
-void ix_wipe_reader(Reader *reader);
-uint32_t ix_unwiped_buffers(const Reader *reader);
-Results *ix_results(Reader *reader);
-uint64_t ix_generation(Reader *reader, uint32_t shard, const char *tenant);
-int64_t ix_search(Reader *reader, uint32_t shard, const char *tenant, const char *vector, uint32_t vector_bytes,
-                  const char *words, uint32_t k, uint32_t candidates, const char *tags, uint32_t required,
-                  uint32_t labels, uint32_t flags);
-const uint64_t *ix_search_plain(Reader *reader, const char *searches, uint32_t count);
+void assign(Work *work, const char *arena, const Lists *lists, uint32_t groups, const Offset *rows, uint32_t count,
+            uint32_t dim, uint32_t bits, uint32_t *homes, int32_t *fits);
+void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Offset *queries, uint32_t count,
+              uint32_t *neighbours, int32_t *kth);
+int32_t less_error(int32_t score, float error);
+void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, Best *fused);
+void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends);

@@ -18,6 +18,7 @@ _COLUMNS = FOLDER / "columns" / "table.abi3.so"
 _FLAGS = ["-O3", "-std=gnu11", "-D_GNU_SOURCE", "-shared", "-fPIC", "-fvisibility=hidden", "-fno-strict-aliasing"]
 # Sums may be reordered, so that they vectorise. NaN and infinity keep their meaning.
 _MATH = ["-fassociative-math", "-fno-signed-zeros", "-fno-trapping-math", "-fno-math-errno"]
+_STRICT = ["-Wall", "-Werror", "-fwrapv"]  # sums of wiped memory may overflow, and are then thrown away
 _AVX2 = ["-mavx2", "-mfma", "-mbmi", "-mbmi2", "-mpopcnt"]
 _AVX512 = [*_AVX2, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mavx512vnni"]
 _FLAGS_BY_LEVEL = [[], _AVX2, _AVX512] if platform.machine() == "x86_64" else [[]]
@@ -33,14 +34,18 @@ def system_compiler() -> list[str] | None:
     return next(([path] for path in map(shutil.which, ("cc", "gcc", "clang")) if path), None)
 
 
+def kernel_flags(level: int) -> list[str]:
+    return [*_MATH, *_STRICT, *_FLAGS_BY_LEVEL[level]]
+
+
 def build() -> list[Path]:
-    flags = {library_path(level): [*_MATH, *more] for level, more in enumerate(_FLAGS_BY_LEVEL)}
+    flags = {library_path(level): kernel_flags(level) for level in range(len(_FLAGS_BY_LEVEL))}
     flags[_COLUMNS] = []
     with ThreadPoolExecutor() as pool:
-        return list(pool.map(_compile, flags, flags.values()))
+        return list(pool.map(compile_folder, flags, flags.values()))
 
 
-def _compile(target: Path, more_flags: list[str]) -> Path:
+def compile_folder(target: Path, more_flags: list[str]) -> Path:
     # Unless it is told the target, zig compiles for the very processor that it runs on.
     zig = [sys.executable, "-m", "ziglang", "cc", "-target", f"{platform.machine()}-linux-gnu.2.28"]
     unfinished = target.with_name(f"unfinished-{os.getpid()}-{target.name}")

@@ -1,267 +1,418 @@
-/* One search of one slice, from pinning it to the bytes of the reply. Nothing in the arena is used after it returns. */
-#include "reader.h"
+/* The loops of a search: scan the nearest lists in rounds, keep the rows whose estimates are within the codes' error of
+   the best, score those in full, fuse, and write the winners. One threshold serves all of a search's parts. */
+#include "kernel.h"
 
-enum { SCORE_BYTES = 40, TRIES_AROUND_SWAPS = 3, BATCH_BYTES = 1 << 20 };
+enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048 };
+#define CROWD                                                                                                          \
+    0.03f /* near-duplicates are split among lists at random, so lists this near the best are always scanned */
 
 typedef struct {
-    uint32_t shard;
-    const char *tenant, *vector, *words;
-    uint32_t dim, k, candidates;
-    Filter filter;
-} Request;
+    Reader *reader;
+    const View *view;
+    uint32_t depth, count, queued;
+    uint64_t seen;
+    int32_t floor;
+} Scan;
 
-Reader *ix_reader(Arena *arena, uint32_t slot) {
-    if (slot >= arena->header->readers) return NULL;
-    Reader *reader = scratch_alloc(sizeof *reader);
-    reader->arena = arena;
-    reader->pin_place = &arena->header->pins[slot].value;
-    STORE(*reader->pin_place, 0); /* the slot's last reader may have been killed in a search */
-    return reader;
+INLINE const Row *row_of(const Reader *reader, uint64_t row) { return (const Row *)(reader->arena + OFFSET(row)); }
+INLINE uint64_t id_of(const Row *row) { return row->key[0] - row->chunk % HAS_VECTOR; }
+INLINE uint32_t tag_at(const char *arena, const Lanes *blocks, uint32_t place) {
+    return LOAD(((const uint32_t *)(arena + (blocks[place / LANES] >> 16)))[place % LANES]);
+}
+INLINE int32_t highest(const int32_t *values, size_t count) {
+    int32_t most = NOTHING;
+    FOR(i, count) most = MAX(most, values[i]);
+    return most;
+}
+INLINE uint32_t reaching(const int32_t *values, size_t count, int32_t floor) {
+    uint32_t n = 0;
+    FOR(i, count) n += values[i] >= floor;
+    return n;
 }
 
-void ix_close_reader(Reader *reader) {
-    for (int i = 0; i < BUFFERS; i++) scratch_free(reader->buffers[i].bytes, reader->buffers[i].room);
-    scratch_free(reader, sizeof *reader);
+/* A floor, not below `low`, that between `least` and `most` of the values reach, if there is one, and else more. */
+int32_t floor_for(const int32_t *values, size_t count, uint32_t least, uint32_t most, int32_t low) {
+    if (count <= most || reaching(values, count, low) <= most) return low;
+    for (int64_t above = highest(values, count) + 1ll, step = ONE / 4; above - low > 1; step *= 16) {
+        int32_t middle = MAX((low + above) >> 1, above - (step = MIN(step, INT32_MAX)));
+        uint32_t reached = reaching(values, count, middle);
+        if (reached < least) above = middle;
+        else if (low = middle, reached <= most) break;
+    }
+    return low;
 }
 
-/* The buffers keep the hits, and the probe the query, of searches that are long over. */
-void ix_wipe_reader(Reader *reader) {
-    for (Buffer *buffer = reader->buffers; buffer < reader->buffers + BUFFERS; buffer++)
-        if (buffer->room) memset(buffer->bytes, 0, buffer->room);
-    memset(&reader->probe, 0, sizeof reader->probe), memset(reader->turned, 0, sizeof reader->turned);
+/* Once it is full, `best` is a heap with the worst on top. */
+INLINE void sink(Found *heap, size_t count, size_t place, Found found) {
+    for (size_t child; (child = 2 * place + 1) < count; place = child) {
+        child += heap[MIN(child + 1, count - 1)].rank < heap[child].rank;
+        if (heap[child].rank >= found.rank) break;
+        heap[place] = heap[child];
+    }
+    heap[place] = found;
 }
 
-uint32_t ix_unwiped_buffers(const Reader *reader) {
-    uint32_t count = 0;
-    for (const Buffer *buffer = reader->buffers; buffer < reader->buffers + BUFFERS; buffer++)
-        count += buffer->room && (buffer->bytes[0] || memcmp(buffer->bytes, buffer->bytes + 1, buffer->room - 1));
-    return count;
+void offer(const Reader *reader, Best *best, Found found) {
+    if (found.rank <= bar(best)) return;
+    FOR(i, reader && reader->work->sources > 1 ? best->count
+                                               : 0) /* two slices hold the same record while it moves between them */
+        if (best->found[i].rank == found.rank &&
+            id_of(row_of(reader, best->found[i].row)) == id_of(row_of(reader, found.row)))
+            return;
+    if (best->count == best->room) return sink(best->found, best->count, 0, found);
+    best->found[best->count++] = found;
+    for (size_t place = best->count == best->room ? best->count / 2 : 0; place--;)
+        sink(best->found, best->count, place, best->found[place]);
 }
 
-Results *ix_results(Reader *reader) { return &reader->results; }
+/* Best first. Counting has no branch to mispredict. */
+static void sort(Best *best) {
+    int64_t ranks[MAX_HITS];
+    Found unsorted[MAX_HITS];
+    FOR(i, best->count) ranks[i] = (unsorted[i] = best->found[i]).rank, best->found[i].row = UINT64_MAX;
+    FOR(i, best->count) {
+        size_t place = 0;
+        FOR(j, best->count) place += ranks[j] > ranks[i];
+        while (best->found[place].row != UINT64_MAX) place++;
+        best->found[place] = unsorted[i];
+    }
+}
 
-static const Slice *pin_slice(Reader *reader, uint32_t shard, const char *tenant) {
-    Header *header = reader->arena->header;
-    uint32_t bucket = bucket_of(header, shard, tenant);
-    reader->pin = LOAD(header->epoch.value) << BUCKET_BITS | bucket;
-    __atomic_store_n(reader->pin_place, reader->pin, __ATOMIC_SEQ_CST);
-    __atomic_thread_fence(__ATOMIC_SEQ_CST);
-    for (uint32_t i = 0; i < header->writers; i++) {
-        Offset *directory = at(reader->arena, region_start(header, (shard + i) % header->writers));
-        for (Offset next = LOAD(directory[bucket]); check_pin(reader), next;) {
-            const Slice *slice = at(reader->arena, next);
-            if (slice->shard == shard && !memcmp(slice->tenant, tenant, DIGEST_BYTES)) return slice;
-            next = LOAD(slice->next);
+/* Scores the centroids of the `wanted` nearest groups, or all if that is 0, and returns how many. */
+static size_t rank_lists(Work *work, const char *arena, const Lists *lists, uint32_t wanted, uint32_t dim, bool cold) {
+    size_t size = LINE * block_lines(dim, CENTROID_BITS), blocks = lists->count / LANES;
+    bool grouped = wanted && wanted < lists->groups / 2;
+    FOR(b, grouped ? lists->groups / LANES : blocks)
+        work->route[b] = (lists->centroids + (grouped * blocks + b) * size) << 16 | ALL_LANES;
+    if (grouped) {
+        score_blocks(arena, work->route, lists->groups / LANES, dim, CENTROID_BITS, &work->probe, cold, work->ranks);
+        int32_t floor = floor_for(work->ranks, lists->groups, wanted, wanted + wanted / 8, LOWEST);
+        blocks = GROUP_LISTS / LANES * places_between(work->ranks, lists->groups, floor, INT32_MAX, work->touched);
+        FOR(b, blocks)
+            work->route[b] = (lists->centroids + (2 * work->touched[b / 2] + b % 2) * size) << 16 | ALL_LANES;
+    }
+    score_blocks(arena, work->route, blocks, dim, CENTROID_BITS, &work->probe, cold, work->ranks);
+    return blocks * LANES;
+}
+
+INLINE uint32_t list_at(const Work *work, const Lists *lists, uint32_t dim, uint32_t place) {
+    return ((work->route[place / LANES] >> 16) - lists->centroids) / (LINE * block_lines(dim, CENTROID_BITS)) * LANES +
+           place % LANES;
+}
+
+/* Gives each row's nearest list, and its cosine with that centroid. */
+void assign(Work *work, const char *arena, const Lists *lists, uint32_t groups, const Offset *rows, uint32_t count,
+            uint32_t dim, uint32_t bits, uint32_t *homes, int32_t *fits) {
+    FOR(i, count) {
+        probe_of_row(arena + rows[i], dim, bits, &work->probe);
+        size_t ranked = rank_lists(work, arena, lists, groups, dim, false);
+        fits[i] = highest(work->ranks, ranked);
+        bool any = places_between(work->ranks, ranked, MAX(fits[i], LOWEST), INT32_MAX, work->touched);
+        homes[i] = any ? list_at(work, lists, dim, work->touched[0]) : lists->count;
+    }
+    memset(&work->probe, 0, sizeof work->probe);
+}
+
+/* The codes' error shrinks as vectors align. */
+int32_t less_error(int32_t score, float error) {
+    float cosine = MIN(1, fabsf((float)score / ONE));
+    return score - (int32_t)(ONE * error * sqrtf(MAX(0.02f, 1 - cosine * cosine)));
+}
+
+static void raise_floor(Scan *scan, int32_t floor) {
+    Work *work = scan->reader->work;
+    scan->floor = MAX(scan->floor, floor);
+    size_t kept = 0;
+    FOR(i, scan->count) {
+        work->candidates[kept] = work->candidates[i];
+        kept += (work->estimates[kept] = work->estimates[i]) >= scan->floor;
+    }
+    scan->count = kept;
+}
+
+INLINE int32_t kth(const Scan *scan, uint32_t k) {
+    return scan->count < k
+               ? LOWEST
+               : floor_for(scan->reader->work->estimates, scan->count, k, k - 1 + (scan->count > k), scan->floor);
+}
+
+/* Scans the queued blocks. Whether a row is allowed is asked of the best first, and of no more than need be. */
+static void scan_queue(Scan *scan) {
+    Work *work = scan->reader->work;
+    const View *view = scan->view;
+    const char *arena = scan->reader->arena;
+    size_t blocks = 0, queued = held(scan->reader) ? scan->queued : 0;
+    FOR(b, view->thinned ? queued : 0) __builtin_prefetch(arena + (work->queue[b] >> 16));
+    FOR(b, queued) {
+        Lanes lanes = work->queue[b];
+        FOR(lane, view->thinned ? LANES : 0) {
+            uint32_t row = tag_at(arena, &lanes, lane) >> 8;
+            lanes &= ~((Lanes)!is_allowed(view, row) << lane);
         }
+        work->queue[blocks] = lanes, blocks += (uint16_t)lanes != 0, scan->seen += __builtin_popcount((uint16_t)lanes);
     }
-    return NULL;
-}
-
-static void unpin(Reader *reader) {
-    check_pin(reader);
-    STORE(*reader->pin_place, 0);
-}
-
-uint64_t ix_generation(Reader *reader, uint32_t shard, const char *tenant) {
-    _setjmp(reader->start_again);
-    const Slice *slice = pin_slice(reader, shard, tenant);
-    uint64_t generation = slice ? LOAD(slice->generation) : 0;
-    unpin(reader);
-    return generation;
-}
-
-/* Moves `view` to the next part. The first call passes a view whose `part.next` is the slice's first part. */
-static bool next_view(Reader *reader, View *view) {
-    check_pin(reader);
-    if (!view->part.next) return false;
-    const Part *part = at(reader->arena, view->part.next);
-    *view = (View){.part = *part};
-    view->part.has_erased = LOAD(part->has_erased); /* before the runs: it is cleared only once they are swept */
-    view->part.next = LOAD(part->next), view->part.lists = LOAD(part->lists);
-    Offset rows_at = LOAD(part->rows), runs_at = LOAD(part->runs);
-    check_pin(reader);
-    if (!rows_at || !runs_at) return true;
-    const Rows *rows = at(reader->arena, rows_at);
-    const Runs *runs = at(reader->arena, runs_at);
-    __builtin_prefetch(at(reader->arena, view->part.lists));
-    view->capacity = LOAD(rows->capacity), view->run_count = LOAD(runs->count);
-    check_pin(reader);
-    view->pages = pages_of(rows, view->capacity), view->runs = runs->runs;
-    view->live = view->allowed = rows->live, view->allowed_count = view->part.live;
-    return true;
-}
-
-static char *write_score(char *out, float score) {
-    if (score < 0) *out++ = '-';
-    double magnitude = fabs(score);
-    uint64_t millionths = magnitude < 1e12 ? magnitude * 1e6 + 0.5 : 0;
-    char digits[24];
-    int count = 0;
-    for (; millionths || count < 7; millionths /= 10) digits[count++] = '0' + millionths % 10;
-    while (count) {
-        if (count == 6) *out++ = '.';
-        *out++ = digits[--count];
+    scan->queued = 0, scan->reader->scanned += blocks * LANES;
+    score_blocks(arena, work->queue, blocks, view->part.dim, view->part.bits, &work->probe, true, work->scores);
+    for (int32_t above = INT32_MAX, wanted = scan->depth + scan->depth / 2; above > scan->floor; wanted *= 4) {
+        int32_t low = floor_for(work->scores, blocks * LANES, wanted, 4 * wanted, scan->floor);
+        uint32_t *places = work->touched + MAX_LISTS, *tags = places + QUEUE_BLOCKS * LANES;
+        size_t found = places_between(work->scores, blocks * LANES, low, above, places);
+        FOR(i, found)
+            __builtin_prefetch(view->source.allowed + ((tags[i] = tag_at(arena, work->queue, places[i])) >> 8));
+        if (scan->count + found > MAX_CANDIDATES) /* a great many rows are nearly equal, and the work must be bounded */
+            raise_floor(scan, kth(scan, MAX_CANDIDATES / 2)), scan->count = MIN(scan->count, MAX_CANDIDATES / 2);
+        FOR(i, found) {
+            work->candidates[scan->count] = view->number << 48 | (view->part.rows + (tags[i] >> 8) * sizeof(Row));
+            work->estimates[scan->count] = work->scores[places[i]];
+            scan->count += tags[i] && is_allowed(view, tags[i] >> 8);
+        }
+        if (found) raise_floor(scan, less_error(kth(scan, scan->depth), view->part.rule.kept));
+        above = low;
     }
-    return out;
 }
 
-static size_t total_bytes(Reader *reader, const Best *best) {
-    size_t bytes = 0;
-    for (const Found *found = best->found; found < best->found + best->count; found++) {
-        if (found->hit) prefetch(at(reader->arena, found->hit), MIN(found->hit_bytes + LINE, 8 * LINE));
-        bytes += found->hit_bytes;
+static void enqueue(Scan *scan, Offset lanes, uint32_t from, uint32_t to) {
+    for (; from < to; from++) {
+        scan->reader->work->queue[scan->queued] = eight(scan->reader->arena + lanes + 8 * (size_t)from);
+        if (++scan->queued == QUEUE_BLOCKS) scan_queue(scan);
     }
-    return bytes;
 }
 
-static int64_t write_reply(Reader *reader, Best *best) {
-    char *start = reserve(reader, REPLY, total_bytes(reader, best) + best->count * SCORE_BYTES + 2), *out = start;
-    sort_best(best);
+static void enqueue_list(Scan *scan, uint32_t list) {
+    const Lists *lists = &scan->view->part.lists;
+    const uint32_t *start = (const uint32_t *)(scan->reader->arena + lists->starts) + list;
+    uint32_t to = LOAD(start[1]);
+    if (lists->starts) enqueue(scan, lists->lanes, LOAD(start[0]), MIN(to, lists->blocks));
+}
+
+/* Each round takes more lists, down to the cosine at which the part's rule stops, given the tenth best so far. */
+static void scan_part(Scan *scan, const View *view, Effort effort) {
+    Work *work = scan->reader->work;
+    const char *arena = scan->reader->arena;
+    const Lists *lists = &view->part.lists;
+    Rule rule = view->part.rule;
+    scan->view = view, scan->seen = 0;
+    if (lists->starts) fetch(arena + lists->starts, MIN(4 * lists->count, 64 * LINE));
+    size_t ranked = rank_lists(work, arena, lists, effort.any_group ? 0 : rule.groups, view->part.dim, true);
+    enqueue(scan, view->runs + view->part.runs * sizeof(Run), 0, view->part.loose), enqueue_list(scan, lists->count);
+    float best = highest(work->ranks, ranked), least_rows = MAX(effort.share * rule.usual_rows, effort.rows);
+    for (int32_t above = INT32_MAX, wanted = rule.first_lists; ranked && above > LOWEST;
+         wanted = MIN(wanted * 3, MAX_LISTS)) {
+        float enough = rule.by_kth * kth(scan, REHEARSED) + rule.by_best * best + rule.constant * ONE;
+        int32_t low = scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
+        if (low >= above) break;
+        size_t found =
+            places_between(work->ranks, ranked, low = floor_for(work->ranks, ranked, wanted, wanted + wanted / 4, low),
+                           above, work->touched);
+        FOR(i, found) {
+            work->touched[i] = list_at(work, lists, view->part.dim, work->touched[i]);
+            __builtin_prefetch(arena + lists->lanes +
+                               8ull * ((const uint32_t *)(arena + lists->starts))[work->touched[i]]);
+        }
+        FOR(i, found) enqueue_list(scan, work->touched[i]);
+        scan_queue(scan), above = low;
+    }
+    if (scan->queued) scan_queue(scan);
+}
+
+/* Searches for stored rows, in the first lists only. Gives the ten best rows of each, and the estimate of the last. */
+void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Offset *queries, uint32_t count,
+              uint32_t *neighbours, int32_t *tenth) {
+    View view = {.part = *part, .source = {.allowed = allowed, .rows = part->capacity}, .kinds = 1};
+    FOR(q, count) {
+        Scan scan = {reader, .depth = REHEARSED, .floor = LOWEST};
+        probe_of_row(reader->arena + queries[q], part->dim, part->bits, &reader->work->probe);
+        scan_part(&scan, &view, (Effort){1, 0, true});
+        FOR(i, MIN(scan.count, REHEARSED)) neighbours[q * REHEARSED + i] = reader->work->candidates[i] / sizeof(Row);
+        tenth[q] = kth(&scan, REHEARSED);
+    }
+}
+
+/* A table of where some ids are. It has each one's place + 1, or 0. */
+INLINE uint16_t *slot_for(uint16_t *slots, const uint64_t *ids, uint64_t id) {
+    size_t slot = id * 0x9E3779B97F4A7C15 >> 53;
+    while (slots[slot] && ids[slots[slot] - 1] != id) slot = (slot + 1) % SLOTS;
+    return slots + slot;
+}
+
+/* A row below the first k reaches a fused answer only if the words found it too, so only ranks down to the last such
+   row matter, and those less than the first k. */
+static int32_t floor_to_fuse(const Scan *scan, uint32_t k) {
+    Work *work = scan->reader->work;
+    uint16_t slots[SLOTS] = {0};
+    int32_t last = kth(scan, k), floor = less_error(last, work->error);
+    FOR(i, work->matches.count)
+        work->ids[i] = work->matches.found[i].row, *slot_for(slots, work->ids, work->ids[i]) = i + 1;
+    FOR(c, scan->count) last = *slot_for(slots, work->ids, work->candidates[c]) ? MIN(last, work->estimates[c]) : last;
+    return MIN(floor, less_error(last, work->deep_error));
+}
+
+/* Scores the candidates whose estimates reach `low` by their fine vectors, and takes them off the list. */
+static void rescore(Scan *scan, int32_t low, uint32_t dim) {
+    Reader *reader = scan->reader;
+    Work *work = reader->work;
+    size_t before = fine_bytes(dim) + 8, lead = 6144 / before + 1;
+    FOR(i, -scan->count % LANES) work->estimates[scan->count + i] = NOTHING;
+    size_t count = places_between(work->estimates, scan->count + -scan->count % LANES, low, INT32_MAX, work->touched);
+    FOR(i, count) __builtin_prefetch(row_of(reader, work->candidates[work->touched[i]]));
+    FOR(i, count + lead) {
+        uint64_t coming = i < count ? row_of(reader, work->candidates[work->touched[i]])->place : 0;
+        if (coming && coming < ON_DISK) fetch(reader->arena + (coming >> HIT_BITS) - before, before);
+        if (i < lead) continue;
+        uint32_t at = work->touched[i - lead];
+        const Row *row = row_of(reader, work->candidates[at]);
+        Found found = {rank_of(work->estimates[at], tie_of(row)), work->candidates[at], LOAD(row->place), 0};
+        work->estimates[at] = NOTHING;
+        if (!(row->chunk & HAS_VECTOR) || !held(reader)) continue;
+        if (found.place < ON_DISK)
+            found.rank =
+                rank_of(fine_score(reader->arena + (found.place >> HIT_BITS) - before, work->turned, dim), found.rank);
+        offer(reader, found.place < ON_DISK ? &work->nearest : &work->on_disk, found);
+    }
+    reader->rescored += count;
+}
+
+/* Reciprocal rank fusion of two rankings, whose ids follow each other. Ties go to the words, the more specific request.
+   Each `origin` is a place among the ids. */
+void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, Best *fused) {
+    bool matched[MAX_HITS + 1] = {0};
+    uint16_t slots[SLOTS] = {0};
+    fused->count = 0, fused->room = k;
+    FOR(j, nearest) *slot_for(slots, ids + matches, ids[matches + j]) = j + 1;
+    FOR(i, matches + MIN(nearest, k)) {
+        uint32_t other = i < matches ? *slot_for(slots, ids + matches, ids[i]) : 0,
+                 rank = i < matches ? i + 1 : i + 1 - matches;
+        float score = 1.0f / (FUSION_OFFSET + rank) + (other ? 1.0f / (FUSION_OFFSET + other) : 0);
+        matched[other] = true;
+        if (i < matches || !matched[rank]) offer(0, fused, (Found){rank_of(score * PRECISE, ~i), .origin = i});
+    }
+    sort(fused);
+}
+
+/* The JSON array of hits, or nothing if a hit is on the disk or there is no room. */
+static char *render(const Reader *reader, const Best *best, double scale, char *out, size_t room) {
+    uint64_t places[MAX_HITS], bytes = 2;
+    char *start = out;
+    FOR(i, best->count) {
+        if ((places[i] = LOAD(row_of(reader, best->found[i].row)->place)) >= ON_DISK || !places[i]) return start;
+        bytes += places[i] % (1 << HIT_BITS) + SCORE_BYTES,
+            fetch(reader->arena + (places[i] >> HIT_BITS), MIN(places[i] % (1 << HIT_BITS), 512));
+    }
+    if (bytes > room || !held(reader)) return start;
     *out++ = '[';
-    for (const Found *found = best->found; found < best->found + best->count; found++) {
-        if (found > best->found) *out++ = ',';
-        memcpy(out, at(reader->arena, found->hit), found->hit_bytes);
-        out += found->hit_bytes - 1;
-        out = write_score((char *)memcpy(out, ",\"score\":", 9) + 9, found->score);
-        *out++ = '}';
+    FOR(i, best->count) {
+        size_t length = places[i] % (1 << HIT_BITS) - 1, digits = 7;
+        double score = (best->found[i].rank >> 32) / scale;
+        uint64_t millionths = fabs(score) * 1e6 + 0.5;
+        out = mempcpy(mempcpy(out, reader->arena + (places[i] >> HIT_BITS), length), ",\"score\":-", 10),
+        out -= score >= 0;
+        for (uint64_t rest = millionths / 10000000; rest; rest /= 10) digits++;
+        FOR(d, digits + 1) out[digits - d] = d == 6 ? '.' : '0' + millionths % 10, millionths /= d == 6 ? 1 : 10;
+        out = mempcpy(out + digits + 1, "},", 2);
     }
-    *out++ = ']';
-    reader->results.reply = start;
-    return out - start;
+    return mempcpy(out - (best->count > 0), "]", 1);
 }
 
-static Ranking export_ranking(Reader *reader, int buffer, Best *best) {
-    size_t count = best->count;
-    uint64_t *locators =
-        reserve(reader, buffer, count * (sizeof(uint64_t) + sizeof(float) + 1) + total_bytes(reader, best));
-    float *scores = (float *)(locators + count);
-    char *hits = (char *)(scores + count), *out = hits;
-    sort_best(best);
-    for (size_t i = 0; i < count; i++) {
-        const Found *found = best->found + i;
-        scores[i] = found->score, locators[i] = found->locator;
-        if (found->hit) out = (char *)memcpy(out, at(reader->arena, found->hit), found->hit_bytes) + found->hit_bytes;
-        *out++ = '\n';
-    }
-    return (Ranking){count, scores, locators, hits, out - hits};
+static View view_of(const Reader *reader, const char *sources, size_t number, uint8_t kinds, Entry *entry) {
+    View view = {.number = number, .kinds = kinds};
+    memcpy(&view.source, sources + number * sizeof(Source), sizeof(Source));
+    const Entry *shared = (const Entry *)(reader->arena + view.source.entry);
+    view.only_live = LOAD(shared->only_live), *entry = *shared; /* first: it is cleared only once the rest is purged */
+    Offset root = LOAD(shared->root);
+    copy_held(reader, &view.part, held(reader) ? root : 0, sizeof(Part));
+    view.runs = root + sizeof(Part),
+    view.thinned = view.source.allowed ? view.source.count < entry->many : entry->thinned >> kinds & 1;
+    view.source.rows = view.source.allowed ? MIN(view.source.rows, view.part.capacity) : view.part.capacity;
+    if (!view.source.allowed) view.source.allowed = (const uint8_t *)reader->arena + view.part.live;
+    return view;
 }
 
-static bool all_resident(const Best *best) {
-    for (uint32_t i = 0; i < best->count; i++)
-        if (!best->found[i].hit) return false;
-    return true;
+/* Odd while an item's old rows give way to its new ones, when a search could see both or neither. */
+static uint64_t swaps_of(const Reader *reader, const char *sources, size_t count) {
+    uint64_t sum = 0, odd = 0;
+    __atomic_thread_fence(__ATOMIC_ACQUIRE);
+    FOR(s, count) {
+        uint64_t swaps = LOAD(((const Entry *)(reader->arena + eight(sources + s * sizeof(Source))))->swaps);
+        sum += swaps, odd |= swaps % 2;
+    }
+    return sum << 1 | odd;
 }
 
-/* Reciprocal rank fusion, as merging.py does it when hits come from several slices or from the disk. */
-static Best fuse(Reader *reader, Best *matches, Best *nearest, uint32_t k) {
-    Best fused = new_best(reader, BEST_FUSED, k);
-    sort_best(matches), sort_best(nearest);
-    Offset *unmatched = reserve(reader, UNMATCHED, nearest->count * sizeof *unmatched);
-    for (uint32_t rank = 0; rank < nearest->count; rank++) unmatched[rank] = nearest->found[rank].hit;
-    for (uint32_t rank = 0; rank < matches->count; rank++) {
-        Found found = matches->found[rank];
-        uint64_t place = 0; /* counted from 1 */
-        for (uint64_t i = 0; i < nearest->count; i++) place |= unmatched[i] == found.hit ? i + 1 : 0;
-        found.score = 1.0f / (FUSION_OFFSET + rank + 1), found.row = rank;
-        if (place && place <= nearest->count) found.score += 1.0f / (FUSION_OFFSET + place), unmatched[place - 1] = 0;
-        offer(&fused, found);
+static char *search_one(Reader *reader, Request asked, const char *sources, char *out, size_t room) {
+    Work *work = reader->work;
+    const char *vector = sources + asked.sources * sizeof(Source);
+    uint64_t swaps = swaps_of(reader, sources, asked.sources);
+    Best *matches = &work->matches, *nearest = &work->nearest;
+    uint32_t dim = asked.vector_bytes / 4 <= MAX_DIM ? asked.vector_bytes / 4 : 0;
+    Entry entry;
+    matches->count = nearest->count = work->on_disk.count = 0;
+    matches->room = nearest->room = asked.depth, work->on_disk.room = asked.estimates;
+    read_terms(reader, vector + asked.vector_bytes, asked.text_bytes);
+    FOR(s, work->terms ? asked.sources : 0) {
+        View view = view_of(reader, sources, s, asked.kinds, &entry);
+        work->rows += view.only_live ? entry.live : entry.counted;
+        work->words += view.only_live
+                           ? entry.words
+                           : (double)MIN(entry.words, 1ull << 40) * (uint32_t)entry.counted / MAX(1, entry.live);
+        count_holders(reader, &view);
     }
-    for (uint32_t rank = 0; rank < nearest->count; rank++) {
-        Found found = nearest->found[rank];
-        found.score = 1.0f / (FUSION_OFFSET + rank + 1), found.row = matches->count + rank;
-        if (unmatched[rank]) offer(&fused, found);
+    if (work->terms) weigh_terms(work);
+    if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
+    Scan scan = {reader, .depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1), .floor = LOWEST};
+    work->sources = asked.sources;
+    FOR(s, asked.sources) {
+        View view = view_of(reader, sources, s, asked.kinds, &entry);
+        if (work->terms) find_matches(reader, &view);
+        if (!dim || view.part.dim != dim) continue;
+        if (!view.source.few)
+            scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual),
+                work->error = view.part.rule.scored, work->deep_error = view.part.rule.ranked;
+        FOR(i, view.source.few ? MIN(view.source.count, MAX_CANDIDATES - scan.count) : 0) /* these are scored at once */
+            work->candidates[scan.count] = view.number << 48 | (view.part.rows + view.source.few[i] * sizeof(Row)),
+            work->estimates[scan.count++] = LOWEST;
+        if (view.source.few) rescore(&scan, LOWEST, dim), raise_floor(&scan, LOWEST);
     }
-    return fused;
+    bool hybrid = dim && asked.text_bytes;
+    FOR(i, matches->count) __builtin_prefetch(row_of(reader, matches->found[i].row));
+    if (hybrid && !(asked.flags & FOR_MERGE) && !nearest->count) scan.floor = floor_to_fuse(&scan, asked.k);
+    else if (scan.count >
+             2 * asked.depth) { /* The best estimates are mostly too high, so their true scores set the floor. */
+        rescore(&scan, kth(&scan, asked.depth + asked.depth / 2), dim);
+        if (nearest->count == nearest->room)
+            scan.floor = less_error((bar(nearest) >> 32) / (PRECISE / ONE), work->error);
+    }
+    rescore(&scan, MAX(scan.floor, LOWEST), dim), sort(matches), sort(nearest), sort(&work->on_disk);
+    if (asked.flags & FOR_MERGE || work->on_disk.count) return out;
+    if (!(asked.flags & DESPITE_SWAPS) && (swaps % 2 || swaps != swaps_of(reader, sources, asked.sources))) return out;
+    if (!hybrid)
+        return render(reader, dim ? nearest : matches, dim || !matches->count ? PRECISE : work->word_scale, out, room);
+#define NTH(i) ((i) < matches->count ? matches->found[i].row : nearest->found[(i) - matches->count].row)
+    FOR(i, matches->count + nearest->count) work->ids[i] = asked.sources > 1 ? id_of(row_of(reader, NTH(i))) : NTH(i);
+    fuse(work->ids, matches->count, nearest->count, asked.k, &work->fused);
+    FOR(i, work->fused.count) work->fused.found[i].row = NTH(work->fused.found[i].origin);
+    return render(reader, &work->fused, PRECISE, out, room);
 }
 
-static int64_t search_slice(Reader *reader, const Slice *slice, const Request *request) {
-    Results *results = &reader->results;
-    uint32_t dim = LOAD(slice->dim), deep = MAX(request->k, request->candidates);
-    uint64_t folder_bytes = LOAD(slice->folder_bytes);
-    View first = {.part.next = LOAD(slice->first_part)};
-    check_pin(reader);
-    reader->width = padded(dim);
-    bool hybrid = request->dim && request->words, for_merge = request->filter.flags & SEARCH_FOR_MERGE;
-    bool by_vector = dim && dim == request->dim;
-    Best nearest = new_best(reader, BEST_NEAREST, hybrid ? deep : request->k);
-    Best on_disk = new_best(reader, BEST_ON_DISK, deep);
-    Best matches = new_best(reader, BEST_MATCHES, hybrid || for_merge ? deep : request->k);
-
-    results->rows = results->words = results->terms = 0;
-    if (request->words) {
-        read_terms(reader, request->words);
-        for (View view = first; next_view(reader, &view);) count_terms(reader, &view);
-        weigh_terms(reader);
-    }
-    if (by_vector) {
-        rotate(request->vector, dim, reader->turned);
-        make_probe(reader->turned, reader->width, &reader->probe);
-    }
-    uint32_t parts = 0;
-    for (View view = first; next_view(reader, &view);) {
-        apply_filter(reader, &view, &request->filter);
-        if (results->terms) find_matches(reader, &view, &matches);
-        const Best *fused_with = hybrid && !for_merge && !parts++ && !view.part.next ? &matches : NULL;
-        if (by_vector) find_nearest(reader, &view, request->k, request->candidates, fused_with, &nearest, &on_disk);
-    }
-    /* The slice's first vector came in the middle, so the rows that hold one were read with the wrong width. */
-    if (LOAD(slice->dim) != dim) _longjmp(reader->start_again, 1);
-    if (!for_merge && !on_disk.count && all_resident(&matches)) {
-        Best best = hybrid ? fuse(reader, &matches, &nearest, request->k) : request->words ? matches : nearest;
-        return write_reply(reader, &best);
-    }
-
-    results->nearest = export_ranking(reader, NEAREST_OUT, &nearest);
-    results->estimates = export_ranking(reader, ESTIMATES_OUT, &on_disk);
-    results->matches = export_ranking(reader, MATCHES_OUT, &matches);
-    if (for_merge) export_counts(reader, &matches);
-    results->window =
-        on_disk.count ? estimate_window(on_disk.found[MIN(on_disk.count, nearest.room) - 1].score, reader->width) : 0;
-    results->folder = memcpy(reserve(reader, FOLDER, folder_bytes), slice->folder, folder_bytes);
-    return SEARCH_RANKED;
+INLINE const char *read_request(const char *at, Request *asked, const char *arena, const Entry **first) {
+    memcpy(asked, at, sizeof *asked);
+    *first = (const Entry *)(arena + (asked->sources ? eight(at + sizeof *asked) : 0));
+    return at + sizeof *asked + asked->sources * sizeof(Source) + asked->vector_bytes + asked->text_bytes;
 }
 
-/* Returns the length of the finished reply, SEARCH_RANKED when Python has more to do, or SEARCH_NO_SLICE. */
-int64_t ix_search(Reader *reader, uint32_t shard, const char *tenant, const char *vector, uint32_t vector_bytes,
-                  const char *words, uint32_t k, uint32_t candidates, const char *tags, uint32_t required,
-                  uint32_t labels, uint32_t flags) {
-    const Request request = {shard,
-                             tenant,
-                             vector,
-                             words,
-                             vector_bytes / sizeof(float),
-                             MAX(k, 1),
-                             candidates,
-                             {tags, required, labels, flags}};
-    _setjmp(reader->start_again);
-    const Slice *slice = pin_slice(reader, shard, tenant);
-    int64_t outcome = SEARCH_NO_SLICE;
-    /* A search that overlaps a replacement could see both versions, or neither. The tries are limited because the
-       writer may be paused, or may never stop replacing. */
-    for (int tries = 0; slice && tries < TRIES_AROUND_SWAPS; tries++) {
-        uint64_t swaps = LOAD(slice->swaps);
-        outcome = search_slice(reader, slice, &request);
-        if (swaps % 2 == 0 && swaps == LOAD(slice->swaps)) break;
+/* Each request is followed by its sources, its vector and its words. An empty reply is left for Python to finish. */
+void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends) {
+    const char *at = requests;
+    const Entry *entry;
+    Request asked;
+    char *out = replies;
+    FOR(i, count) at = read_request(at, &asked, reader->arena, &entry), fetch((const char *)entry, LINE);
+    FOR(i, count) {
+        const char *sources = requests + sizeof asked;
+        Request next;
+        requests = read_request(requests, &asked, reader->arena, &entry);
+        if (i + 1 < count)
+            read_request(requests, &next, reader->arena, &entry), fetch(reader->arena + entry->root, 5 * LINE);
+        if (asked.sources) out = search_one(reader, asked, sources, out, replies + room - out);
+        ends[i] = out - replies;
     }
-    unpin(reader);
-    return outcome;
-}
-
-/* Leaves the replies end to end in `results.reply`, and returns their bounds. An empty one is left to ix_search. */
-const uint64_t *ix_search_plain(Reader *reader, const char *searches, uint32_t count) {
-    uint64_t *bounds = reserve(reader, REPLY_BOUNDS, (count + 1) * sizeof *bounds), bytes = bounds[0] = 0;
-    for (uint32_t index = 0; index < count; index++) {
-        Plain plain;
-        memcpy(&plain, searches, sizeof plain);
-        const char *vector = searches + sizeof plain, *words = plain.words_bytes ? vector + plain.vector_bytes : NULL;
-        int64_t size = 0;
-        if (plain.k && bytes < BATCH_BYTES)
-            size = ix_search(reader, plain.shard, plain.tenant, vector, plain.vector_bytes, words, plain.k,
-                             plain.candidates, NULL, 0, 0, SEARCH_RECORDS | SEARCH_ALL_KINDS);
-        if (size > 0) memcpy((char *)reserve(reader, REPLIES, bytes + size) + bytes, reader->results.reply, size);
-        bounds[index + 1] = bytes += MAX(size, 0);
-        searches += sizeof plain + plain.vector_bytes + plain.words_bytes;
-    }
-    reader->results.reply = reserve(reader, REPLIES, bytes);
-    return bounds;
 }

@@ -1,196 +1,398 @@
-/* Turns a batch's words and filter tags into a run. Only their hashes are kept. */
-#include "layout.h"
+/* Loops over postings: making runs, merging and filtering them, and BM25. Only hashes of words and tags are kept. */
+#include "kernel.h"
 
-const uint8_t COUNT_FROM_CODE[16] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 15, 20, 30, 50, 100};
-enum { EXACT_LENGTHS = 128, LENGTHS_AN_OCTAVE = 14 };
+#define K1 1.2f
+#define B 0.75f
+#define CONTINUES (1u << 31)
+typedef struct {
+    const uint32_t *from, *to;
+} Postings;
 
-static uint32_t count_code(uint32_t count) {
-    uint32_t code = 0;
-    while (code < 15 && COUNT_FROM_CODE[code + 1] <= count) code++;
-    return code;
+INLINE Document *documents_of(const char *arena, const Run *run) { return (Document *)(arena + run->at); }
+INLINE uint32_t *postings_of(const char *arena, const Run *run) {
+    return (uint32_t *)(documents_of(arena, run) + run->documents);
 }
-
-static uint32_t length_code(uint32_t words) {
-    if (words < EXACT_LENGTHS) return words;
-    return MIN(255, EXACT_LENGTHS + (uint32_t)(log2f((float)words / EXACT_LENGTHS) * LENGTHS_AN_OCTAVE + 0.5f));
+INLINE Term *terms_of(const char *arena, const Run *run) { return (Term *)(postings_of(arena, run) + run->room); }
+INLINE uint64_t *hashes_of(const char *arena, const Run *open) {
+    return (uint64_t *)(postings_of(arena, open) + open->room);
 }
-
-uint32_t length_from_code(uint32_t code) {
-    return code < EXACT_LENGTHS ? code : EXACT_LENGTHS * exp2f((float)(code - EXACT_LENGTHS) / LENGTHS_AN_OCTAVE);
-}
-
-static inline uint64_t fold(uint64_t a, uint64_t b) {
-    unsigned __int128 product = (unsigned __int128)a * b;
+INLINE uint32_t once_more(uint32_t posting) { return posting + ((posting >> 8 & 255) < 255) * 256; }
+INLINE uint64_t mix(uint64_t value) {
+    unsigned __int128 product = (unsigned __int128)value * 0x9E3779B97F4A7C15;
     return (uint64_t)product ^ (uint64_t)(product >> 64);
 }
-
-static inline uint64_t absorb(uint64_t state, uint64_t eight) { return fold(state ^ eight, 0x9E3779B97F4A7C15); }
-static inline uint64_t finish(uint64_t state, size_t length) { return fold(state + length, 0xD6E8FEB86659FD93); }
-
-uint64_t hash_bytes(const char *bytes, size_t length, uint64_t seed) {
-    uint64_t state = absorb(seed, 0xA0761D6478BD642F);
-    for (size_t done = 0; done < length; done += 8) {
-        uint64_t eight = 0;
-        memcpy(&eight, bytes + done, MIN(8, length - done));
-        state = absorb(state, eight);
-    }
-    return finish(state, length);
+INLINE uint64_t tag_hash(const char *tag, uint64_t seed) {
+    return mix(mix(mix(~seed ^ eight(tag)) ^ eight(tag + 8))) & ~1ull;
 }
 
-/* Lower-cases ASCII letters and turns other ASCII into 0, digits and the underscore excepted. The rest of Unicode
-   has been dealt with by the caller. */
-static void fold_case(uint8_t *text, size_t length) {
-    for (size_t i = 0; i < length; i++) {
-        uint8_t byte = text[i], lower = byte | 0x20;
-        bool letter = (uint8_t)(lower - 'a') < 26, kept = ((uint8_t)(byte - '0') < 10) | (byte == '_') | (byte >= 0x80);
-        text[i] = letter ? lower : kept ? byte : 0;
-    }
+/* Hashes the word at `*text`, which ends with a zero that seven more bytes follow, and moves past it. */
+INLINE uint64_t next_word(const char **text, uint64_t seed) {
+    uint64_t some, zeros;
+    for (; some = eight(*text), !(zeros = (some - 0x0101010101010101) & ~some & 0x8080808080808080); *text += 8)
+        seed = mix(seed ^ some);
+    *text += __builtin_ctzll(zeros) / 8 + 1;
+    return mix(mix(seed ^ (some & (zeros ^ (zeros - 1))))) & ~1ull;
 }
 
-/* Hashes the words of folded text. The byte after it is 0, and seven more can be read. */
-static size_t hash_words(const char *text, size_t length, uint64_t seed, uint64_t *hashes) {
-    size_t count = 0;
-    for (size_t place = 0; place < length; place++) {
-        size_t start = place;
-        uint64_t state = seed, eight, zeros;
-        for (;; place += 8) {
-            memcpy(&eight, text + place, 8);
-            zeros = (eight - 0x0101010101010101) & ~eight & 0x8080808080808080;
-            if (zeros) break;
-            state = absorb(state, eight);
-        }
-        uint32_t bytes = __builtin_ctzll(zeros) / 8;
-        place += bytes;
-        hashes[count] = finish(absorb(state, eight & ((1ull << 8 * bytes) - 1)), place - start);
-        count += place > start;
+/* A length is exact up to 127, and has five bits above that. */
+INLINE uint32_t length_code(uint32_t n) {
+    uint32_t shift = 27 - __builtin_clz(n | 128);
+    return n < 128 ? n : MIN(255, 64 + 16 * shift + (n >> shift));
+}
+INLINE int32_t length_of(int32_t code) { return code < 128 ? code : (33 + code % 16 * 2) << ((code / 16 - 6) & 15); }
+
+/* Appends rows to an open run, from `document` on. Each row's words end with the byte 0xFF. */
+void append_words(char *arena, Run *run, uint32_t document, const char *text, const char *tags,
+                  const uint32_t *tag_counts, uint64_t seed, Row *rows, const uint32_t *numbers, uint32_t count) {
+    uint64_t *hashes = hashes_of(arena, run);
+    size_t end = run->postings;
+    FOR(i, count) {
+        Row *row = rows + numbers[i];
+        size_t start = end, is_first = !(row->chunk % HAS_VECTOR);
+        while ((uint8_t)*text != 0xFF)
+            if (*text) hashes[end++] = next_word(&text, seed);
+            else text++;
+        uint32_t posting = document << 16 | 1 << 8 | length_code(row->words = MIN(end - start, UINT16_MAX));
+        FOR(tag, is_first ? *tag_counts++ : 0) hashes[end++] = tag_hash(tags, seed), tags += 16;
+        for (text++; start < end; start++) postings_of(arena, run)[start] = posting;
+        documents_of(arena, run)[document++] = (Document){numbers[i] | (is_first ? 0 : CONTINUES), tie_of(row)};
     }
-    return count;
+    __atomic_store_n(&run->postings, end, __ATOMIC_RELEASE);
 }
 
-/* Changes `text`, which has eight zeros after it. `hashes` has room for length / 2 + 2. */
-size_t split_words(char *text, size_t length, uint64_t seed, uint64_t *hashes) {
-    fold_case((uint8_t *)text, length);
-    return hash_words(text, length, seed, hashes);
-}
-
-typedef struct {
-    uint64_t hash;
-    uint32_t documents; /* how many hold it; later, where its next posting goes */
-    uint32_t last;      /* its latest occurrence */
-} Distinct;
-
-typedef struct {
-    uint32_t term, count;
-} Occurrence;
-
-/* The distinct terms of a batch, and which of them each document holds. */
-typedef struct {
-    uint32_t *slots, shift; /* open addressing by the top bits of the hash; term + 1, or 0 */
-    Distinct *terms;
-    Occurrence *occurrences;
-    uint32_t term_count, occurrence_count;
-} Tally;
-
-static void note(Tally *tally, uint64_t hash, uint32_t document_start) {
-    uint32_t *slot = tally->slots + (hash >> tally->shift);
-    while (*slot && tally->terms[*slot - 1].hash != hash) slot++;
-    if (!*slot) {
-        tally->terms[tally->term_count] = (Distinct){.hash = hash};
-        *slot = ++tally->term_count;
-    }
-    Distinct *term = tally->terms + *slot - 1;
-    if (term->documents && term->last >= document_start) {
-        tally->occurrences[term->last].count++;
-        return;
-    }
-    term->documents++, term->last = tally->occurrence_count;
-    tally->occurrences[tally->occurrence_count++] = (Occurrence){*slot - 1, 1};
-}
-
-/* The slots are in order of hash but for collisions, so insertion sort has little to do. */
-static void sort_terms(Tally *tally, size_t slot_count) {
-    uint32_t *order = tally->slots, count = 0;
-    for (size_t slot = 0; slot < slot_count; slot++) {
-        uint32_t term = order[slot];
-        order[count] = term - 1;
-        count += term != 0;
-    }
-    for (uint32_t i = 1; i < count; i++) {
-        uint32_t term = order[i], place = i;
-        for (; place && tally->terms[order[place - 1]].hash > tally->terms[term].hash; place--)
-            order[place] = order[place - 1];
-        order[place] = term;
-    }
-}
-
-/* Hashes every row's words, and an item's tags after those of its first row. `ends` says where each row's hashes end.
+/* `order` has a hash's first half << 32 | its place for each posting of the open run, sorted. So few are out of order.
  */
-static size_t hash_rows(const Batch *batch, uint64_t seed, char *text, uint64_t *hashes, uint32_t *ends,
-                        uint32_t *words) {
-    const char *tags = batch->tags, *text_end = text + batch->words_bytes;
-    size_t count = 0, row = 0;
-    fold_case((uint8_t *)text, batch->words_bytes);
-    for (uint32_t item = 0; item < batch->items; tags += batch->tag_counts[item++] * DIGEST_BYTES)
-        for (uint32_t index = 0; index < batch->chunk_counts[item]; index++, row++) {
-            char *end = memchr(text, 0xFF, text_end - text);
-            *end = 0;
-            count += words[row] = hash_words(text, end - text, seed, hashes + count);
-            text = end + 1;
-            for (size_t tag = 0; !index && tag < batch->tag_counts[item]; tag++)
-                hashes[count++] = tag_hash(tags + tag * DIGEST_BYTES, seed);
-            if (!index && batch->is_artifact[item]) hashes[count++] = tag_hash(ARTIFACT_TAG, seed);
-            ends[row] = count;
+void pack_run(char *arena, Run *run, const Run *open, uint64_t *order) {
+    const uint64_t *hashes = hashes_of(arena, open);
+    const uint32_t *postings = postings_of(arena, open);
+    memcpy(documents_of(arena, run), documents_of(arena, open), run->documents * sizeof(Document));
+    FOR(i, run->room) {
+        uint64_t moving = order[i], place = i;
+        for (; place && hashes[(uint32_t)order[place - 1]] > hashes[(uint32_t)moving]; place--)
+            order[place] = order[place - 1];
+        order[place] = moving;
+    }
+    uint32_t *out = postings_of(arena, run), end = 0, terms = 0, posting = 0;
+    Term *dictionary = terms_of(arena, run);
+    uint64_t last = 1;
+    FOR(i, run->room) {
+        uint64_t hash = hashes[(uint32_t)order[i]];
+        bool again = (hash == last) & (postings[(uint32_t)order[i]] >> 16 == posting >> 16);
+        posting = again ? once_more(posting) : postings[(uint32_t)order[i]];
+        end += !again, terms += hash != last;
+        out[end - 1] = posting, dictionary[terms - 1] = (Term){last = hash, end};
+    }
+    run->postings = end, run->terms = terms;
+}
+
+void merge_runs(char *arena, Run *run, const Run *four) {
+    struct {
+        const Term *term, *end;
+        const uint32_t *postings;
+        uint32_t from, base;
+    } ins[4];
+    uint64_t heads[4], last = 1;
+    uint32_t *out = postings_of(arena, run), end = 0, terms = 0, base = 0, left = 0;
+    Term *dictionary = terms_of(arena, run);
+    FOR(i, 4) {
+        const Term *first = terms_of(arena, four + i);
+        ins[i] = (__typeof__(*ins)){first, first + four[i].terms, postings_of(arena, four + i), 0, base << 16};
+        memcpy(documents_of(arena, run) + base, documents_of(arena, four + i), four[i].documents * sizeof(Document));
+        heads[i] = four[i].terms ? first->hash : UINT64_MAX, base += four[i].documents, left += four[i].terms;
+    }
+    for (; left; left--) {
+        size_t low = heads[1] < heads[0], high = 2 + (heads[3] < heads[2]), i = heads[high] < heads[low] ? high : low;
+        uint32_t count = ins[i].term->end - ins[i].from, shift = ins[i].base;
+        const uint32_t *from = ins[i].postings + ins[i].from;
+        /* Most terms have few postings, so eight are copied whatever the count, where that stays inside both runs. */
+        if (count <= 8 && end + 8 <= run->room && ins[i].from + 8 <= four[i].room) {
+            uint32_t some[8];
+            FOR(p, 8) some[p] = from[p] + shift;
+            memcpy(out + end, some, sizeof some);
+        } else
+            FOR(p, count) out[end + p] = from[p] + shift;
+        terms += heads[i] != last, ins[i].from += count;
+        dictionary[terms - 1] = (Term){last = heads[i], end += count};
+        heads[i] = ++ins[i].term < ins[i].end ? ins[i].term->hash : UINT64_MAX;
+    }
+    run->postings = end, run->terms = terms;
+}
+
+/* Copies the live documents, their postings, and the terms that still have any. `scratch` has room for both. */
+void filter_run(char *arena, Run *run, const Run *old, const uint8_t *live, uint32_t *scratch) {
+    uint32_t *renumbered = scratch, *kept_before = scratch + old->documents, kept = 0, terms = 0, last = 0;
+    FOR(i, old->documents) {
+        bool stays = live[(documents_of(arena, run)[kept] = documents_of(arena, old)[i]).row & ~CONTINUES];
+        renumbered[i] = stays ? kept << 16 : UINT32_MAX, kept += stays;
+    }
+    documents_of(arena, run)[run->documents = kept] = (Document){0, 0}, kept = 0;
+    uint32_t *in = postings_of(arena, old), *out = postings_of(arena, run);
+    FOR(i, old->postings) {
+        uint32_t number = renumbered[in[i] >> 16];
+        kept_before[i] = kept, out[kept] = number | (uint16_t)in[i], kept += number != UINT32_MAX;
+    }
+    run->postings = run->room = kept_before[old->postings] = kept;
+    Term *dictionary = terms_of(arena, run), *from = terms_of(arena, old);
+    FOR(i, old->terms) {
+        uint32_t end = kept_before[from[i].end];
+        dictionary[terms] = (Term){from[i].hash, end}, terms += end > last, last = end;
+    }
+    dictionary[run->terms = terms] = (Term){0, 0};
+}
+
+/* Counts the documents of unknown rows, and perhaps also the postings of no document and the terms with no posting. */
+uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings) {
+    uint32_t wrong = 0, last = 0;
+    FOR(i, run->documents) wrong += !is_known(known, documents_of(arena, run)[i].row & ~CONTINUES);
+    if (!with_postings) return wrong;
+    FOR(i, run->postings) wrong += postings_of(arena, run)[i] >> 16 >= run->documents;
+    FOR(i, run->terms) wrong += terms_of(arena, run)[i].end <= last, last = terms_of(arena, run)[i].end;
+    return wrong + (last != run->postings);
+}
+
+/* An open run has no postings by term, so they are made in `room`. */
+static Postings collect_postings(const char *arena, const Run *run, uint64_t hash, uint32_t room[OPEN_DOCS]) {
+    const uint64_t *hashes = hashes_of(arena, run);
+    size_t count = 0;
+    for (size_t start = 0; start < run->postings; start += 32) {
+        uint64_t any = 0;
+        FOR(i, 32) any += hashes[start + i] == hash;
+        for (size_t i = start; any && i < MIN(start + 32, run->postings); i++) {
+            uint32_t posting = hashes[i] == hash ? postings_of(arena, run)[i] : 0;
+            if (posting && count && posting >> 16 == room[count - 1] >> 16)
+                room[count - 1] = once_more(room[count - 1]);
+            else if (posting && count < OPEN_DOCS) room[count++] = posting;
+        }
+    }
+    return (Postings){room, room + count};
+}
+
+/* Hashes are evenly spread, so a few steps of interpolation land within a line or two of the term. */
+INLINE int64_t guess(const Term *terms, int64_t count, uint64_t hash, size_t steps) {
+    int64_t place = (hash >> 32) * count >> 32;
+    FOR(step, steps) {
+        place += ((int64_t)(hash >> 33) - (int64_t)(terms[place].hash >> 33)) * count >> 31;
+        place = MIN(count - 1, MAX(0, place));
+    }
+    return place;
+}
+
+static Postings find_postings(const char *arena, const Run *run, uint64_t hash, uint32_t *room) {
+    if (run->terms == OPEN) return collect_postings(arena, run, hash, room);
+    if (!run->terms) return (Postings){0};
+    const Term *terms = terms_of(arena, run);
+    int64_t count = run->terms, place = guess(terms, count, hash, 2);
+    while (place > 0 && terms[place].hash > hash) place--;
+    while (place < count - 1 && terms[place].hash < hash) place++;
+    uint32_t from = place ? ((const volatile Term *)terms)[place - 1].end : 0,
+             to = ((const volatile Term *)terms)[place].end;
+    if (terms[place].hash != hash || from > to || to > run->postings) return (Postings){0};
+    return (Postings){postings_of(arena, run) + from, postings_of(arena, run) + to};
+}
+
+static uint16_t find_document(Postings postings, uint32_t document) {
+    const uint32_t *place = postings.from;
+    for (size_t left = postings.to - place; left > 1; left -= left / 2)
+        place += place[left / 2] >> 16 <= document ? left / 2 : 0;
+    return postings.from < postings.to && *place >> 16 == document ? *place : 0;
+}
+
+/* Copies the bytes of the rows that have any of the tags to `marks`, and returns how many were not 0 there before.
+   The first `room` of those are listed. */
+uint32_t tagged_rows(const char *arena, const Run *runs, uint32_t run_count, const char *tags, uint32_t tag_count,
+                     uint64_t seed, const uint8_t *among, uint8_t *marks, uint32_t capacity, uint32_t *rows,
+                     uint32_t room) {
+    uint32_t count = 0, made[OPEN_DOCS];
+    FOR(r, run_count)
+        FOR(t, tag_count) {
+            const Document *documents = documents_of(arena, runs + r);
+            for (Postings left = find_postings(arena, runs + r, tag_hash(tags + 16 * t, seed), made);
+                 left.from < left.to; left.from++)
+                for (uint32_t first = LOAD(*left.from) >> 16, d = first; d < runs[r].documents; d++) {
+                    if (d > first && !(documents[d].row & CONTINUES)) break;
+                    uint32_t row = LOAD(documents[d].row) & ~CONTINUES;
+                    if (row >= capacity || marks[row] || !(marks[row] = among[row])) continue;
+                    if (count++ < room) rows[count - 1] = row;
+                }
         }
     return count;
 }
 
-static Run *write_run(Writer *writer, Tally *tally, uint32_t count, const uint32_t *rows, const uint32_t *ends,
-                      const uint32_t *words) {
-    Run *run = new_run(writer, count, tally->occurrence_count, tally->term_count);
-    for (uint32_t i = 0, end = 0; i < tally->term_count; i++) {
-        Distinct *term = tally->terms + tally->slots[i];
-        uint32_t start = end;
-        run_terms(run)[i] = (Term){term->hash, end += term->documents};
-        term->documents = start;
-    }
-    uint32_t *postings = run_postings(run);
-    for (uint32_t document = 0, i = 0; document < count; document++) {
-        uint32_t common = document << POSTING_SHIFT | length_code(words[document]);
-        run_documents(run)[document] = (Document){rows[document], words[document], .continues = true};
-        run->words += words[document];
-        for (; i < ends[document]; i++) {
-            Occurrence occurrence = tally->occurrences[i];
-            postings[tally->terms[occurrence.term].documents++] = common | count_code(occurrence.count) << 8;
+/* The distinct terms of a query, in the order of the text, which is the same on every node. */
+void read_terms(const Reader *reader, const char *text, size_t length) {
+    Work *work = reader->work;
+    work->rows = work->words = work->terms = 0;
+    for (const char *end = text + length; text < end && work->terms < MAX_TERMS;) {
+        if (!*text) {
+            text++;
+            continue;
         }
+        uint64_t hash = next_word(&text, reader->seed), known = 0;
+        FOR(i, work->terms) known |= work->weights[i].hash == hash;
+        if (!known) work->weights[work->terms++] = (Weight){.hash = hash};
     }
-    return run;
 }
 
-Offset index_words(Writer *writer, const Batch *batch, const uint32_t *rows) {
-    size_t most = batch->words_bytes / 2 + 2;
-    for (uint32_t item = 0; item < batch->items; item++) most += batch->tag_counts[item] + 1;
-    size_t hashed_bytes = (most + batch->rows) * sizeof(uint64_t) + batch->words_bytes + 8;
-    uint64_t *hashes = scratch_alloc(hashed_bytes);
-    uint32_t *ends = (uint32_t *)(hashes + most), *words = ends + batch->rows;
-    char *text = memcpy(words + batch->rows, batch->words, batch->words_bytes);
-    size_t count = hash_rows(batch, writer->arena->header->seed, text, hashes, ends, words);
+INLINE bool is_set(const uint8_t *flags, uint32_t count, uint32_t row) { return row < count && flags[row]; }
+INLINE Run open_run(const Reader *reader, const View *view, size_t index) {
+    Run run;
+    return copy_held(reader, &run, view->runs + index * sizeof run, sizeof run), run;
+}
 
-    /* Probing never wraps around, so the last collision may need `count` slots past the end. */
-    Tally tally = {.shift = __builtin_clzll(count + count / 2 + 1)};
-    size_t slot_count = ((size_t)1 << (64 - tally.shift)) + count;
-    size_t tally_bytes = count * (sizeof(Distinct) + sizeof(Occurrence)) + slot_count * sizeof(uint32_t);
-    tally.terms = scratch_alloc(tally_bytes);
-    tally.occurrences = (Occurrence *)(tally.terms + count);
-    tally.slots = (uint32_t *)(tally.occurrences + count);
-    for (uint32_t row = 0, i = 0; row < batch->rows; row++) {
-        for (uint32_t start = tally.occurrence_count; i < ends[row]; i++) note(&tally, hashes[i], start);
-        ends[row] = tally.occurrence_count;
+void count_holders(const Reader *reader, const View *view) {
+    Work *work = reader->work;
+    const uint8_t *live = (const uint8_t *)reader->arena + view->part.live;
+    FOR(steps, work->terms <= 16 ? 3 : 0)
+        FOR(r, MIN(view->part.runs, 32)) { /* so that the waits for memory overlap */
+            Run run = open_run(reader, view, r);
+            const Term *terms = terms_of(reader->arena, &run);
+            if (run.terms == OPEN) fetch((const char *)terms, steps ? 0 : MIN(8 * run.postings, 32 * LINE));
+            else
+                FOR(t, run.terms ? work->terms : 0)
+                    __builtin_prefetch(terms + guess(terms, run.terms, work->weights[t].hash, steps));
+        }
+    FOR(r, view->part.runs) {
+        Run run = open_run(reader, view, r);
+        const Document *documents = documents_of(reader->arena, &run);
+        FOR(t, work->terms) {
+            Postings all = find_postings(reader->arena, &run, work->weights[t].hash, work->made);
+            uint32_t holders = view->only_live ? 0 : all.to - all.from;
+            if (all.from) fetch((const char *)all.from, MIN(4 * (all.to - all.from) + LINE, 6 * LINE));
+            FOR(p, view->only_live ? all.to - all.from : 0)
+                holders += is_set(live, view->part.capacity,
+                                  documents[MIN(LOAD(all.from[p]) >> 16, run.documents)].row & ~CONTINUES);
+            work->weights[t].holders += holders;
+        }
     }
-    sort_terms(&tally, slot_count - count + tally.term_count);
-    Run *run = write_run(writer, &tally, batch->rows, rows, ends, words);
-    for (uint32_t item = 0, first = 0; item < batch->items; first += batch->chunk_counts[item++])
-        run_documents(run)[first].continues = false;
-    scratch_free(tally.terms, tally_bytes);
-    scratch_free(hashes, hashed_bytes);
-    return offset_of(writer->arena, run);
+}
+
+/* BM25. Scores are integers, so a sum does not depend on its order. Returns what a score of 1 becomes. */
+static float weigh(Weight *weights, uint32_t terms, uint64_t rows) {
+    float sum = 0;
+    FOR(t, terms) rows = MAX(rows, weights[t].holders); /* rows may have been added since they were counted */
+    FOR(t, terms)
+        sum += weights[t].bound = (K1 + 1) * log1p((rows - weights[t].holders + 0.5) / (weights[t].holders + 0.5));
+    FOR(t, terms) weights[t].bound *= PRECISE / sum;
+    return PRECISE / sum;
+}
+INLINE float per_word(uint64_t rows, uint64_t words) { return MIN(32, K1 * B * rows / MAX(1, words)); }
+INLINE int32_t weight(float bound, float per_word, uint32_t posting) {
+    int32_t count = (posting & 0xFF00) << 2,
+            damping = (int32_t)(1024 * K1 * (1 - B)) + (int32_t)(1024 * per_word * length_of(posting & 255));
+    return 1 + (int32_t)(bound * ((float)count / (count + damping)));
+}
+
+double score_counts(Weight *weights, uint32_t terms, uint64_t rows, uint64_t words, const uint16_t *counts,
+                    uint32_t hits, int32_t *scores) {
+    float scale = weigh(weights, terms, rows);
+    FOR(hit, hits)
+        FOR(t, terms)
+            scores[hit] +=
+                counts[hit * terms + t] ? weight(weights[t].bound, per_word(rows, words), counts[hit * terms + t]) : 0;
+    return scale;
+}
+
+/* `order` then lists the terms, rarest first. */
+void weigh_terms(Work *work) {
+    Weight *all = work->weights;
+    work->word_scale = weigh(all, work->terms, work->rows);
+    FOR(t, work->terms) {
+        size_t place = t;
+        for (; place && all[all[place - 1].order].bound < all[t].bound; place--)
+            all[place].order = all[place - 1].order;
+        all[place].order = t;
+    }
+}
+
+/* MaxScore: terms too common to lift a row into the best on their own are looked up only for rows that others found. */
+static size_t score_run(const Reader *reader, const Run *run, int32_t least) {
+    Work *work = reader->work;
+    const Weight *all = work->weights;
+    size_t scanned = work->terms, count = 0;
+    float length_cost = per_word(work->rows, work->words);
+    int32_t rest = 0;
+    for (; scanned && rest + (int32_t)all[all[scanned - 1].order].bound + 1 < least; scanned--)
+        rest += (int32_t)all[all[scanned - 1].order].bound + 1;
+    FOR(t, scanned) {
+        Weight term = all[all[t].order];
+        Postings some = find_postings(reader->arena, run, term.hash, work->made);
+        size_t length = MIN(some.to - some.from, MAX_DOCS);
+        FOR(p, (length + LANES - 1) / LANES * LANES) work->scores[p] = weight(term.bound, length_cost, some.from[p]);
+        FOR(p, length) {
+            uint32_t document = LOAD(some.from[p]) >> 16;
+            work->touched[count % MAX_DOCS] = document, count += !work->sums[document],
+                                  work->sums[document] += work->scores[p];
+        }
+    }
+    size_t kept = 0;
+    FOR(i, MIN(count, MAX_DOCS - LANES)) {
+        uint32_t document = work->touched[kept] = work->touched[i];
+        work->scores[kept] = work->sums[document], work->sums[document] = 0;
+        kept += (work->scores[kept] >= least - rest) & (document < run->documents);
+    }
+    for (size_t t = scanned; kept && t < work->terms; t++) {
+        Weight term = all[all[t].order];
+        Postings some = find_postings(reader->arena, run, term.hash, work->made);
+        FOR(i, kept) {
+            uint16_t posting = work->scores[i] >= least - rest ? find_document(some, work->touched[i]) : 0;
+            work->scores[i] += posting ? weight(term.bound, length_cost, posting) : 0;
+        }
+        rest -= (int32_t)term.bound + 1;
+    }
+    return kept;
+}
+
+void find_matches(const Reader *reader, const View *view) {
+    Work *work = reader->work;
+    Best *best = &work->matches;
+    uint32_t *places = (uint32_t *)work->ranks;
+    FOR(r, MIN(view->part.runs, 32)) { /* most winners hold the rarest term */
+        Run run = open_run(reader, view, r);
+        Postings some = run.terms == OPEN
+                            ? (Postings){0}
+                            : find_postings(reader->arena, &run, work->weights[work->weights->order].hash, 0);
+        FOR(p, MIN(some.to - some.from, 32))
+            __builtin_prefetch(documents_of(reader->arena, &run) + (some.from[p] >> 16));
+    }
+    FOR(turn, view->part.runs) {
+        size_t r = (turn + 1) % view->part.runs; /* the first is open, and too small to set a threshold */
+        Run run = open_run(reader, view, r);
+        const Document *documents = documents_of(reader->arena, &run);
+        int32_t least = MAX(1, bar(best) >> 32);
+        size_t count = score_run(reader, &run, least);
+        while (count % LANES) work->scores[count++] = 0;
+        /* The best first, so that few others need be looked at. `places` has room for half a run. */
+        for (size_t from = 0, some; (some = MIN(count - from, MAX_DOCS / 2)); from += some)
+            for (int32_t above = INT32_MAX, wanted = best->room; above > least; wanted = MIN(4 * wanted, MAX_DOCS)) {
+                int32_t low = floor_for(work->scores + from, some, wanted, 2 * wanted, least);
+                uint32_t found = places_between(work->scores + from, some, low, above, places), passed = 0;
+                FOR(i, found) __builtin_prefetch(documents + work->touched[from + places[i]]);
+                FOR(i, found) {
+                    size_t at = from + (places[passed] = places[i]);
+                    __builtin_prefetch(view->source.allowed + (documents[work->touched[at]].row & ~CONTINUES));
+                    passed += rank_of(work->scores[at], documents[work->touched[at]].tie) > bar(best);
+                }
+                FOR(i, passed) {
+                    uint32_t number = work->touched[from + places[i]], row = LOAD(documents[number].row) & ~CONTINUES;
+                    if (!is_allowed(view, row)) continue;
+                    offer(reader, best,
+                          (Found){rank_of(work->scores[from + places[i]], documents[number].tie),
+                                  view->number << 48 | (view->part.rows + row * sizeof(Row)), 0,
+                                  (view->runs + r * sizeof run) << 16 | number});
+                }
+                above = low, least = MAX(least, bar(best) >> 32);
+            }
+    }
+}
+
+/* For each of the last search's matches, its posting for every term: all that `score_counts` needs of it. */
+void read_counts(const Reader *reader, uint16_t *counts) {
+    Work *work = reader->work;
+    FOR(i, work->matches.count) {
+        Run run;
+        copy_held(reader, &run, work->matches.found[i].origin >> 16, sizeof run);
+        FOR(t, work->terms)
+            *counts++ = find_document(find_postings(reader->arena, &run, work->weights[t].hash, work->made),
+                                      (uint16_t)work->matches.found[i].origin);
+    }
 }

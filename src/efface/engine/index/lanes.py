@@ -1,0 +1,82 @@
+"""Codes lie in blocks of 16 lanes. An array of `Lanes` names blocks, each with a mask of its lanes that count."""
+
+import math
+from array import array
+from typing import NamedTuple
+
+import numpy as np
+
+from efface.engine.index.arena import LINE, Arena
+from efface.engine.index.heap import Blocks
+from efface.engine.index.kernel import Array
+
+LANES, ALL_LANES = 16, 0xFFFF
+CENTROID_BITS = 4
+
+_WIDEST_FOR_FOUR_BITS = 192  # Wider vectors average the error of two bits away.
+_CODE_ERROR = {4: 0.108, 2: 0.365}  # relative, with that of the query's eight bits
+
+
+def padded(dim: int) -> int:
+    return dim + -dim % 32
+
+
+class Code(NamedTuple):
+    dim: int
+    bits: int
+
+    @classmethod
+    def of(cls, dim: int) -> "Code":
+        return cls(dim, 4 if dim <= _WIDEST_FOR_FOUR_BITS else 2)
+
+    @property
+    def lines(self) -> int:
+        return 1 + padded(self.dim) * self.bits // 32
+
+    @property
+    def deviation(self) -> float:
+        """Of the estimate of a cosine near 0."""
+        return _CODE_ERROR[self.bits] / math.sqrt(padded(self.dim) or 1)
+
+
+def lanes_at(offset: int, count: int, lines: int, mask: int = ALL_LANES) -> Array:
+    return np.arange(count, dtype=np.uint64) * (lines * LINE << 16) + (offset << 16 | mask)
+
+
+def masks_of(lanes: Array) -> Array:
+    return lanes.view(np.uint16)[::4]
+
+
+def rows_in(arena: Arena, lanes: Array) -> tuple[Array, Array, Array]:
+    """Of each row: its tag's offset, its number, and the place of its block."""
+    offsets = lanes >> 16
+    tags = arena.lines.take((offsets // LINE).view(np.int64)).view(np.uint32)
+    counts = np.unpackbits(masks_of(lanes).copy().view(np.uint8), bitorder="little")
+    places = np.logical_and(counts, tags).nonzero()[0]
+    blocks = places >> 4
+    return offsets[blocks] + (places.view(np.uint64) & 15) * 4, tags[places] >> 8, blocks
+
+
+class Loose:
+    """The newest codes, in the order that they came. Every search scans them, until they are sorted into lists."""
+
+    __slots__ = ("count", "holes", "lanes", "slabs", "step")
+
+    def __init__(self, step: int = 1) -> None:
+        self.step = step  # blocks that it takes at a time, at least
+        self.lanes = array("Q")
+        self.slabs: list[int] = []
+        self.count = self.holes = 0
+
+    def grow(self, blocks: Blocks, count: int, lines: int) -> None:
+        """Makes room for `count` more."""
+        more, size = (
+            max(-(-(self.count + count) // LANES) - len(self.lanes), len(self.lanes) // 4, self.step),
+            lines * LINE,
+        )
+        self.slabs.append(at := blocks.take(more * size))
+        self.lanes.extend(range(at << 16 | ALL_LANES, at + more * size << 16, size << 16))
+
+    @property
+    def blocks(self) -> int:
+        return -(-self.count // LANES)
