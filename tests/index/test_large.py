@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from efface.engine.index.kernel import lib
-from efface.engine.index.lanes import rows_in
 from tests.index.harness import clustered, digest, numbered, record, unit
 
 LISTS = 2048
@@ -58,10 +57,12 @@ async def test_the_centroid_of_a_group_is_purged_and_verified(node, rng, grouped
     await node.load(numbered(clustered(rng, 12_000, 64)))
     size, place = group_centroids(node)
     before = os.pread(node.fd, size, place)
-    lists = node.index._parts[0].lists
-    node.hide(*rows_in(node.heap.arena, lists.layout.lanes[: lists.layout.starts[8]])[1])  # a quarter of one group
-    await node.index.purge()
-    assert (await node.index.inspect(bool, audit=audit)).clean
+    for row in range(100):  # A centroid's code is coarse, so not every row shows in it.
+        node.hide(row)
+        await node.index.purge()
+        assert (await node.index.inspect(bool, audit=audit)).clean
+        if os.pread(node.fd, size, place) != before:
+            break
     os.pwrite(node.fd, before, place)
     assert (await node.index.inspect(bool, audit=audit)).orphans == 1
 
