@@ -157,6 +157,10 @@ in a tenant of a million chunks of 384 dimensions. A tenant of eight chunks take
 One tenant of 480,000 x 384 on 12 shards of a node, one run each: vector 335 → 176 us, words 840 → 88, both 2,461 → 368. One call
 now carries one threshold through all of them, and renders only the winners. Each shard still has lists of its own.
 
+One tenant of 6 million x 16, one run each: purging one person takes 0.07 s for 0.10, and inspecting 0.20 for 0.17. While it was loaded
+1,000 chunks a call, the p99 of an add was 23 ms for 14, and the worst 284 ms for 160. The cause was not isolated; tables of rows and
+keys grow on the event loop. A full shard was not run.
+
 ### What is different, and why
 
 - **A list is blocks that never move, named by an immutable table with a mask for each.** A row goes into any free lane, and
