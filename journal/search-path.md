@@ -133,7 +133,7 @@ process, and would have been held to its least share beside three idle cores. So
 | Gathered | 4,669 to 5,175; 9,724 to 11,710 | 8.3-8.6; 15-16 | 47-52 | 38-39 | 579, 254, 697 |
 
 That is 12% more searches for 1.2 ms. The slower writes were not expected. The guess is that the mean fell, so that background work
-rested less in the stores. The mean now counts the beats that the idle processes would have had.
+rested less in the stores. The mean now counts the beats that the idle processes would have had. That has not been timed by itself.
 
 ## Overload
 
