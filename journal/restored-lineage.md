@@ -28,7 +28,10 @@ A refusal now first retracts the logged subjects that its record lacks, and wait
 would only have passed the refusal to the client's next try. Retracting only the erased subject would have left the
 write's other new ones. A wrong retraction would be a leak, so three rules guard it: none while another write is adding
 that subject; a write logs a subject again if a retraction may be on its way, which makes that one void; and nothing is
-retracted that was logged before a loss. `models/subjects.py` does not have this yet; `test_refused_subjects.py` has the races.
+retracted that was logged before a loss. `models/subjects.py` got the rule after the code, without late commands or
+failovers; `test_refused_subjects.py` has those races. Reading found three gaps that need several faults at once, none reproduced: a fork's rescue keeps a logged
+subject and drops its retraction; a first write is not logged again under a retraction in flight; and an unacknowledged write can be adopted after its
+subject was retracted.
 
 ## A note that outlives its ticket
 

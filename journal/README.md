@@ -1,0 +1,95 @@
+# Journal
+
+One entry for each design decision: the problem, what was tried with its numbers, and the wrong guesses. An entry names files
+and figures as they were when it was written. [The manual](../README.md#documents) describes the product as it is.
+
+## Erasing and proving
+
+- [Making the door and the gate hard to go round](boundaries.md)
+- [Verifying one erasure without rereading the tenant](verification.md)
+- [Certificates and their log](certificates.md)
+- [Purging in batches](purge-batching.md)
+- [One person, many spellings](spellings.md)
+- [Saying only what is true about an erasure](reports.md)
+- [Subjects and erased ids after a restore](restored-lineage.md)
+- [Tokens and the audit trail](audit-trail.md)
+- [Who a node is, and who signs](identity.md)
+
+## The gate and the control log
+
+- [Freshness](freshness.md)
+- [One log for everything](control-log.md)
+- [The control log with ten years of tombstones](control-log-size.md)
+- [etcd: reaching it, running it, changing its members](etcd.md)
+- [Who votes](voters.md)
+- [Keys that a majority can destroy](keys.md)
+- [Making the control store anew](recovery.md)
+- [Where settings live](settings.md)
+
+## Writes and replicas
+
+- [Replication by state, not by log](replication.md)
+- [Late writes](late-writes.md)
+- [Updates keep what did not change](updates.md)
+- [Silent machines](failover.md)
+- [Old and empty disks](old-disks.md)
+- [Storage: overwrite in place](storage.md)
+- [Heads in native rows](catalog.md)
+- [A crowd of writers on one shard](crowds.md)
+
+## Search
+
+- [The path of a search](search-path.md)
+- [The index for large tenants](vector-index.md)
+- [The keyword index](keyword-index.md)
+- [One index in shared memory, read with no lock](shared-memory.md)
+- [Filters that are understood or refused](filters.md)
+- [The HTTP server](http-server.md)
+- [Process model and transport](process-model.md)
+
+## Lineage and jobs
+
+- [Lineage in 12 bytes a chunk](lineage-encoding.md)
+- [Where a tenant's artifacts live](lineage-placement.md)
+- [Jobs that keep failing, and simulated workers](jobs.md)
+- [Deep backlogs](backlogs.md)
+- [How long rebuilds are held](rebuild-holds.md)
+
+## Snapshots and the bundle
+
+- [Snapshots that an erasure can reach](snapshots.md)
+- [Damage in a snapshot](snapshot-damage.md)
+- [Knowing that the snapshots' places are the right ones](snapshot-places.md)
+- [A compare-and-swap in a folder, and buckets as they are](object-stores.md)
+- [The recovery bundle as the outside witness](outside-witness.md)
+
+## Machines that fail
+
+- [A node that half works](sick-nodes.md)
+- [Service after a stall](thaw.md)
+- [Full disks](full-disks.md)
+- [A lost shard](lost-shards.md)
+- [What a node assumes of its machine](platform.md)
+- [What the code assumes of others](assumptions.md)
+
+## Scale
+
+- [Placement, membership and the size of the control plane](placement.md)
+- [Spreading a tenant: small frozen ranges](spreading.md)
+- [One full-size shard](big-shard.md)
+- [Running on separate machines](scale.md)
+
+## Clients and files
+
+- [The Python client](client.md)
+- [Reading users' files](file-input.md)
+
+## Measuring and testing
+
+- [The workload and its generator](workload.md)
+- [The baseline](baseline.md)
+- [Measuring the peers](peers.md)
+- [The simulation](simulation.md)
+- [Checking from outside](chaos.md)
+- [Bugs found by testing](bugs.md)
+- [A reading of the server against its invariants](review.md)
