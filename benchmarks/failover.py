@@ -9,30 +9,37 @@ replica left wait for a copy, and are given apart as `put_records_after_copy`.
 One slow probe late in the window makes a long outage. So it also gives the longest `wait`: from the start of a probe
 until it, or a later one of its kind for its tenant, has succeeded.
 
+The load behind the probes is that of `efface chaos`. `--share` first finds its peak: the clients read as fast as they
+are answered, and their number doubles until that adds under a tenth. Each step says how busy the clients and the
+machine were. If neither was near 100%, the cluster set the limit.
+
     python benchmarks/failover.py --rate 3000
-    python benchmarks/failover.py --rate 3000 --nodes 9 --victims 4
+    python benchmarks/failover.py --share 0.6 --nodes 9 --victims 4
 """
 
 import argparse
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import json
 import math
+import multiprocessing
 import random
 import signal
 import statistics
 import sys
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
 import uvloop
 
-from efface.chaos import canaries, requests, run
-from efface.chaos.history import Call, Recorder
+from efface.chaos import canaries, history, requests, run
+from efface.chaos.history import Call, History, Recorder
 from efface.chaos.lab import Lab
 from efface.chaos.sweep import wait_until
 from efface.chaos.wire import Nodes, Target
@@ -41,6 +48,7 @@ TARGETS_S = {"search_vector": 1, "erase": 2, "put_records": 5}
 AFTER_COPY = "put_records_after_copy"
 FAULTS = ("calm", "kill", "freeze", "cut", "destroy")
 SLOW_S, WINDOW_S = 0.25, 8.0
+WARM_UP_S, STEP_S = 1.5, 3.0
 SERIALS = itertools.count()
 
 
@@ -84,6 +92,9 @@ async def outages_s(
         await asyncio.sleep(every_s)
     outages: dict[str, float] = {}
     calls = [call for (call,) in await asyncio.gather(*sent)]
+    failed = Counter(f"{call.op} {call.status} {call.reply[:120].decode()}" for call in calls if not succeeded(call))
+    for reason, count in failed.most_common(5):
+        print(f"  {count} of {len(calls)} probes failed: {reason}")
     for call in calls:
         op = AFTER_COPY if call.op == "put_records" and left[call.tenant] < 2 else call.op
         outages[op] = max(outages.get(op, 0.0), disturbed_until(call) - began)
@@ -111,10 +122,10 @@ def harmed(lab: Lab, fault: str, victims: list[int]) -> Iterator[None]:
             lab.start(victim)
 
 
-async def measure(lab: Lab, target: Target, history: Path, options: argparse.Namespace) -> dict[str, list[float]]:
+async def measure(lab: Lab, target: Target, path: Path, options: argparse.Namespace) -> dict[str, list[float]]:
     found, rng = defaultdict(list), random.Random(1)
     faults = [fault for fault in options.faults if fault != "cut" or lab.sandbox]
-    with contextlib.closing(Nodes(target, None, rng)) as nodes, contextlib.closing(Recorder(history)) as recorder:
+    with contextlib.closing(Nodes(target, None, rng)) as nodes, contextlib.closing(Recorder(path)) as recorder:
         tenants = [f"failover{shard}" for shard in range((await nodes.insist(requests.CLUSTER))["shards"])]
         for tenant in tenants:
             await nodes.insist(probes(tenant)[-1])
@@ -137,9 +148,48 @@ async def measure(lab: Lab, target: Target, history: Path, options: argparse.Nam
     return found
 
 
+def answered_per_s(plan: run.Plan, target: Target) -> float:
+    """Runs the load alone for a moment, with a history of its own."""
+    step = dataclasses.replace(plan, history=plan.history.with_name("step"))
+    history.create(step.history, History(plan.history).setup)
+    with step.load(target):
+        time.sleep(WARM_UP_S)
+        clients = [psutil.Process(child.pid) for child in multiprocessing.active_children()]
+        began, before_s = time.monotonic(), sum(sum(client.cpu_times()[:2]) for client in clients)
+        machine = psutil.cpu_percent(STEP_S) / 100
+        ended, after_s = time.monotonic(), sum(sum(client.cpu_times()[:2]) for client in clients)
+    recorded = History(step.history)
+    blocks = recorded.blocks(history.BULK) + recorded.blocks(history.CALLS)
+    calls = (call for block in blocks for call in recorded.calls(block))
+    rate = sum(began <= call.end < ended and call.status not in history.UNDECIDED for call in calls) / (ended - began)
+    busy = (after_s - before_s) / (ended - began) / plan.clients
+    print(
+        f"{plan.clients} clients: {rate:.0f} calls a second, clients {busy:.0%} busy, machine {machine:.0%}", flush=True
+    )
+    return rate
+
+
+def at_share_of_peak(plan: run.Plan, target: Target, share: float) -> run.Plan:
+    peaks: dict[int, float] = {}
+    for clients in (plan.clients * 2**doubling for doubling in itertools.count()):
+        peaks[clients] = answered_per_s(dataclasses.replace(plan, clients=clients, rate_per_s=math.inf), target)
+        if peaks[clients] <= 1.1 * peaks.get(clients // 2, 0):
+            break
+    best = max(peaks, key=peaks.__getitem__)
+    wanted = share * peaks[best]
+    # The rate paces only the plain reads. Writes, erasures and the reads that follow them come on top.
+    on_top = answered_per_s(dataclasses.replace(plan, clients=best, rate_per_s=wanted / 2), target) - wanted / 2
+    paced = dataclasses.replace(plan, clients=best, rate_per_s=round(max(wanted - on_top, wanted / 10)))
+    print(f"Paced to {paced.rate_per_s} reads a second:", end=" ")
+    answered_per_s(paced, target)
+    return paced
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--rate", type=float, default=3000, help="reads a second of the load behind the probes")
+    load = parser.add_mutually_exclusive_group()
+    load.add_argument("--rate", type=float, default=3000, help="reads a second of the load behind the probes")
+    load.add_argument("--share", type=float, help="find the load's peak, and run at this share of it")
     parser.add_argument("--every", type=float, default=0.02, help="seconds between probes")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--victims", type=int, help="nodes that fail at once (default: the largest minority)")
@@ -155,6 +205,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, Lab(Path(folder), options.nodes, settings, efface) as lab:
         plan = run.Plan(Path(folder, "history"), 1, 0, 3, options.rate)
         target = run.prepare(plan, lab, {})
+        if options.share:
+            plan = at_share_of_peak(plan, target, options.share)
         with plan.load(target):
             found = uvloop.run(measure(lab, target, plan.history, options))
     summary = {
@@ -163,7 +215,7 @@ def main() -> None:
     missed = [name for name, outages in found.items() if max(outages) >= TARGETS_S.get(name.split()[1], math.inf)]
     print(
         json.dumps(
-            {"nodes": options.nodes, "victims": options.victims, "rate": options.rate, "missed": missed, **summary}
+            {"nodes": options.nodes, "victims": options.victims, "rate": plan.rate_per_s, "missed": missed, **summary}
         )
     )
 
