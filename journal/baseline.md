@@ -2,6 +2,7 @@
 
 The first working version is commit `72bb364`, tagged `baseline`. It passes the whole contract, and completes the reference
 workload with no leak, no lost write and every erasure certified. Later versions are measured against it.
+That commit needs `pip install pycryptodome` to start.
 
 `efface bench --rate 60000 --calm-s 15` (4 million chunks of 64 dimensions), on an otherwise idle virtual machine with 32
 AMD EPYC cores. Three runs each, alternating with commit `e71cff3`, which had the first round of speed work.
@@ -82,3 +83,42 @@ virtual CPUs waited for it, far more than the 3 to 114 s in the twelve runs abov
 
 The one valid run had the least waiting, so it says nothing for its beat. A crowded host may also be what overloaded the
 runs in [purge-batching.md](purge-batching.md#every-3-s-against-one-pass).
+
+## The third release
+
+All on idle 32-core EPYC virtual machines. Each pair alternated on one machine, and pairs ran on different ones, so only the
+two sides of a pair compare. `e2178d0` is the previous release.
+
+`efface bench --calm-s 10 --rate 60000`, at full size. All six runs were valid, and
+[docs/performance.md](../docs/performance.md#vector-search) has their other figures.
+
+| | `e2178d0` | `a243ea4` |
+| --- | --- | --- |
+| Searches a CPU-second, in the burst | 5,893; 6,175; 6,094 | **5,211; 5,146; 5,405** |
+| The same, with no erasures | 7,503; 8,370; 7,442 | 5,769; 8,450; 4,897 |
+| Server cores in the burst | 10.2; 9.7; 9.8 | 11.5; 11.7; 11.1 |
+| Worst window's p99, ms | 18.8; 18.2; 18.2 | 19.2; 16.3; 16.3 |
+| `blocked` p50, ms | 27; 27; 28 | 35; 34; 34 |
+| Write p99, ms | 72; 72; 78 | 93; **338; 579** |
+| Last certificate after the burst, s | 29; 28; 27 | **48; 41; 50** |
+| Seconds that the CPUs waited for the host | 96; 1; 1 | 3; 3; 3 |
+
+The median fell by 14%, and the ranges do not overlap. The later last certificate lengthens the window, which flatters the
+new figure. We did not isolate the cause. The index was rebuilt between the two, and a cluster now takes its first snapshot
+60 s after it is founded. That is about when the calm phase runs, and may explain its spread. Neither was timed apart here.
+
+Two earlier pairs used `--scale 0.25 --rate 30000 --calm-s 10`, both with the old index.
+
+| | `e2178d0` | `7dd4509` | `5205412` | The same with searches packed on few processes |
+| --- | --- | --- | --- | --- |
+| In the burst | 4,704; 5,167; 5,158 | 4,374; 4,781; 4,814 | 4,217; 4,286; 4,510 | 5,175; 4,669; 4,815 |
+| With no erasures | | | 7,599; 8,294; 8,819 | 11,710; 9,724; 10,134 |
+| p50, ms | | | 7.1 to 7.4 | 8.3 to 8.6 |
+| Worst window's p99, ms | | | 13.9 to 14.8 | 15.1 to 16.3 |
+| `blocked` p99, ms | 41 | 46 to 48 | 48 | 47 to 52 |
+| Write p99, ms | | | 91; 109; 93 | **579; 254; 697** |
+| Last certificate after the burst, s | | | 7 to 9 | 8 to 9 |
+
+So 7% was lost before the index changed. Packing gained 12% at that rate, and came with slow writes. Background work's
+share was changed after that pair, but two of the three full runs still have slow writes. The first pair was valid. The second's
+verdict was cut from the saved output; it had no leak, lost write or failed search.

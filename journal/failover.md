@@ -60,3 +60,36 @@ them for stalls of the shared disk, but did not trace them.
 
 The others now lose up to 1.25 s where they lost 0.83 s. Probably the hub is shunned while etcd elects a leader, and the
 next one in line is the frozen node.
+
+## At a share of the peak
+
+The targets are set for 60% of peak load on a real disk, and the runs above used a fixed rate. `--share` now finds the peak, by
+doubling unpaced clients until that adds under a tenth. Each step lasts 3 s, and the peak differs by up to a fifth between runs.
+All runs were on an idle 32-core virtual machine, on ext4. The clients were 8 to 23% busy, so they were not the limit.
+
+**The first six runs overshot.** We paced the reads to 60% of the peak, and forgot that writes, erasures and the reads that
+follow them come on top. The benchmark now measures those and takes them off.
+
+Each cell gives kill, freeze, cut and destroy, in seconds until the last probe that failed or took over 250 ms. A 0 means that no probe did.
+
+| Nodes | Calls a second, of the peak | Search with no fault | Search | Erasure | Write, two replicas left | Write, one left |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 13,408 of 17,283 | **7.5** | **4.7, 6.9, 3.8, 6.9** | 0, 1.1, 0.9, 0 | 2.6, 2.5, 2.6, 2.5 | |
+| 3 | 14,261 of 20,079 | **3.3** | **6.9, 6.1, 6.8, 6.9** | 0, 0.9, 0.8, 0 | 2.6, 2.5, 2.5, 3.9 | |
+| 7 | 18,498 of 20,762 | **7.6** | 0, **2.2**, 0.4, 0 | 0.9, 1.3, 1.6, 0 | 2.5, 4.3, 2.9, 2.6 | 5.5, 9.6, 8.7, 5.2 |
+| 7 | 18,894 of 24,855 | **7.3** | **7.3**, 0.4, **2.5, 7.8** | 1.1, 1.6, 1.4, 0 | 2.3, 4.0, 3.7, **6.2** | 4.8, 9.0, 8.5, 4.5 |
+| 9 | 16,045 of 21,234 | **4.7** | 0, 0, **2.6**, 0 | 0, 1.5, 0, 0 | 0, 2.6, **8.2**, 4.4 | 5.5, 8.0, 8.2, 3.2 |
+| 9 | 21,134 of 26,018 | **7.5** | **7.3**, 0, 0.9, **7.1** | 0.9, 1.0, 1.4, 1.5 | 2.3, 0, 3.0, 2.1 | 5.5, 3.3, 8.8, 5.4 |
+| 3 | 8,127 of 14,720 | 0 | 0, 0, 0, 0 | 0, 0, 1.1, 0 | 2.5, 2.5, 2.6, 2.4 | |
+| 3 | 9,792 of 17,857 | 0 | 0, **4.7**, 0, 0 | 0, 0, 0, 0.8 | 2.5, 2.6, 2.5, 2.6 | |
+| 7 | 15,366 of 24,350 | 0 | 0, **1.7**, 0, 0 | 1.0, 1.6, 1.7, 0.9 | 2.6, 4.6, **7.7**, 2.5 | 4.4, 8.3, 9.1, 6.6 |
+| 7 | 14,594 of 22,462 | 0 | 0, 0.4, 0, 0 | 0, **2.4**, 0, 0 | 2.6, 2.5, 3.0, 3.3 | 4.5, 10.1, 3.2, 4.6 |
+| 9 | 16,696 of 26,027 | **1.1** | 0, 0.5, 0.5, 0 | 0, 0, 0, 0 | 0, 0, 0, 3.3 | 5.2, 9.3, 9.7, 5.4 |
+| 9 | 13,586 of 24,756 | 0 | 0, 0, 0.4, 0 | 0, 0, 1.4, 0 | 0, 3.1, 2.6, 0 | 5.4, none, 8.2, 5.4 |
+
+The long figures for searches are single probes, not outages: no tenant waited over 0.56 s for a search in the first six runs,
+or 0.22 s in the last six, nor over 1.0 s for an erasure. The first six did not record why a probe failed. In the last six, two
+searches failed, both with 429 `overloaded`, one of them with no fault. So a process can refuse a search at 55% of this load's peak.
+
+The three writes over 5 s are real waits, all with seven or nine nodes, and were not traced. With no fault, no write or erasure
+was disturbed in any run, so the stalls seen on the busy machine's disk did not come back.
