@@ -65,7 +65,8 @@ next one in line is the frozen node.
 
 The targets are set for 60% of peak load on a real disk, and the runs above used a fixed rate. `--share` now finds the peak, by
 doubling unpaced clients until that adds under a tenth. Each step lasts 3 s, and the peak differs by up to a fifth between runs.
-All runs were on an idle 32-core virtual machine, on ext4. The clients were 8 to 23% busy, so they were not the limit.
+All runs were on an idle 32-core virtual machine, on ext4: the first six at `7a7593a` and the rest at `8458582`, both with the
+old index. The clients were 8 to 23% busy, so they were not the limit.
 
 **The first six runs overshot.** We paced the reads to 60% of the peak, and forgot that writes, erasures and the reads that
 follow them come on top. The benchmark now measures those and takes them off.
