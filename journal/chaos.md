@@ -232,9 +232,24 @@ S3 bucket. All passed, with 6.4 million replies and 14,609 erasures checked. Eac
 nodes, partitions, an eviction, a 12 s pause, clocks 7 hours ahead and 3 hours behind, 25 to 45 ms of delay with lost,
 reordered and duplicated packets, and a machine destroyed and replaced by an empty one.
 
-[scaling.md](../docs/scaling.md#faults-on-separate-machines-measured) has the run at 6e8250c, whose seed was 875425602. The
-same faults at 6f2ff30, with seed 1653730431, passed too, with 777,245 replies and 906 erasures.
+At 6e8250c, seed 875425602 ran for 4 minutes on five machines of 2 cores, with TLS and `evict_after_s=20`. It passed, with 835,517
+replies and 1,044 erasures. It had six power losses (two of all nodes), four partitions (two one-way, one past eviction), pauses of
+7 and 12 s, and 24 s of 15 to 25 ms of delay with lost, reordered and duplicated packets, during which a rebuild read from an S3 bucket.
+The same faults at 6f2ff30, with seed 1653730431, passed too, with 777,245 replies and 906 erasures.
 Each start removed the node's stamp from shared memory, as a reboot would. The logs had no error.
+
+Seven and nine machines of 2 cores came next, with TLS, the bundle in SeaweedFS and real power loss.
+[scaling.md](../docs/scaling.md#faults-on-separate-machines-measured) lists the faults, which were the same in all four runs. Those
+at 010dc3a had the older load, to which the newer checkers do not apply.
+
+| Commit | Seed | Nodes | Replies checked | Erasures | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 010dc3a | 903982078 | 7 | 1,191,176 | 1,446 | passed |
+| 010dc3a | 782669794 | 9 | 1,226,121 | 1,244 | **failed `custodians_are_truthful`** |
+| 4f63a15 | 536570681 | 9 | 1,235,673 | 1,253 | passed |
+| 4f63a15 | 1400595401 | 7 | 1,052,648 | 1,236 | passed |
+
+In the failed run the judge had not been told of the emptied disks. Judged again with `--lost-disk`, that checker passed.
 
 ## Restores, minorities, write order and health
 
@@ -293,7 +308,8 @@ a revoked token that worked, a closed node that served, or a false `healthy`.
 
 - **A refused write cost a record at the next restore (119).** An update that added a person raced that person's erasure, and
   got `has_erased_subject`. Its subjects had been logged by then. After the restore the record, which was in the snapshot
-  and which nobody had asked to erase, was erased.
+  and which nobody had asked to erase, was erased. Fixed in 8458582, which retracts such subjects. It showed in one restore
+  of nine, so a passing run says little about the fix: `tests/simulation/test_refused_subjects.py` is its test.
 - **A restore was down for as long as its log (113, 115).** Every new node appended the whole log to the new etcd, one entry at a
   time: 121 s for 3,970 entries on seven nodes, and 26 to 38 s on three and five. Once etcd began at the restore's entry, three
   nodes served after at most 10 s, and nine after at most 31 s.
@@ -332,3 +348,47 @@ a revoked token that worked, a closed node that served, or a false `healthy`.
 | A status that goes back | 3 steps back |
 
 No bug has been planted for the checkers of restores, the bundle, outages and health. Each has a bad history in `tests/chaos`.
+
+## After the new index, at 4f63a15
+
+The index had just been rewritten, and the faults above fixed. The runs went one or two at a time on twelve cores of a machine whose load
+average was mostly 40 to 110, from a copy of the source that nothing changed. None was repeated. Those marked ¹ had two serving and two
+store processes and `--rate 800`, and the rest one of each and `--rate 600`.
+
+| Seed | Nodes | Seconds | Settings and faults | Faults, without snapshots | Replies checked | Longest wait for service, s | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1910546473 ¹ | 3 | 240 | drew `restore_frozen` | 27 | 308,049 | 13.5 | passed |
+| 1589119206 | 5 | 150 | no encryption; `restore_living`, stuck processes | 6 | 257,324 | 10.4 | passed |
+| 119 | 9 | 150 | `restore_lost`, minorities | 6 | 239,908 | 14.6 | passed |
+| 233969639 | 7 | 170 | minorities | 12 | 383,233 | 14.8 | passed |
+| 1712963898 | 9 | 240 | drew `restore_living` | 28 | 765,101 | 11.7 | passed |
+| 953920697 | 7 | 120 | `restore_frozen` | 1 | 351,444 | 9.4 | passed |
+| 592428616 | 5 | 240 | TLS, outside worker; drew `restore_lost` | 33 | 541,922 | 11.8 | passed |
+| 1900781412 | 3 | 200 | wrong storage, absent or old bundle, old shards, partitions, killed processes | 49 | 336,347 | 0.3 | passed |
+| 1515994599 ¹ | 3 | 120 | swapped disks, torn tails, rebuilds, spreading | 15 | 348,527 | | passed |
+
+That is 9 runs, 177 faults with 6 restores among them, and 3,531,855 replies. The last run was added because the others had drawn no
+`torn_tail`, made one rebuild, and given `swapped_disks_are_revoked` no certificate to judge. It gave it 108. No run drew `gone`.
+
+| Planted bug, in 25 s | Violations of the expected checker |
+| --- | --- |
+| A stale gate | 729 leaks |
+| An ungated cache | 5,774 leaks |
+| A skipped door | 109 resurrections, 10,203 leaks |
+| A missed nested summary | 1,729 leaks |
+| An acknowledgement before fsync | 514 lost writes |
+| No fence for late writes | 167 late writes |
+| A revoked token that is remembered | 655 uses |
+| A status that goes back | **Missed** |
+
+### Tests that were changed along with the code
+
+Each was compared with its earlier form. Three had lost a case that the code still passes, and have it again:
+
+- `test_large` erased a quarter of a group to check the group's centroid, where it had erased one row. Centroids now have 4 bits, and
+  row 17 leaves no mark in its group's, though row 18 does. The test now erases single rows until one shows.
+- `test_buckets` tried unfit buckets only as the bundle, and left the versioned one to tests that skip without MinIO.
+- `test_pacing` had made its one quick client four times slower.
+
+The simulation's planted bug "a key that is kept on a new disk" now draws only disk swaps. The usual schedules still catch it, at 5
+seeds of the first 60, and first at seed 31.
