@@ -381,6 +381,9 @@ That is 9 runs, 177 faults with 6 restores among them, and 3,531,855 replies. Th
 | A revoked token that is remembered | 655 uses |
 | A status that goes back | **Missed** |
 
+The last run ended with no violation at all, and was not repeated. That bug gave 26 violations at first and only 3 at ea368e0, so
+25 s may be too short for it; the cause was not found. `status_is_monotonic` does work: it objected 38 times to the stale gate.
+
 ### Tests that were changed along with the code
 
 Each was compared with its earlier form. Three had lost a case that the code still passes, and have it again:
