@@ -22,6 +22,7 @@ from efface.bench.workload import Workload, record_id, tenant_name
 from efface.bench.writes import as_requests
 from efface.client import AsyncClient
 from efface.node.local import LocalCluster
+from efface.shard.jobs.nightly import RECORDS_A_SUMMARY
 
 TENANT = tenant_name(0)
 
@@ -38,7 +39,16 @@ def cpu_s_by_process(nodes: LocalCluster) -> dict[int, float]:
     return used
 
 
-async def run(nodes: LocalCluster, workload: Workload, shards: int) -> None:
+async def print_lineage(nodes: LocalCluster, workload: Workload) -> None:
+    readings = await meters.read(nodes.client_toml)
+    memory, disk = (
+        meters.total(readings, f'efface_lineage_bytes{{where="{name}"}}') / len(readings) / workload.chunks
+        for name in ("memory", "disk")
+    )
+    print(f"lineage, bytes a chunk: {memory:.1f} in memory and {disk:.1f} on disk")
+
+
+async def run(nodes: LocalCluster, workload: Workload, shards: int, nightly: bool) -> None:
     roster = Roster(workload, 0)
 
     async def until_idle() -> None:
@@ -79,6 +89,10 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int) -> None:
         await client.put_tenant(TENANT, shards=shards, dim=workload.dim)
         await each(range(workload.block_count(0)), write, 4)
         await asyncio.sleep(10)
+        if nightly:
+            await timed("condense and build", workload.records // RECORDS_A_SUMMARY, client.condense(TENANT))
+            await print_lineage(nodes, workload)
+            return
         everything, turn = range(len(roster.summaries)), len(roster.summaries) // workload.summaries_per_record
         await timed("post with text, parents new", turn, post_all(everything[:turn], text="a summary"))
         await timed("post with text, parents known", 3 * turn, post_all(everything[turn:], text="a summary"))
@@ -86,17 +100,21 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int) -> None:
         people = np.unique(roster.owners)[1::100]
         reached = sum(np.isin(roster.owners_of(numbers), people).any() for numbers in roster.summaries)
         await timed("erase and rebuild", reached, erase(people.tolist()))
+        await print_lineage(nodes, workload)
 
 
 @click.command()
 @click.option("--chunks", default=600_000)
 @click.option("--shards", default=8)
-def main(chunks: int, shards: int) -> None:
+@click.option("--nightly", is_flag=True, help="Only the cluster's own summaries, whose parents share a shard.")
+@click.option("--nodes", "count", default=3)
+def main(chunks: int, count: int, shards: int, nightly: bool) -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), shards=shards, workers=1, stores=shards) as nodes,
+        LocalCluster(Path(folder), count, shards=shards, workers=1, stores=shards) as nodes,
     ):
-        asyncio.run(run(nodes, Workload(chunks, tenants=1), shards))
+        asyncio.run(run(nodes, Workload(chunks, tenants=1), shards, nightly))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -36,6 +36,7 @@ CLIENT_S = 20.0
 class Shape:
     nodes: int = 3
     voters: int = 0  # at the founding, if not as many as there should be
+    most_voters: int = 9
     shards: int = 2
     stores: int = 1
     workers: int = 1
@@ -85,7 +86,7 @@ class World:
             cluster_id=secret(8).hex(),
             me=members[0],
             founders=members,
-            control=[member.name for member in members[: shape.voters or voter_count(shape.nodes)]],
+            control=[member.name for member in members[: shape.voters or voter_count(shape.nodes, shape.most_voters)]],
             shards=shape.shards,
             settings=Settings(**given, snapshot_interval_s=0),
             folder=Path(),
@@ -106,7 +107,7 @@ class World:
 
     def successor(self, members: list[Member]) -> NodeConfig:
         """Of a cluster that is restored from this one."""
-        control = [member.name for member in members[: voter_count(len(members))]]
+        control = [member.name for member in members[: voter_count(len(members), self.shape.most_voters)]]
         admissions = self._endorse(self.config.cluster_id, members, len(members))
         fields = {"me": members[0], "founders": members, "control": control, "admissions": admissions}
         return msgspec.structs.replace(self.config, **fields)

@@ -15,7 +15,12 @@ STAGES = ("load", "run", "finale")
 
 
 async def perform(
-    plan: Plan, victims: Victims, stages: Collection[str], start_at: float | None, say: Callable[[str], None]
+    plan: Plan,
+    victims: Victims,
+    stages: Collection[str],
+    start_at: float | None,
+    say: Callable[[str], None],
+    fault: running.Fault | None = None,
 ) -> Result:
     result, began = Result(1, _settings(plan), plan.part), time.monotonic()
 
@@ -24,12 +29,12 @@ async def perform(
             say(f"{time.monotonic() - began:4.0f} s  {doing}")
         return stage in stages
 
-    others = running.OTHER_PROCESSES + bool(plan.backlog)
+    others = running.OTHER_PROCESSES + bool(plan.backlog) + bool(plan.chain)
     async with Crew(max(plan.processes, running.search_processes(plan) + others)) as crew:
         if reached("load", f"loading {plan.workload.chunks:,} chunks and their summaries"):
             result.load = await loading.load(plan, crew)
         if reached("run", f"{plan.rate:,.0f} searches a second: {plan.calm_s} s of calm, the burst, an audit"):
-            result.run = await running.run(plan, victims, crew, start_at)
+            result.run = await running.run(plan, victims, crew, start_at, fault)
             if result.run.stopped:
                 return result
         if reached("finale", "the cached rate, the person in many summaries, all targets in one call"):

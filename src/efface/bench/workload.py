@@ -48,6 +48,7 @@ class Stream(IntEnum):
     VICTIMS = 7
     WRITES = 8
     SAMPLES = 9
+    CHAIN = 10
 
 
 @dataclass(frozen=True)

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import zlib
 
 from efface.base.config.settings import NodeConfig
+from efface.base.config.voters import in_turn
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Network
 from efface.bundle.stores.places import open_store
@@ -89,7 +91,7 @@ class Stamper:
 
     async def run(self) -> None:
         """Runs until cancelled, or until a peer shows that the disk is old after all."""
-        notes = self._notes
+        notes, first_turn = self._notes, zlib.crc32(self._me.encode())
         try:
             async with asyncio.TaskGroup() as swaps:
                 for rise in itertools.count():
@@ -98,7 +100,8 @@ class Stamper:
                         break
                     if self._is_control() or rise % RISES_PER_REPORT == 0:
                         about = list(notes.heard) if rise % RISES_PER_BRIEFING == 0 else self._peers()
-                        for peer in set(self._peers()) - self._swapping:
+                        turn = first_turn + rise // (1 if self._is_control() else RISES_PER_REPORT)
+                        for peer in set(in_turn(self._peers(), turn)) - self._swapping:
                             swaps.create_task(self._swap(peer, about))
                     await asyncio.sleep(RISE_EVERY_S)
                     await self._try_to_save(notes.stamp + 1)

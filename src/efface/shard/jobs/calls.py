@@ -35,8 +35,8 @@ class Input(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     version: int
     text: str
     vector: bytes | None
-    whole_bytes: int  # of the text before it was cut; 0 in the built-in summary's form, and for a chunk
-    id: str = ""  # empty in the built-in summary's form, and for a probe
+    whole_bytes: int  # of the text before it was cut; 0 for a chunk
+    id: str = ""  # empty for a probe
     label: str = ""
     chunk: int | None = None  # its place, if it is one chunk of a record
 
@@ -58,6 +58,7 @@ class LeaseJobs(Call[list[Leased]]):
     count: int
     lease_s: float
     holder: str  # the id of the worker's token
+    worker: str  # the name that it gives itself
     is_first: bool  # the worker has been given no job yet
 
 
@@ -75,7 +76,7 @@ class Condense(ToPrimary[int]):
 
 
 class QueueRefresh(ToPrimary[int]):
-    """To the tenant's first shard: text of these records has changed. The reply counts the artifacts queued."""
+    """Text of these records has changed. The reply counts the artifacts queued."""
 
     records: list[bytes]
 
@@ -136,13 +137,6 @@ class ReembedArtifacts(ToPrimary[tuple[int, bytes | None]]):
     rebuild: bool
 
 
-class Form(Struct, array_like=True, frozen=True):
-    """What a job needs of its parents."""
-
-    text_bytes: int | None  # None: only the words that the built-in summary takes
-    vectors: bool = True
-
-
 class ReadAnswer(Struct, array_like=True):
     described: Described
     inputs: list[Input | None]  # one for each key that is described
@@ -154,7 +148,7 @@ class ReadInputs(ToPrimary[ReadAnswer]):
 
     keys: list[bytes]
     versions: list[int]
-    form: Form
+    text_bytes: int  # the most of each
 
 
 class StillUnembedded(ToPrimary[list[bytes]]):
