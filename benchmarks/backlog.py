@@ -25,7 +25,7 @@ from efface.shard.jobs.recipes import embed
 DIM, BATCH, JOBS_A_SECOND, WATCH_S, PATIENCE_S = 16, 1000, 100, 15.0, 70.0
 
 
-async def run(nodes: LocalCluster, client: AsyncClient, jobs: int, load_s: float) -> None:
+async def run(nodes: LocalCluster, client: AsyncClient, jobs: int) -> None:
     serials = itertools.count()
 
     async def total(name: str) -> float:
@@ -55,8 +55,6 @@ async def run(nodes: LocalCluster, client: AsyncClient, jobs: int, load_s: float
         print(f"{name}: the neighbour waited {max(waits_s):.2f} s at most; {failovers:g} failovers", flush=True)
 
     async def load(first: int) -> None:
-        if time.monotonic() > began_s + load_s:
-            return
         numbers = range(first, min(first + BATCH, jobs))
         results = await client.put_records("deep", [Record(f"r{n}", [f"p{n // 12}"], [Chunk("old")]) for n in numbers])
         if {result.status for result in results} != {"stored"}:
@@ -79,7 +77,7 @@ async def run(nodes: LocalCluster, client: AsyncClient, jobs: int, load_s: float
     for tenant in "deep", "neighbour":
         await client.put_tenant(tenant, dim=DIM)
     began_s = time.monotonic()
-    await each(range(0, jobs, BATCH), load, 6)
+    await each(range(0, jobs, BATCH), load, 3)
     print(f"{await total(meters.JOBS_WAITING):,.0f} jobs wait, after {time.monotonic() - began_s:.0f} s", flush=True)
     async with watched("calm"):
         await time_new_write("first")
@@ -95,13 +93,12 @@ async def run(nodes: LocalCluster, client: AsyncClient, jobs: int, load_s: float
 
 @click.command()
 @click.option("--jobs", default=1_000_000)
-@click.option("--load-s", default=3600.0, help="Go on with fewer jobs if loading takes longer.")
-def main(jobs: int, load_s: float) -> None:
+def main(jobs: int) -> None:
     async def with_client(nodes: LocalCluster) -> None:
         async with AsyncClient(nodes.client_toml) as client:
-            await run(nodes, client, jobs, load_s)
+            await run(nodes, client, jobs)
 
-    settings = {"workers": 1, "stores": 1, "builtin_workers": False, "snapshot_interval_s": 0}
+    settings = {"workers": 1, "stores": 1, "builtin_workers": False}
     with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder), shards=1, **settings) as nodes:
         asyncio.run(with_client(nodes))
 

@@ -15,10 +15,6 @@ machine were. If neither was near 100%, the cluster set the limit.
 
     python benchmarks/failover.py --rate 3000
     python benchmarks/failover.py --share 0.6 --nodes 9 --victims 4
-
-With `--cluster` it only probes, for 8 s from each `--strike`. The load and the faults are then yours to supply.
-
-    python benchmarks/failover.py --cluster client.toml --strike 1800000000:1,5,6
 """
 
 import argparse
@@ -126,53 +122,27 @@ def harmed(lab: Lab, fault: str, victims: list[int]) -> Iterator[None]:
             lab.start(victim)
 
 
-async def one_tenant_a_shard(nodes: Nodes) -> list[str]:
-    tenants = [f"failover{shard}" for shard in range((await nodes.insist(requests.CLUSTER))["shards"])]
-    for tenant in tenants:
-        await nodes.insist(probes(tenant)[-1])
-    return tenants
-
-
-async def holders(nodes: Nodes, target: Target, tenants: list[str]) -> dict[str, set[int]]:
-    return {t: set(map(target.urls.index, (await nodes.insist(requests.get_tenant(t)))["urls"])) for t in tenants}
-
-
-def report(fault: str, victims: list[int], outages: dict[str, float]) -> None:
-    names = " ".join(f"n{victim + 1}" for victim in victims)
-    print(f"{fault} {names}:", ", ".join(f"{op} {s:.2f} s" for op, s in sorted(outages.items())), flush=True)
-
-
-async def watch(target: Target, strikes: list[str], every_s: float) -> None:
-    with contextlib.closing(Nodes(target, None, rng := random.Random(1))) as nodes:
-        tenants = await one_tenant_a_shard(nodes)
-        for at, _, numbers in (strike.partition(":") for strike in strikes):
-            victims = [int(number) - 1 for number in numbers.split(",") if number]
-            others = [node for node in nodes.all if node not in victims]
-            await asyncio.sleep(float(at) - 2 - time.time())
-            is_healthy = (await nodes.insist(requests.CLUSTER))["healthy"]
-            left = {tenant: len(held - {*victims}) for tenant, held in (await holders(nodes, target, tenants)).items()}
-            await asyncio.sleep(float(at) - time.time())
-            outages = await outages_s(nodes, others, {t: n for t, n in left.items() if n}, rng, every_s)
-            report(at if is_healthy else f"{at}, unhealthy before,", victims, outages)
-
-
 async def measure(lab: Lab, target: Target, path: Path, options: argparse.Namespace) -> dict[str, list[float]]:
     found, rng = defaultdict(list), random.Random(1)
     faults = [fault for fault in options.faults if fault != "cut" or lab.sandbox]
     with contextlib.closing(Nodes(target, None, rng)) as nodes, contextlib.closing(Recorder(path)) as recorder:
-        tenants = await one_tenant_a_shard(nodes)
+        tenants = [f"failover{shard}" for shard in range((await nodes.insist(requests.CLUSTER))["shards"])]
+        for tenant in tenants:
+            await nodes.insist(probes(tenant)[-1])
         for fault, _ in itertools.product(faults, range(options.repeats)):
             await asyncio.sleep(2)
             if not await wait_until(nodes, recorder, "healthy", lab.nodes):
                 sys.exit("The cluster did not become healthy again.")
-            held, left = await holders(nodes, target, tenants), {"": 0}
+            urls = {tenant: (await nodes.insist(requests.get_tenant(tenant)))["urls"] for tenant in tenants}
+            left = {"": 0}
             while not all(left.values()):
                 victims = sorted(rng.sample(lab.nodes, options.victims))
-                left = {tenant: len(held[tenant] - {*victims}) for tenant in tenants}
+                left = {t: sum(target.urls.index(url) not in victims for url in urls[t]) for t in tenants}
             with harmed(lab, fault, victims):
                 others = [node for node in lab.nodes if node not in victims]
                 outages = await outages_s(nodes, others, left, rng, options.every)
-            report(fault, victims, outages)
+            names = " ".join(f"n{victim + 1}" for victim in victims)
+            print(f"{fault} {names}:", ", ".join(f"{op} {s:.2f} s" for op, s in sorted(outages.items())), flush=True)
             for op, outage_s in outages.items():
                 found[f"{fault} {op}"].append(outage_s)
     return found
@@ -226,12 +196,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--repeats", type=int, default=3, help="times that each fault strikes")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the cluster")
-    parser.add_argument("--cluster", type=Path, metavar="CLIENT_TOML", help="probe this cluster, and start none")
-    parser.add_argument("--strike", action="append", default=[], metavar="UNIX_TIME:NODES", help="with --cluster")
     options = parser.parse_args()
-    if options.cluster:
-        uvloop.run(watch(Target.load(options.cluster), options.strike, options.every))
-        return
     options.victims = options.victims or (options.nodes - 1) // 2
     if not 0 < 2 * options.victims < options.nodes:
         parser.error("the victims must be a minority of the nodes")

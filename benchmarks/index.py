@@ -11,7 +11,7 @@ import json
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import click
 import numpy as np
@@ -59,13 +59,8 @@ def entries(block: Records) -> list[tuple[Item, range]]:
     return made
 
 
-class Slices(NamedTuple):
-    key: bytes
-    shards: tuple[int, ...] = (0,)
-
-
 class NoDisk:
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> None:
+    def read(self, folder: str, locator: int) -> None:
         raise RuntimeError("this benchmark keeps everything in memory")
 
 
@@ -91,14 +86,15 @@ def work_since(before: Work, reader: IndexReader, searches: int) -> str:
 
 def search(name: str, reader: IndexReader, tenants: list[int], queries: list[Query]) -> None:
     """In batches, as a serving process does it."""
-    views, before = [Slices(digest(tenant)) for tenant in tenants], reader.work
+    asked = [((0,), digest(tenant), query) for tenant, query in zip(tenants, queries, strict=True)]
+    before = reader.work
     with timing(name):
-        for start in range(0, len(views), SEARCHES_A_BATCH):
-            batch = views[start : start + SEARCHES_A_BATCH], queries[start : start + SEARCHES_A_BATCH]
-            for hits, view, query in zip(reader.search_plain(*batch), *batch, strict=True):
+        for start in range(0, len(asked), SEARCHES_A_BATCH):
+            batch = asked[start : start + SEARCHES_A_BATCH]
+            for hits, (_, tenant, query) in zip(reader.search_plain(batch), batch, strict=True):
                 if not hits:
-                    reader.search([(0, view.key)], query)
-    report(name, len(views), "search", work_since(before, reader, len(views)))
+                    reader.search([(0, tenant)], query)
+    report(name, len(asked), "search", work_since(before, reader, len(asked)))
 
 
 def searches(workload: Workload, reader: IndexReader) -> None:
@@ -125,9 +121,9 @@ def recall(workload: Workload, reader: IndexReader) -> None:
         vectors = np.vstack([block.vectors for block in workload.blocks(tenant)])
         queries, found, before = workload.query_vectors(rng, RECALL_QUERIES), 0, reader.work
         for query, scores in zip(queries, queries @ vectors.T, strict=True):
-            best = np.argpartition(scores, -10)[-10:] + workload.starts[tenant] * CHUNKS_PER_RECORD
+            tenth = np.partition(scores, -10)[-10]
             hits = json.loads(reader.search([(0, digest(tenant))], Query(query.tobytes()))[0])
-            found += sum(int(hit["record"][1:], 16) * CHUNKS_PER_RECORD + hit["chunk"] in best for hit in hits)
+            found += sum(hit["score"] >= tenth - 1e-5 for hit in hits)
         each = work_since(before, reader, RECALL_QUERIES)
         print(f"tenant {tenant:3}: {len(vectors):7} chunks, recall {found / RECALL_QUERIES / 10:.3f}, {each}")
 

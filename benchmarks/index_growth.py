@@ -11,7 +11,7 @@ import time
 
 import click
 import numpy as np
-from index import Slices, at_once, digest, entries, spent_s, timing, work_since
+from index import at_once, digest, entries, spent_s, timing, work_since
 
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
 from efface.engine.index.arena import create_arena
@@ -28,9 +28,8 @@ class Reads:
     def __init__(self) -> None:
         self.locators: set[int] = set()
 
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[None]:
-        self.locators.update(locators)
-        return [None] * len(locators)
+    def read(self, folder: str, locator: int) -> None:
+        self.locators.add(locator)
 
 
 class Truth:
@@ -59,7 +58,7 @@ def measure(arena: int, queries: np.ndarray, truth: Truth) -> str:
         found += len(reads.locators.intersection(rows))
     reader = IndexReader(arena, 0, reads)  # a new one, which does not know that the rows are on disk
     before, began = reader.work, time.process_time()
-    reader.search_plain([Slices(digest(0))] * len(queries), [Query(query.tobytes()) for query in queries])
+    reader.search_plain([([0], digest(0), Query(query.tobytes())) for query in queries])
     search_us = (time.process_time() - began) * 1e6 / len(queries)
     return f"recall {found / truth.rows.size:.3f}, {search_us:.0f} us, {work_since(before, reader, len(queries))}"
 

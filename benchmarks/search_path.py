@@ -61,7 +61,7 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
     pool = Pool(nodes, [[]] * options.tenants, settle)
     keepers = pool.keep_connected(
-        [max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))] * len(nodes)
+        max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
     )
     gc.freeze()
     for call in calls:

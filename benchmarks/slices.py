@@ -30,8 +30,7 @@ from efface.engine.door import Door
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
 from efface.engine.index.arena import create_arena
 from efface.engine.index.writer import IndexHeap
-from efface.engine.lineage.encoding import encode
-from efface.engine.lineage.sources import Lineage, pack
+from efface.engine.lineage.encoding import encode, union
 from efface.engine.purge import purge
 from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
@@ -62,11 +61,10 @@ def summaries_of(roster: Roster) -> Iterator[Item]:
 
     sets = [encode(numbers - roster.first_record + FIRST + 1) for numbers in roster.summaries]
     for at, sources in enumerate(sets):
-        yield summary(f"s{at}", pack([Lineage(1, sources)]), ArtifactDetail("summary", None, []))
+        yield summary(f"s{at}", sources, ArtifactDetail("summary", None, []))
     for at, group in enumerate(roster.overviews):
         parents = [(digest(f"s{one}"), FIRST) for one in group]
-        cited = b"".join(Lineage(1).ref(key) for key, _ in parents)
-        yield summary(f"o{at}", pack([Lineage(2, b"", cited)]), ArtifactDetail("summary", None, parents))
+        yield summary(f"o{at}", union(sets[one] for one in group), ArtifactDetail("summary", b"", parents))
 
 
 class Rig:
@@ -165,7 +163,7 @@ async def measure(root: Path, workload: Workload, shards: int, phrases: bool) ->
         rig.erased.update(targets)
         rig.tenant.erased_at = 1
         with rig.timing(f"hide {name}"):
-            slice_.erase(b"".join(targets))
+            slice_.erase(targets)
         with rig.timing(f"purge {name}"):
             await purge(slice_)
         hide_ms, purge_ms = (rig.cpu_s[f"{step} {name}"] * 1e3 for step in ("hide", "purge"))

@@ -17,7 +17,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config.layout import Credentials
-from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Packed
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.bundle.stores.folder import FolderStore
 from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
@@ -81,7 +81,7 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
 
     async def save(section, number, tenant):
         async def fetch(keys):
-            yield [Packed.of(live[tenant][key]) for key in keys]
+            yield [live[tenant][key] for key in keys]
 
         await slices.save(section, number, tenant, {key: item.head.seqno for key, item in live[tenant].items()}, fetch)
 

@@ -22,7 +22,6 @@ from efface.bench.workload import Workload, record_id, tenant_name
 from efface.bench.writes import as_requests
 from efface.client import AsyncClient
 from efface.node.local import LocalCluster
-from efface.shard.jobs.nightly import RECORDS_A_SUMMARY
 
 TENANT = tenant_name(0)
 
@@ -39,16 +38,7 @@ def cpu_s_by_process(nodes: LocalCluster) -> dict[int, float]:
     return used
 
 
-async def print_lineage(nodes: LocalCluster, workload: Workload) -> None:
-    readings = await meters.read(nodes.client_toml)
-    memory, disk = (
-        meters.total(readings, f'efface_lineage_bytes{{where="{name}"}}') / len(readings) / workload.chunks
-        for name in ("memory", "disk")
-    )
-    print(f"lineage, bytes a chunk: {memory:.1f} in memory and {disk:.1f} on disk")
-
-
-async def run(nodes: LocalCluster, workload: Workload, shards: int, nightly: bool) -> None:
+async def run(nodes: LocalCluster, workload: Workload, shards: int) -> None:
     roster = Roster(workload, 0)
 
     async def until_idle() -> None:
@@ -89,10 +79,6 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, nightly: boo
         await client.put_tenant(TENANT, shards=shards, dim=workload.dim)
         await each(range(workload.block_count(0)), write, 4)
         await asyncio.sleep(10)
-        if nightly:
-            await timed("condense and build", workload.records // RECORDS_A_SUMMARY, client.condense(TENANT))
-            await print_lineage(nodes, workload)
-            return
         everything, turn = range(len(roster.summaries)), len(roster.summaries) // workload.summaries_per_record
         await timed("post with text, parents new", turn, post_all(everything[:turn], text="a summary"))
         await timed("post with text, parents known", 3 * turn, post_all(everything[turn:], text="a summary"))
@@ -100,21 +86,17 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, nightly: boo
         people = np.unique(roster.owners)[1::100]
         reached = sum(np.isin(roster.owners_of(numbers), people).any() for numbers in roster.summaries)
         await timed("erase and rebuild", reached, erase(people.tolist()))
-        await print_lineage(nodes, workload)
 
 
 @click.command()
 @click.option("--chunks", default=600_000)
 @click.option("--shards", default=8)
-@click.option("--nightly", is_flag=True, help="Only the cluster's own summaries, whose parents share a shard.")
-@click.option("--nodes", "count", default=3)
-def main(chunks: int, count: int, shards: int, nightly: bool) -> None:
+def main(chunks: int, shards: int) -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), count, shards=shards, workers=1, stores=shards) as nodes,
+        LocalCluster(Path(folder), shards=shards, workers=1, stores=shards) as nodes,
     ):
-        asyncio.run(run(nodes, Workload(chunks, tenants=1), shards, nightly))
+        asyncio.run(run(nodes, Workload(chunks, tenants=1), shards))
 
 
-if __name__ == "__main__":
-    main()
+main()

@@ -101,7 +101,7 @@ def describe(seconds: list[Second], tallies: list[Tally], sizes: Counter[str]) -
     for kind in "serve", "store", "generator", "log", "etcd", "steward":
         part = f"{kind[:5]} {total[kind, 'user'] / count:.1f}+{total[kind, 'system'] / count:.1f}"
         for (whose, what), ms in total.most_common():
-            share = ms / 10 / count / max(1, sizes[kind])
+            share = ms / 10 / count / sizes[kind]
             if whose == kind and what.startswith(("in ", "waited")) and share >= 2:
                 part += f" {what.removeprefix('in ')[:14]} {share:.0f}%"
         parts.append(part)

@@ -112,7 +112,7 @@ async def ask_after(cluster: LocalCluster, node: int, erasure: str) -> None:
 async def join(cluster: LocalCluster, client: AsyncClient, tombstones: int) -> int:
     node = cluster.add()
     me = cluster.configs[node].me
-    await client.add_node(NewNode(me.name, me.host, me.port, me.zone, "", cluster.configs[node].admissions[me.name]))
+    await client.add_node(NewNode(me.name, me.host, me.port, me.zone))
     began = time.monotonic()
     cluster.start(node)
     await asyncio.to_thread(cluster.wait_ready, 7200)

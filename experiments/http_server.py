@@ -50,11 +50,8 @@ class SearchOnly:
     def grant(self, token):
         return self._grants.get(token)
 
-    def search_many(self, tenants, requests, askers, deliver):
-        def search(at):
-            deliver(askers, [self.search(*each, at) for each in zip(tenants, requests, strict=True)], at)
-
-        self.when_fresh(search, False)
+    def search_many(self, tenants, requests, at):
+        return [self.search(*each, at) for each in zip(tenants, requests, strict=True)]
 
     def search(self, tenant, request, at):
         vectors.unit(request.vector)

@@ -49,7 +49,7 @@ def measure_encoding(sets: list[Numbers], records: int, pack: Callable[..., byte
 
 def measure_ancestry(sets: list[Numbers], records: int, ancestry: Any) -> str:
     rng = np.random.default_rng(1)
-    entries = [(index.to_bytes(16), np.unique(one)) for index, one in enumerate(sets)]
+    entries = [(index.to_bytes(16), encode(one)) for index, one in enumerate(sets)]
     loading = times_us(lambda entry: ancestry.set(*entry), entries)
     loaded_bytes = ancestry.nbytes
     churn = times_us(lambda entry: ancestry.set(*entry), [entries[at] for at in rng.permutation(len(entries))])

@@ -80,8 +80,8 @@ class RoaringScan:
     def __init__(self) -> None:
         self._sets: dict[bytes, BitMap64] = {}
 
-    def set(self, key: bytes, numbers: Numbers) -> None:
-        self._sets[key] = to_roaring(numbers)
+    def set(self, key: bytes, sources: bytes) -> None:
+        self._sets[key] = to_roaring(decode(sources))
 
     def reached(self, numbers: Sequence[int]) -> frozenset[bytes]:
         asked = BitMap64(numbers)
@@ -104,13 +104,13 @@ class RoaringLinks:
         self._known: dict[bytes, tuple[int, bytes]] = {}
         self._keys: list[bytes] = []
 
-    def set(self, key: bytes, numbers: Numbers) -> None:
+    def set(self, key: bytes, sources: bytes) -> None:
         tag, old = self._known.get(key, (len(self._keys), b""))
         self._keys[tag : tag + 1] = [key]
         for link in (decode(old) << self.TAG_BITS | tag).tolist():
             self._links.discard(link)
-        self._links.update((numbers << self.TAG_BITS | tag).tolist())
-        self._known[key] = tag, encode(numbers)
+        self._links.update((decode(sources) << self.TAG_BITS | tag).tolist())
+        self._known[key] = tag, sources
 
     def reached(self, numbers: Sequence[int]) -> frozenset[bytes]:
         found = []

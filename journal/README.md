@@ -34,20 +34,14 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Silent machines](failover.md)
 - [Old and empty disks](old-disks.md)
 - [Storage: overwrite in place](storage.md)
-- [Index frames: starting and copying a shard without its vectors](index-frames.md)
-- [The catalog's table](catalog.md)
-- [What a write costs](write-path.md)
-- [Heavy calls, in strides](strides.md)
+- [Heads in native rows](catalog.md)
 - [A crowd of writers on one shard](crowds.md)
 
 ## Search
 
 - [The path of a search](search-path.md)
-- [A quiet node](idle.md)
 - [The index for large tenants](vector-index.md)
 - [The keyword index](keyword-index.md)
-- [Which loops are C](native-loops.md)
-- [Which loops are C](native-loops.md)
 - [One index in shared memory, read with no lock](shared-memory.md)
 - [Filters that are understood or refused](filters.md)
 - [The HTTP server](http-server.md)
@@ -56,7 +50,6 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Lineage and jobs
 
 - [Lineage in 12 bytes a chunk](lineage-encoding.md)
-- [Lineage that is linear in the declared parents](lineage-depth.md)
 - [Where a tenant's artifacts live](lineage-placement.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [Deep backlogs](backlogs.md)
@@ -73,9 +66,6 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Machines that fail
 
 - [A node that half works](sick-nodes.md)
-- [Finding out that a node is slow](slow-nodes.md)
-- [Choosing a node, and asking a second](hedging.md)
-- [Writes that wait for no slow node](slow-members.md)
 - [Service after a stall](thaw.md)
 - [Full disks](full-disks.md)
 - [A lost shard](lost-shards.md)
@@ -85,8 +75,6 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Scale
 
 - [Placement, membership and the size of the control plane](placement.md)
-- [Cells](cells.md)
-- [Every node votes: relays, and why it is a switch](relays.md)
 - [Spreading a tenant: small frozen ranges](spreading.md)
 - [One full-size shard](big-shard.md)
 - [Running on separate machines](scale.md)

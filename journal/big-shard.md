@@ -75,7 +75,7 @@ publishing their list, and all training was left to the end. Training now comes 
 the share of files read foretells, and small runs that pile up are merged at once. The same slice then took 294 s, though
 its files may have been more fully cached; on 4 million rows with no files, it went from 31 s to 29 s. What is left
 is one core reading, decrypting and indexing 60,000 chunks a second. Keeping the index on disk would cut that, and would
-be one more copy to purge and verify. [index-frames.md](index-frames.md) has what was done in its place.
+be one more copy to purge and verify.
 
 ## Copying a replica
 

@@ -30,7 +30,7 @@ from the async one (two copies to keep in step), and a loop in a background thre
 
 The client follows a tenant's route only to URLs that it was configured with. Following whatever the cluster names would
 find new nodes unasked, but behind a load balancer those addresses are unreachable, and each would cost a time-out. A route
-was fetched after a tenant's eighth call, and now [comes with a reply](hedging.md).
+is fetched after a tenant's eighth call, because for a rarely used tenant the look-up costs more than the hop it saves.
 
 ## Retrying a batch
 

@@ -8,7 +8,7 @@ kept its record's other chunks without vectors, and a summary away for ever. A m
 ## Telling a bad input from an outage
 
 A worker that is killed or hangs says nothing, so the cluster has to judge by leases that run out. These were weighed on paper;
-only the last two were built.
+only the last was built.
 
 | Option | Verdict |
 | --- | --- |
@@ -16,8 +16,7 @@ only the last two were built.
 | Count a failure only if another job succeeds after it | Right in an outage. But a bad chunk is soon the only job left, and is then never judged. |
 | Let builds go on after some failures | In an outage, summaries would be built without vectors that were about to come. |
 | Offer a chunk that has a vector as a control | There may be none, and it would send a model text that its owner embedded elsewhere. |
-| Count a failure after any worker's success, and offer a probe with a fixed text if there is none | Built first. A sound worker vouched for a broken one: see below. |
-| **Count a failure only if that same worker had just succeeded, with a probe if need be** | Chosen. |
+| **Count a failure after another success, and offer a probe with a fixed text if there is none** | Chosen. |
 
 Failures with no success between them count as one, and a job is leased alone only after two. So after an outage the
 queue drains in whole batches. A late result clears a job's strikes, so a worker that is only slow sets nothing aside.
@@ -27,18 +26,8 @@ On one real node, with leases of 1 s, a test that has a chunk set aside, its sum
 
 What is set aside is stored in the item, and survives failovers. The counts are in the primary's memory.
 
-A recipe that cannot do the probe is judged only by other jobs of its tenant.
-
-## One broken worker beside a sound one
-
-The first rule looked as if it needed bad luck to fail: a job had to meet the broken worker five times running. But the job
-and its probe took turns, and so do two workers that poll. In the simulation the broken one then got the job every time, and
-the sound one every probe.
-
-So the evidence is now the failing worker's own. It is the success before the lease, since a worker that an input kills comes
-back under another name. A probe in the same lease as the suspect would need no names, but dies with it. Workers that share
-a token and send no name cannot be told apart. For them the second and third strike take two and three successes in a row,
-which breaks any fixed order of turns, and a probe that fails clears the strikes. That leaves a chance, and no certainty.
+Two limits are known. A recipe that cannot do the probe is judged only by other jobs of its tenant. And where one worker is
+broken and another sound, a job that meets the broken one five times running is set aside.
 
 ## The worker
 

@@ -2,8 +2,7 @@
 
 Figures are from `python -m experiments.lineage_rivals`, in CPU time on a busy 32-core virtual machine. The shape: records
 of 4 chunks, each in four summaries of 200 records, under a second level over 20 summaries each, flattened. That is 8
-links a record, or 2 a chunk. (The second level has since ceased to be flattened: [lineage-depth.md](lineage-depth.md).)
-Summaries are scattered at random, the worst case, unless they are said to be runs.
+links a record, or 2 a chunk. Summaries are scattered at random, the worst case, unless they are said to be runs.
 
 ## The stored form
 

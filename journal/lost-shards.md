@@ -35,12 +35,3 @@ until its key has been rotated.
 ## Measured
 On seven real nodes with `evict_after_s=6`, the neighbours' erasures complete, and after the command so does the lost tenant's.
 The simulation also tries the shares that are left against each replica's key: only the lost shard's still opens.
-
-## Replicas that all come back empty
-
-On seven machines we emptied three disks that happened to hold all of one shard. The three replicas were suspects, so they
-were merged, and the shard went on with nothing: 3,770 acknowledged writes were missing, and status said `healthy`.
-
-A node's start now tells the log which shards it has no file of. A shard whose replicas have all come back so is lost, until
-a disk is put back or an operator gives it up. The primary could have seen for itself that all are empty, but status and
-`give-up` go by the log. Three old copies that are not empty are still merged, with no word of what they lack.

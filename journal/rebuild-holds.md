@@ -8,8 +8,7 @@ erasure every 0.7 s never leaves such a second, so summaries were away for a min
 ## The rule
 
 The hold is `(rebuilds asked for a second × erasures a second / 60)²` seconds, from 0.1 s to 120 s, with both rates taken
-over about 2 s. It is at least 0.3 s while erasures come under 0.1 s apart, since the rates need that long to show a
-burst: without that, a test's 21 summaries took 28 rebuilds. The rules for a quiet second and a
+over about 2 s. While a purge runs, it is at least 0.1 s for each rebuild that is held. The rules for a quiet second and a
 quiet tenant stay. Cost is counted in rebuilds: the rule does not know that one recipe is dearer than another.
 
 Two others were dropped on paper. A budget of rebuilds a second is spent all through a burst, on rebuilds that are undone
@@ -42,10 +41,8 @@ the first erasure to the last rebuild, searches included, and is noisy.
 Two of the last three used more CPU than any before. Their 26 more rebuilds explain about 0.2 s of that, and the rest is
 unexplained; the machine's load average was near 80. The divisor was chosen on these two workloads.
 
-Rebuilds used to wait for a running purge too. After the reference burst that ran on for 48 s, so they no longer do. The full
-run at 64 dimensions then had 1.04 rebuilds for each summary, and the last certificate came 38 s after the burst. The
-benchmark looked for the last rebuild only from then on, so when the summaries were back is not known from that run. It now
-reports that apart.
+The full reference burst was not run. The rule does little for its end, where rebuilds wait for the purge as they did, so
+its last summary is probably still more than 20 s late.
 
 ## Opening each row once
 
@@ -59,27 +56,6 @@ summaries over 25,000 records on one shard, alternating, in CPU-seconds of three
 | Building all | 4.1, 3.6, 2.7 | 2.2, 1.5, 2.1 |
 | Erasing 80 people, purging and rebuilding; mean of three each | 5.5, 3.4, 3.9 | 4.2, 3.6, 3.6 |
 
-So it pays for builds, and by about a tenth of an erasure's whole work, which is within the noise. It was not kept.
+So it pays for builds, and by about a tenth of an erasure's whole work, which is within the noise. It is not in the product.
 A batch of that size could outlast its leases when background work is paced to an eighth, it has steps that grow with the
 batch, and outside workers, which lease job by job, would gain nothing.
-
-What is kept instead is the inputs that were opened, for the length of a tenant's turn, and for outside workers too
-(`shard/jobs/opened.py`). The simulated workers lost their own cheaper path at the same time: they had been given only each
-record's first word, and now get whole texts, as real ones do. Results are stored sixteen at a time.
-
-`python benchmarks/rebuilding_summaries.py`, in ms of all processes of three nodes for each summary, on three shared cores.
-"Before" is a whole commit, from before these changes and while the catalog's table was in C, so this is not their effect alone.
-
-| | Before | After |
-| --- | --- | --- |
-| `--scale 0.05`, two runs of two rounds, alternating | 3.9, 3.8, 4.8, 4.4 | 4.0, 4.4, 5.1, 5.1 |
-| `--scale 0.25`, one run | 3.9 | 4.7 |
-
-So rebuilding with the simulated workers costs up to a fifth more than it did, and the target of 15 CPU-seconds for the
-reference burst, or 0.7 ms each, is far off. The gain for outside workers, which opened every record for every job, was not measured.
-
-In a profile at a tenth of the size, the primary's worker took about 1.3 ms a summary and the backups 0.5. Half of the worker's
-was opening records, at 15 us each; the same code takes 4 us in a tight loop. The rest of the 4 ms was not accounted for. Syncs and
-the training of the summaries' index are in it.
-
-What did not help: decoding a batch of frames in one call (a tenth at 64 dimensions, and 2 to 14% at 384), which was taken out again.

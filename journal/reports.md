@@ -27,19 +27,7 @@ old leaves keep their hashes and the status gives null.
 A spread made that sum too large: up to 13 for 8 records in `test_moves.py`, and 45 for a tenant of 40. The guess was that
 only the range in mid-move counted twice. But an erasure that was still open also counted the stubs that moved afterwards,
 in a shard that had no slice when it was logged. A record now counts in the shard that owned it at the erasure's entry.
-
-Each store first remembered that owner itself, so one that restarted before its purge went by the ranges at its start,
-and counted such a stub again. The ledger now keeps the ranges with each open erasure, and the debt carries them. Keeping every
-past move in the cluster state would also do, but only the ledger knows when one can be forgotten. With every replica
-restarted, the old owner must still find the records, so a dead record's remote record keeps its cause on any shard.
-A restore moves ranges back, so the kept ones would then find only a part. It counts afresh by the new ones, and takes the
-larger total: the restored cluster finds nothing if the snapshot had been purged already.
-
-A whole tenant counted 0 if every replica restarted before its purge, and so did a person erased just before it: a start
-destroyed its files unread. A trusted replica now reads their catalog, counts, and keeps them for the purge or the second
-sweep. A load through the door would open every record only to refuse it. Keeping the files until the receipt would
-make the count certain, but a purge can wait for hours, and removing the bytes matters more. The same tests showed that an
-erasure was counted in a slice that was still loading. Such a slice is now counted at the purge.
+A store that restarts between the two counts by the ranges at its start, and can still count such a stub again.
 
 ## Cursors
 

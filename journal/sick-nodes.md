@@ -43,4 +43,5 @@ In the simulation, on 3 and 5 nodes and for each of eight ailments, 14 s after i
 no hub, status names it and no other, and a write to every shard succeeds at the first try. On real nodes, with the log, the
 warden or etcd of etcd's leader stopped, status names the process and another member leads.
 
-Slow disks and links are in [slow-members.md](slow-members.md).
+## Not covered
+Slow disks and slow links. A slow primary still drops a sound backup; status then names both ends.

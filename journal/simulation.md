@@ -22,8 +22,6 @@ virtual clock. `python -m tests.simulation SEED` tells the story of one schedule
 - **Each schedule draws a few kinds of fault, not all,** and half of the batch and page sizes shrink in two schedules of
   three. Some faults wait for their moment: a step of an erasure or a dealing, or a shard with two whole replicas left.
   That last one lost an acknowledged write within 400 schedules, after some 3,000 without it had lost no record.
-- **Slowness is modelled where it hurts.** A slow disk serves one sync at a time, and one that is made on an event loop, as SQLite's are, holds
-  that process up. A lost packet delays the messages behind it, as in TCP. The stand-in for etcd has no leader, so only a node's own way to it is slowed.
 
 ## Measured
 
@@ -34,7 +32,6 @@ On a shared 32-core machine:
 | one schedule | about 56 simulated seconds, 16 faults, 110 acknowledged writes and 20 erasures |
 | speed | 1.8 CPU-seconds a schedule: 1,500 in 403 s on 10 processes, at a load average of about 60 |
 | failures | 14 in the first 1,400 schedules; 4 in a later 4,000, of which three were bugs and one a gap in the harness |
-| after the engine, lineage and replication were rebuilt | 8.4 CPU-seconds a schedule at a load average of 25 to 70. 4 failures in 2,399 schedules over four commits, from three bugs. Reading the code around each found one more of its kind |
 | the test suite | 64 schedules a core from 32 cores up, and 32 in all on two; `EFFACE_SCHEDULES` overrides |
 
 How many of the first 20 schedules catch each planted bug:
@@ -73,5 +70,4 @@ How many of the first 20 schedules catch each planted bug:
 ## Not simulated
 
 etcd's own membership and the judgement of old disks (a stand-in knows the truth; `tests/etcd` has the real ones), SQLite
-on a full disk, the HTTP layer, threads that really run side by side, and `efface restore`. Random schedules restore only the newest
-snapshot and give up no shard; only scenarios do either.
+on a full disk, the HTTP layer, threads that really run side by side, and `efface restore`.

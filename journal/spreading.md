@@ -60,5 +60,5 @@ earlier command after every step.
 
 ## Not done
 
-An artifact whose records move goes to the first shard, which also keeps a full share of the records. Tenants are never
+All of a tenant's artifacts stay on its first shard, which also keeps a full share of the records. Tenants are never
 gathered onto fewer shards. One range of a tenant moves at a time, so at this rate 100 million chunks take about two hours.

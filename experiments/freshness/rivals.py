@@ -12,7 +12,6 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log import Log
 from efface.cluster.control.store import Tip
 from efface.gate import rounds
-from efface.gate.gate import carried
 from efface.gate.rounds import Callback, Rounds, _Round
 from efface.gate.witness import Announcer
 from efface.server import service
@@ -31,7 +30,7 @@ class NoRounds(Rounds):
         self.succeeded_s = self._loop.time()
         if not self._cleared:
             self._loop.call_soon(self._release)
-        self._cleared.append((callback, carried(0)))
+        self._cleared.append(callback)
 
 
 class ReadHead(Call[int]):
@@ -41,17 +40,11 @@ class ReadHead(Call[int]):
 class LedgerRounds(Rounds):
     """Learns the head from a write through etcd, so nothing need be announced."""
 
-    def _ask(self, this: _Round) -> None:
-        _ask_one(self, this, Address(self._env.node, "log"), ReadHead())
-
-
-def _ask_one(rounds: Rounds, this: _Round, address: Address, call: Call[int]) -> None:
-    def answered(reply: asyncio.Future[int]) -> None:
-        mark = 0 if reply.cancelled() or reply.exception() else reply.result()
-        rounds._heard(this, [mark] if mark else None)
-
-    this.control = rounds._state.control
-    asyncio.ensure_future(rounds._env.net.call(address, call, LEDGER_S)).add_done_callback(answered)
+    def _ask_quorum(self, callbacks: list[Callback]) -> None:
+        self._round = this = _Round(callbacks)
+        this.control, this.missing, this.asked = self._state.control, 1, ["log"]
+        reply = asyncio.ensure_future(self._env.net.call(Address(self._env.node, "log"), ReadHead(), LEDGER_S))
+        reply.add_done_callback(partial(self._answered, this, "log"))
 
 
 def _install_ledger() -> None:
@@ -161,11 +154,13 @@ class RelayedRounds(Rounds):
             self._spaced_s = 0.0
             self._env.metrics["efface_freshness_rounds_total"] -= 1
 
-    def _ask(self, this: _Round) -> None:
-        if self._env.me.slot:
-            _ask_one(self, this, Address(self._env.node, "serve", 0), Relay())
-        else:
-            super()._ask(this)
+    def _ask_quorum(self, callbacks: list[Callback]) -> None:
+        if not self._env.me.slot:
+            return super()._ask_quorum(callbacks)
+        self._round = this = _Round(callbacks)
+        this.control, this.missing, this.asked = self._state.control, 1, ["relay"]
+        reply = asyncio.ensure_future(self._env.net.call(Address(self._env.node, "serve", 0), Relay(), LEDGER_S))
+        return reply.add_done_callback(partial(self._answered, this, "relay"))
 
 
 def _install_spacing(kind: type[Rounds]) -> None:

@@ -32,9 +32,6 @@ class Model:
     def put_settings(self, grant, request):
         return request
 
-    def put_tenant(self, grant, tenant, request):
-        return self.get_tenant(tenant)
-
     def get_tenant(self, tenant):
         return s.TenantInfo(1, None, [self.url])
 
@@ -79,8 +76,8 @@ class Model:
             raise not_found("artifact")
         return s.StoredArtifact(name, 1, "summary", [], " ".join(words)[:8000], None)
 
-    def search_many(self, tenants, requests, askers, deliver):
-        self.when_fresh(lambda at: deliver(askers, [b""] * len(askers), at), False)
+    def search_many(self, tenants, requests, at):
+        return [b""] * len(requests)
 
     def search(self, tenant, request, at):
         rows, lag_s = self.rows[tenant], 0.3 * ("gate lags" in self.flaws)

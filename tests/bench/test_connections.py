@@ -7,7 +7,6 @@ import pytest
 
 from efface.bench import connections
 from efface.bench.connections import TIMED_OUT, Call, Pool
-from efface.bench.searching import IN_FLIGHT_S, LEAST_CONNECTIONS, connections_needed
 from efface.client.access import find_nodes
 
 CALLS = 40
@@ -48,14 +47,13 @@ async def outcomes(behaviours, route):
     pool = Pool(
         find_nodes(None, urls, "token", None), [route], lambda call, *reply: settled.append((call.request, *reply))
     )
-    keepers = pool.keep_connected([2] * len(urls))
+    keepers = pool.keep_connected(per_node=2)
     await asyncio.sleep(0.1)
     for number in range(CALLS):
         pool.send(Call(b"%02d\n" % number, 0, time.monotonic()))
     while len(settled) < CALLS:
         await asyncio.sleep(0.01)
         pool.sweep()
-        pool.hedge()
     for keeper in keepers:
         keeper.cancel()
     for server in servers:
@@ -63,8 +61,8 @@ async def outcomes(behaviours, route):
     return sorted(settled)
 
 
-@pytest.mark.parametrize("behaviour", [hangs_up, is_frozen, stays_silent])
-async def test_a_node_that_hangs_up_falls_silent_or_only_accepts_connections_is_passed_over(monkeypatch, behaviour):
+@pytest.mark.parametrize("behaviour", [hangs_up, is_frozen])
+async def test_a_node_that_hangs_up_or_only_accepts_connections_is_passed_over(monkeypatch, behaviour):
     monkeypatch.setattr(connections, "TIME_OUT_S", 60)
     assert await outcomes([behaviour, answers], [0, 1]) == [(b"%02d\n" % n, 200, b"%02d\n" % n) for n in range(CALLS)]
 
@@ -73,8 +71,3 @@ async def test_a_node_that_hangs_up_falls_silent_or_only_accepts_connections_is_
 async def test_requests_that_no_node_answers_time_out(monkeypatch, behaviour):
     monkeypatch.setattr(connections, "TIME_OUT_S", 0.3)
     assert await outcomes([behaviour], [0]) == [(b"%02d\n" % n, TIMED_OUT, b"") for n in range(CALLS)]
-
-
-def test_the_nodes_of_a_large_tenant_get_connections_for_its_searches():
-    busy, _, quiet, idle = connections_needed(10_000, [90, 10], [[0, 1], [2]], 4)
-    assert busy > 4500 * IN_FLIGHT_S > quiet > 1000 * IN_FLIGHT_S and idle == LEAST_CONNECTIONS

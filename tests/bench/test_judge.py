@@ -6,7 +6,7 @@ import pytest
 
 from efface.bench.histogram import Histogram
 from efface.bench.judge import judge
-from efface.bench.meters import CPU_S, CPU_S_BY_KIND
+from efface.bench.meters import CPU_S
 from efface.bench.results import Evidence, Fault, Marks, Reading, Result, Run, Tally
 
 VICTIM = 7
@@ -23,7 +23,7 @@ def reading(at_s):
 def sound(part=0, parts=1):
     counts = {"large found": 96, "large wanted": 100, "small found": 100, "small wanted": 100}
     evidence = Evidence({}, {VICTIM + part: 29.999}, counts | {"aimed": 10, "aimed true": 10}, {"blocked": [0.01] * 99})
-    marks = Marks(reading(3), reading(23), reading(93), reading(95), reading(93))
+    marks = Marks(reading(3), reading(23), reading(93), reading(95))
     run = Run({at_s: second() for at_s in range(97)}, {VICTIM + part: 30.0}, marks, 2, 1.0, evidence)
     return Result(1, {"parts": parts, "burst_s": 60, "tenant_sizes": ["large", "small"]}, part, run=run)
 
@@ -33,24 +33,6 @@ def test_a_sound_run_is_valid_and_counts_every_nodes_cpu():
     assert report.valid
     assert report.figures["searches_per_cpu_s"] == pytest.approx(2000)
     assert (report.figures["last_certificate_s"], report.figures["last_certificate_after_burst_s"]) == (70, 10)
-
-
-def test_the_cost_of_the_burst_is_what_it_adds_to_the_calm_rate():
-    result, stores = sound(), f'{CPU_S_BY_KIND}store"}}'
-    marks = result.run.marks
-    for mark, extra_s in (marks.calm, 0), (marks.burst, 0), (marks.certified, 12), (marks.rebuilt, 15):
-        mark.nodes["n1"][CPU_S] += extra_s + extra_s / 3
-        mark.nodes["n1"][stores] = 0.1 * mark.at_s + extra_s
-    figures = judge([result]).figures
-    assert (figures["burst_cpu_s"], figures["burst_cpu_s_by_kind"]) == (16, {"store": 12})
-    assert (figures["until_rebuilt_cpu_s"], figures["until_rebuilt_cpu_s_by_kind"]) == (20, {"store": 15})
-
-
-def test_work_that_is_put_off_past_the_window_is_charged_to_it():
-    result = sound()
-    result.run.marks.window = reading(43)
-    result.run.marks.rebuilt.nodes["n1"][CPU_S] += 10
-    assert judge([result]).figures["searches_per_cpu_s"] == pytest.approx(20_000 / (10 + 10))
 
 
 @pytest.mark.parametrize(
@@ -66,7 +48,7 @@ def test_work_that_is_put_off_past_the_window_is_charged_to_it():
         (lambda run: run.evidence.time("blocked", 0.2, 0.2), "blocked_p99_ms"),
         (lambda run: run.evidence.count("aimed", 5), "aimed_true_share"),
         (lambda run: setattr(run.marks, "certified", None), "last_certificate_s"),
-        (lambda run: run.marks.window.nodes.clear(), "searches_per_cpu_s"),
+        (lambda run: run.marks.certified.nodes.clear(), "searches_per_cpu_s"),
     ],
 )
 def test_one_broken_condition_voids_the_run(spoil, complaint):

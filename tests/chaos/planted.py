@@ -32,7 +32,7 @@ HUNTS = {
     "an acknowledgement before fsync": (["power_loss_all"], {"no_lost_write", "searchable_within_60_s"}),
     "no fence for late writes": (["pause_child"], {"no_late_write_lands"}),
     "a revoked token that is remembered": (["pause_child"], {"revoked_tokens_stay_revoked"}),
-    "a status that goes back": (["stutter"], {"status_is_monotonic"}),
+    "a status that goes back": (["partition", "pause_child", "cut_from_etcd"], {"status_is_monotonic"}),
 }
 
 

@@ -142,7 +142,6 @@ def test_every_column_under_a_repeated_heading_is_read():
 DAMAGED = ["8052.0", "9.876543210987654e+16", "1E+11", "NULL", "None", "undefined", "nan", "<NA>", "N/A", "\\N", "-"]
 DAMAGED += ["8.052", "1.234.567", "8'052", "#N/A", "'8052", "3-Mar", "[object Object]", "ren\ufffde@example.com"]
 DAMAGED += ["ren\u00c3\u00a9e@example.com", "mailto:ada@example.com", "'ada@example.com'", "8\u00a0052"]
-DAMAGED += ["8 052", "1 234 567"]
 
 
 @pytest.mark.parametrize("name", DAMAGED)

@@ -2,7 +2,6 @@
 
 import asyncio
 import base64
-import json
 import subprocess
 import sys
 import time
@@ -199,16 +198,13 @@ def test_batches_are_cut_by_count_by_size_and_at_a_repeated_id(node, connect):
     assert [len(ids) for ids in sent(scripted)] == [1000, 1000, 1, 2, 1, 2, 1]
 
 
-def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, connect, monkeypatch):
-    def direct(_):
-        body, urls = json.dumps(HITS).encode(), f"{replica.url} {unlisted.url}".encode()
-        return b"HTTP/1.1 200 OK\r\nEfface-Nodes: %b\r\ncontent-length: %d\r\n\r\n%b" % (urls, len(body), body)
+def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, connect):
+    def answer(request):
+        return 200, HITS if request.method == "POST" else {"shards": 1, "dim": 2, "urls": [replica.url, unlisted.url]}
 
-    monkeypatch.setattr("efface.client.routing.SHORT_ROUTE_S", 600)
-    monkeypatch.setattr("efface.base.latency.LEAST_HEDGE_S", 0.09)
-    replica, other, unlisted = node(lambda _: (200, HITS)), node(direct), node(direct)
+    replica, other, unlisted = node(answer), node(answer), node(answer)
     client = connect(urls=[replica.url, other.url], token="t")
-    search_until(client, lambda: replica.requests and other.requests)
+    search_until(client, lambda: replica.requests and len(replica.requests + other.requests) > 10)
     other.requests.clear()
     for _ in range(10):
         client.search("t", "x")

@@ -12,7 +12,6 @@ from efface.client import Client, Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.settings import SharedSettings
 from efface.node.local import LocalCluster
-from tests.snapshots.living import until
 
 
 def efface(*arguments: object) -> subprocess.CompletedProcess[str]:
@@ -46,15 +45,11 @@ def test_an_edit_that_does_nothing_is_named_and_a_file_of_day_one_is_not(nodes):
         file.write_text(text)
         nodes.start(1)
         nodes.wait_healthy()
-        return until(warnings) if text != before else warnings()  # it may be healthy a moment before it warns
-
-    def warnings():
         return [warning for warning in client.cluster().warnings if "node.toml" in warning]
 
     file = nodes.configs[1].folder / "node.toml"
     before = file.read_text()
-    # The node itself is asked, since the others may still show what it said before its restart.
-    with Client(nodes.client_toml, urls=[nodes.configs[1].me.url(False)]) as client:
+    with Client(nodes.client_toml) as client:
         client.put_settings({"snapshot_keep": 30})
         for _ in range(2):
             [warning] = warnings_with(before.replace("../recovery/bundle", "../elsewhere"))

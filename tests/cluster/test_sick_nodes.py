@@ -41,8 +41,7 @@ def leader_of_etcd(cluster):
 def test_a_node_with_a_stuck_process_is_named_and_loses_its_roles(tmp_path, process, named):
     with LocalCluster(tmp_path, shards=3, snapshot_interval_s=0) as cluster:
         cluster.wait_healthy()
-        wait_for(lambda: leader_of_etcd(cluster) == 0, "the hub to lead etcd")
-        sick = 0
+        sick = leader_of_etcd(cluster)
         name, others = cluster.configs[sick].me.name, [url for url in cluster.urls if url != cluster.urls[sick]]
         with Client(cluster.client_toml, urls=others) as client:
             os.kill(pid := pid_of(cluster, sick, process), signal.SIGSTOP)

@@ -25,7 +25,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.reader import ChunkReader
 from efface.node.context import BOARD_BYTES
 from tests.fakes.disk import MemoryDisk
-from tests.storage.samples import PLAIN, digest
+from tests.storage.samples import digest
 
 TENANT = digest("tenant")
 
@@ -44,16 +44,16 @@ def artifact(name: str, *sources: int, recipe: str = "") -> Item:
 
 
 class Rig:
-    def __init__(self, cipher: Cipher = PLAIN) -> None:
+    def __init__(self) -> None:
         db, self.disk, self.failures = apsw.Connection(":memory:"), MemoryDisk(), []
         self._log, self.state = LocalLog(db), ClusterState(tenants={TENANT: Tenant(b"")})
         self._arena = create_arena(1, 1, 64)
-        self._reader = IndexReader(self._arena, 0, ChunkReader(self.disk, cipher))
+        self._reader = IndexReader(self._arena, 0, ChunkReader(self.disk, Cipher(None)))
         board = SharedCounters(bytearray(BOARD_BYTES), 1)
         env = SimpleNamespace(disk=self.disk, metrics=Counter(), board=board, digests=Digests(bytes(32)), node="n1")
         heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db))
         context = EngineContext(
-            env, self.state, self.door, cipher, heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
+            env, self.state, self.door, Cipher(None), heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
         )
         self.slice = Slice(context, 0, TENANT)
 
@@ -66,22 +66,11 @@ class Rig:
         if applied:
             self.state.position += 1
             self.state.apply(command)
-            self.slice.erase(b"".join(digests))
-
-    async def restart(self) -> None:
-        await self.slice.sync()
-        self.slice.close()
-        await self.slice.wait_closed()
-        self.slice = Slice(self.slice.context, 0, TENANT)
-        await self.slice.load()
-
-    def search(self, query: Query) -> list[dict]:
-        hits, is_partial = self._reader.search([(0, TENANT)], query)
-        assert not is_partial
-        return json.loads(hits)
+            self.slice.erase(digests)
 
     def found(self) -> set[str]:
-        return {hit.get("record") or hit["artifact"] for hit in self.search(Query(text="word", k=100))}
+        hits = json.loads(self._reader.search([(0, TENANT)], Query(text="word", k=100))[0])
+        return {hit.get("record") or hit["artifact"] for hit in hits}
 
     def close(self) -> None:
         self.slice.close()

@@ -35,10 +35,7 @@ ONLY = {
     "ReadIndex": {"gate/rounds:_end", "gate/gate:carried"},
     "PeerView": {"shard/replica:peer_view"},
     "SearchView": {"engine/search:view"},
-    "slice_.admit": {"shard/replica:apply", "engine/purge:_admit_stubs", "engine/purge:compact"},
-    "admit_parcel": {"shard/replica:_apply_parcel"},
-    "admit_shipment": {"shard/replica:apply_shipment"},
-    "put_resealed": {"engine/slice:admit_parcel", "engine/slice:admit_shipment"},
+    "slice_.admit": {"shard/replica:apply", "engine/purge:_write_stubs", "engine/purge:compact"},
     "segment_store.put": {"engine/slice:admit"},
 }
 

@@ -12,7 +12,6 @@ from efface.base.items import Item, Kind
 from efface.cluster.control.links import Links
 from efface.engine.catalog import Catalog
 from efface.engine.coverage import covers
-from efface.engine.heads import Heads
 from efface.engine.verify import find_leftovers, mark
 from efface.engine.view import View
 from tests.engine.rig import TENANT, Rig, artifact, record
@@ -50,10 +49,6 @@ async def test_records(rig, erased, item, named):
     [kept] = rig.door.screen(rig.slice, [item])
     stub = Item(replace(item.head, subjects=b"".join(map(digest, named or ())), purged=True), None)
     assert kept is item if named is None else kept == stub
-    assert rig.door.stops(rig.slice, Heads.of([record(2, "eve", "fay").head, item.head])).tolist() == [
-        False,
-        named is not None,
-    ]
 
 
 async def test_a_struck_record_and_all_of_an_erased_tenant_become_stubs(rig):

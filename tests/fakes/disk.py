@@ -87,9 +87,6 @@ class MemoryDisk:
         await asyncio.sleep(self.max_delay_s and self.random.uniform(0, self.max_delay_s))
         return result
 
-    async def probe(self, size: int) -> float:
-        return 0.0
-
     def space(self) -> tuple[int, int]:
         if self.capacity_bytes is None:
             return 1 << 40, 1 << 40
@@ -114,12 +111,6 @@ class MemoryDisk:
 
     def read(self, path: str, offset: int, length: int) -> bytes:
         return bytes(self._file(path).data[offset : offset + length])
-
-    def read_cached(self, path: str, offset: int, length: int) -> bytes:
-        return self.read(path, offset, length)
-
-    def prefetch(self, path: str, ranges: object) -> None:
-        """All of it is in memory."""
 
     def write(self, path: str, offset: int, data: bytes) -> None:
         self._count_change()

@@ -1,4 +1,4 @@
-"""Searches in batches: each gets the answer that it would get alone."""
+"""Searches in batches: each gets the answer that it would get alone, and too many are refused, not left waiting."""
 
 import asyncio
 import json
@@ -6,7 +6,11 @@ import json
 import pytest
 
 from efface.api import limits
-from tests.http.wire import erasure, search, until
+from efface.base.read_index import ReadIndex
+from efface.server.http.batches import Batches, Clocks
+from efface.server.http.capacity import Capacity
+from efface.server.http.router import Router
+from tests.http.wire import Recorder, erasure, request, search, until
 
 
 def found(text):
@@ -17,15 +21,10 @@ def found(text):
 async def batched(site):
     """A service that answers in batches, but for the text `z`, and whose server knows the head of a search."""
 
-    def search_many(tenants, requests, askers, deliver):
-        def search(at):
-            texts = [each.text for each, asker in zip(requests, askers, strict=True) if at and not asker.abandoned]
-            site.batches += [texts] * bool(texts)
-            deliver(askers, [site.reply(each.text) if each.text in texts else b"" for each in requests], at)
+    def search_many(tenants, requests, at):
+        site.batches.append([each.text for each in requests])
+        return [b"" if each.text == "z" else found(each.text) for each in requests]
 
-        site.service.when_fresh(search, False)
-
-    site.reply = lambda text: {"z": b"", "r": None}.get(text, found(text))
     site.service.search_many, site.batches = search_many, []
     for token in ("admin", "read", "write", "nobody"):
         await site.ask(search(token=token))
@@ -52,14 +51,14 @@ async def test_a_search_that_fails_gets_its_own_error_and_spoils_no_other(batche
         search("z"),
         search(token="nobody"),
         search("b", token="read"),
-        search("r"),
     ]
     wires = await hold(batched, *asked)
+    assert len(batched.service.rounds) == 1
     batched.service.end_rounds()
     replies = [await wire.reply() for wire in wires]
-    assert [reply.status for reply in replies] == [200, 403, 400, 200, 401, 200, 429]
+    assert [reply.status for reply in replies] == [200, 403, 400, 200, 401, 200]
     assert [replies[n].body for n in (0, 3, 5)] == [found("a"), b'{"endpoint": "search"}', found("b")]
-    assert sorted(text for batch in batched.batches for text in batch) == ["a", "b", "r", "z"]
+    assert [sorted(batch) for batch in batched.batches] == [["a", "b", "z"]]
     assert ("write", "search", "t", 0, "forbidden") in batched.service.notes
     assert (batched.running, batched.server._desk.reply_bytes) == (0, 0)
 
@@ -103,9 +102,96 @@ async def test_a_search_whose_client_has_gone_is_not_made(batched):
 
 
 async def test_a_large_reply_counts_against_the_bound_until_it_is_read(batched):
-    batched.reply = lambda _: b"x" * (32 * limits.MIB)
+    batched.service.search_many = lambda *_: [b"x" * (32 * limits.MIB)]
     wire = await batched.connect()
     wire.send(search())
     await until(lambda: batched.server._desk.reply_bytes == 32 * limits.MIB)
     assert len((await wire.reply()).body) == 32 * limits.MIB
     await until(lambda: not batched.server._desk.reply_bytes)
+
+
+async def test_a_batch_that_fails_is_searched_one_by_one(batched, caplog):
+    batched.service.search_many = lambda *_: {}["ada@x"]
+    assert (await batched.ask(search())).body == b'{"endpoint": "search"}'
+    assert "KeyError" in caplog.text and "ada@x" not in caplog.text
+    assert (await batched.ask(request("GET", "/healthz"))).status == 200
+
+
+BUSY, NEIGHBOUR = (Router({}).find(b"POST", b"/v1/tenants/%b/search" % name) for name in (b"busy", b"neighbour"))
+
+
+class Crowd:
+    """Searches at a steady rate, on a clock that moves as they are served or, when none waits, to the next one."""
+
+    def __init__(self, cost_s, reading_s=0.0):
+        self._reading_s, self.neighbours = reading_s, set()  # the times of another tenant's searches
+        self.now_s, self.served, self.refused, self.longest_turn_s = 0.0, [], [], 0.0
+        service = Recorder()
+        service.when_fresh = lambda callback, _: asyncio.get_running_loop().call_soon(callback, ReadIndex(1))
+        service.search_many = lambda tenants, *_: [self._spend(cost_s) for _ in tenants]
+        self._batches = Batches(service, Capacity(), Clocks(lambda: self.now_s, lambda: self.now_s))
+
+    def _spend(self, cost_s):
+        self.now_s += cost_s
+        return b"{}"
+
+    async def offer(self, times_s):
+        waiting, settled = sorted(times_s, reverse=True), len(self.served) + len(self.refused)
+        while (ended := len(self.served) + len(self.refused) - settled) < len(times_s):
+            if ended + len(waiting) == len(times_s):
+                self.now_s = max(self.now_s, waiting[-1])
+            now_s = self.now_s
+            while waiting and waiting[-1] <= now_s:
+                self.now_s += self._reading_s
+                sent_s = waiting.pop()
+                self._batches.add(
+                    (Asker(self, sent_s), NEIGHBOUR if sent_s in self.neighbours else BUSY, b"read", b'{"text": "a"}')
+                )
+            began_s = self.now_s
+            await asyncio.sleep(0)
+            self.longest_turn_s = max(self.longest_turn_s, self.now_s - began_s)
+
+
+class Asker:
+    abandoned = False
+
+    def __init__(self, crowd, sent_s):
+        self._crowd, self._sent_s = crowd, sent_s
+
+    def answer(self, reply):
+        crowd = self._crowd
+        (crowd.served if reply else crowd.refused).append((self._sent_s, crowd.now_s - self._sent_s))
+        return True
+
+
+@pytest.mark.parametrize("cost_s", [0.0002, 0.003])
+async def test_at_twice_its_peak_it_serves_its_peak_refuses_the_rest_soon_and_stops_with_the_cause(cost_s):
+    crowd, peak = Crowd(cost_s), round(1 / cost_s)
+    await crowd.offer([n / (2 * peak) for n in range(2 * peak * 3)])
+    assert len([sent_s for sent_s, _ in crowd.served if 1 <= sent_s < 3]) >= 0.98 * 2 * peak
+    assert max(waited_s for sent_s, waited_s in crowd.served + crowd.refused if sent_s > 0.5) < 0.05
+    assert crowd.longest_turn_s < 0.01
+    refused = len(crowd.refused)
+    await crowd.offer([3.1 + n / (0.9 * peak) for n in range(peak)])
+    assert len(crowd.refused) == refused
+
+
+@pytest.mark.parametrize("cost_s", [0.00005, 0.0003])
+async def test_the_tenant_that_overloads_it_is_the_one_that_is_refused(cost_s):
+    crowd = Crowd(cost_s)
+    crowd.neighbours = {0.5 + n * 0.00731 for n in range(200)}
+    await crowd.offer([n * cost_s / 2 for n in range(round(4 / cost_s))] + list(crowd.neighbours))
+    assert len(crowd.refused) > 1 / cost_s
+    assert len(crowd.neighbours & {sent_s for sent_s, _ in crowd.served}) >= 0.99 * len(crowd.neighbours)
+
+
+async def test_some_are_served_even_if_reading_them_takes_so_long_that_all_are_overdue():
+    crowd = Crowd(0.0002, reading_s=0.0001)
+    await crowd.offer([n / 10_000 for n in range(30_000)])
+    assert {int(sent_s) for sent_s, _ in crowd.served} == {0, 1, 2}
+
+
+async def test_what_a_short_stall_has_left_is_served():
+    crowd = Crowd(0.0002)
+    await crowd.offer([0.0] * 500 + [n / 2000 for n in range(2000)])
+    assert not crowd.refused

@@ -2,8 +2,6 @@
 
 import socket
 import ssl
-import time
-from itertools import pairwise
 
 from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
@@ -34,23 +32,3 @@ async def test_those_that_were_given_up_cost_no_handshake_and_the_newest_of_the_
     assert (await wire.ask(search())).status == 200
     for client in clients:
         client.close()
-
-
-async def test_handshakes_start_slowly_after_a_stall_but_not_after_each(site, tmp_path, monkeypatch):
-    (config,) = init_cluster(tmp_path / "c", ["127.0.0.1:27000"], 1, {})
-    greeted_s = []
-    monkeypatch.setattr(Greeter, "_shake_hands", lambda _, client: greeted_s.append(time.monotonic()) or client.close())
-    monkeypatch.setattr("efface.server.http.greeter._SLOW_START_S", 0.5)
-    await site.start(tls=public_context(config.folder), slow_start_gap_s=0.5)
-
-    async def pauses_after_a_stall():
-        greeted_s.clear()
-        clients = [socket.create_connection(("127.0.0.1", site.server.port)) for _ in range(100)]
-        clients[0].close()
-        await until(lambda: len(greeted_s) == 99)
-        for client in clients:
-            client.close()
-        return [n for n, (then_s, now_s) in enumerate(pairwise(greeted_s), 1) if now_s - then_s > 0.9]
-
-    assert await pauses_after_a_stall() == [2]
-    assert await pauses_after_a_stall() == []

@@ -21,11 +21,9 @@ def test_a_few_requests_or_clients_that_all_wait_start_no_beat(connections, at_o
 
 def test_a_crowd_keeps_the_beat_going_and_it_stops_after_them():
     pacer = Pacer(BEAT_S)
-    few_s = rests(pacer, range(50), CROWD)[12:]
-    assert BEAT_S < min(few_s) <= max(few_s) < 1.5 * BEAT_S
+    assert set(rests(pacer, range(50), CROWD)[6:]) == {BEAT_S}
     assert not any(rests(pacer, range(50, 100), 0)[12:])
-    assert rests(pacer, range(100, 150), CROWD)[12:] == pytest.approx(few_s)
-    assert set(rests(pacer, range(150, 200), 60, 1000)[12:]) == {BEAT_S}
+    assert set(rests(pacer, range(100, 150), CROWD)[12:]) == {BEAT_S}
 
 
 @pytest.mark.parametrize("each_s", [BEAT_S / 5, BEAT_S / 20])

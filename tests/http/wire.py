@@ -32,8 +32,8 @@ class Recorder:
     def grant(self, token):
         return self.grants.get(token)
 
-    def search_many(self, tenants, requests, askers, deliver):
-        self.when_fresh(lambda at: deliver(askers, [b""] * len(askers), at), False)
+    def search_many(self, tenants, requests, at):
+        return [b""] * len(requests)
 
     def note_call(self, grant, route, tenant, targets=0, refusal=""):
         self.notes.append((grant.id, route, tenant, targets, refusal))

@@ -7,7 +7,6 @@ import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from types import SimpleNamespace
 from typing import Any, TypeVar
 
 import numpy as np
@@ -66,11 +65,10 @@ async def at_once(work: Callable[[], T]) -> T:
 class Shelves:
     chunks: list[StoredChunk | None]
     reads: int = 0
-    is_warm: bool = True
 
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[StoredChunk | None]:
-        self.reads += len(locators)
-        return [self.chunks[locator] if may_wait or self.is_warm else None for locator in locators]
+    def read(self, folder: str, locator: int) -> StoredChunk | None:
+        self.reads += 1
+        return self.chunks[locator]
 
     def put(self, item: Item) -> range:
         start, body = len(self.chunks), item.body
@@ -104,10 +102,6 @@ class Node:
         reply, partial = self.reader.search([(shard, TENANT) for shard in shards], query(vector, **fields))
         assert not partial
         return json.loads(reply)
-
-    def batch(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
-        views = [SimpleNamespace(key=tenant, shards=shards) for shards, tenant, _ in searches]
-        return self.reader.search_plain(views, [asked for _, _, asked in searches])
 
     def ids(self, vector: Any = None, **fields: Any) -> list[str]:
         return [hit.get("record") or hit["artifact"] for hit in self.search(vector, **fields)]

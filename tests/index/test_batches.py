@@ -14,8 +14,8 @@ async def test_a_batch_answers_as_single_searches_do(node, rng):
     node.hide(*range(0, 3000, 7))
     queries = [query(vector, k=k) for k, vector in enumerate(vectors[:20], 1)]
     queries += [query(text="row8\0row9 é"), query(vectors[3], text="row3 row5"), query(text="absent"), query(text="")]
-    queries += [query(vectors[3], kinds=["chunk"]), *(query(vectors[3], subject=digest(n)) for n in ("u3", "nobody"))]
-    found = node.batch([((0,), TENANT, each) for each in queries])
+    queries.append(query(vectors[3], kinds=["chunk"]))
+    found = node.reader.search_plain([((0,), TENANT, each) for each in queries])
     assert found == [node.reader.search([(0, TENANT)], each)[0] for each in queries]
 
 
@@ -28,7 +28,7 @@ async def test_a_batch_leaves_out_what_it_cannot_finish(node):
         ((0,), TENANT, query(text="word", meta={"a": 1})),
         ((0,), digest("nobody"), query(text="word")),
     ]
-    found = node.batch([*others, *[plain] * 40])
+    found = node.reader.search_plain([*others, *[plain] * 40])
     assert not any(found[: len(others)])
     assert found[len(others)] == node.reader.search([(0, TENANT)], plain[2])[0]
     assert not found[-1]  # the replies of one call are bounded
@@ -48,26 +48,13 @@ async def test_fusion_that_scores_fewer_rows_keeps_the_fused_scores(node, rng, w
         assert [hit["score"] for hit in alone] == pytest.approx([hit["score"] for hit in merged], abs=5e-5)
 
 
-@pytest.mark.parametrize("memory_mb", [1, 2])  # with none of the rows in memory, and with some
-async def test_a_batch_reads_rows_from_the_page_cache_and_waits_for_no_disk(make_node, rng, memory_mb):
-    node, whole, vectors = make_node(memory_mb=memory_mb), make_node(), clustered(rng, 6000, 128)
-    for each in node, whole:
-        await each.load(numbered(vectors))
-    asked = [query(vector) for vector in vectors[-9:]] + [query(text="common"), query(text="row5999 row17 row5000")]
-    alone = [node.reader.search([(0, TENANT)], each)[0] for each in asked]
-    assert alone == [whole.reader.search([(0, TENANT)], each)[0] for each in asked]
-    assert node.batch([((0,), TENANT, each) for each in asked]) == alone
-    node.shelves.is_warm = False
-    assert node.batch([((0,), TENANT, asked[0])]) == [b""]
-
-
-async def test_a_hybrid_search_of_rows_on_disk_is_scanned_once(make_node, rng):
+async def test_a_slice_on_disk_is_scanned_once_a_search(make_node, rng):
     node, vectors = make_node(memory_mb=1), clustered(rng, 6000, 128)
     await node.load(numbered(vectors))
-    asked = query(vectors[-1], text="common")
+    asked = query(vectors[-1])
     assert node.reader.search([(0, TENANT)], asked)[0] != b"[]"
     work = node.reader.work
-    assert node.batch([((0,), TENANT, asked)]) == [b""]
+    assert node.reader.search_plain([((0,), TENANT, asked)]) == [b""]
     assert node.reader.work == work
 
 
@@ -80,7 +67,7 @@ async def test_slices_answer_as_one_even_while_records_move(make_node, rng, aske
     for shard in 1, 2, 3:
         spread.add(items[shard - 1 :: 3], spread.heap.open(shard, TENANT, ""))
     asked = asked | {"vector": vectors[5] if "vector" in asked else None}
-    (batched,) = spread.batch([((1, 2, 3), TENANT, query(**asked))])
+    (batched,) = spread.reader.search_plain([((1, 2, 3), TENANT, query(**asked))])
     assert json.loads(batched) == whole.search(**asked)
     spread.add(items)  # Every record is now in two slices.
     assert spread.ids(shards=[1, 2, 3, 0], **asked) == whole.ids(**asked)

@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,7 +14,7 @@ import numpy as np
 import pytest
 
 from efface.base import memory
-from efface.engine.index.kernel import cpu_level
+from efface.engine.index.kernel import lib
 from efface.engine.native import build
 from tests.index.harness import clustered, digest, numbered, record
 from tests.index.searcher import ANCHORS, ERASED, SEARCHES, STOP, text_of
@@ -84,9 +85,9 @@ async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_
 async def test_a_slice_closed_while_it_trains_is_wiped_afterwards(make_node, rng):
     node = make_node(run=asyncio.to_thread)
     node.add(numbered(clustered(rng, 20_000, 64)))
-    while not node.index._threads:
+    while not node.index._has_thread:
         upkeep = asyncio.create_task(node.index.maintain())
-        while not upkeep.done() and not node.index._threads:
+        while not upkeep.done() and not node.index._has_thread:
             await asyncio.sleep(0)
     upkeep.cancel()
     node.index.close()
@@ -107,7 +108,7 @@ async def test_a_slice_of_several_parts(node, rng, monkeypatch):
     assert (await node.index.inspect(lambda key: True)).clean
 
 
-@pytest.mark.parametrize("level", range(cpu_level()))
+@pytest.mark.parametrize("level", range(lib.cpu_level()))
 def test_kernels_for_older_processors_pass_too(level):
     chosen = "any_dimension or (calibrated and clusters) or scores_are_bm25 or nothing_of_a_purged"
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
@@ -123,8 +124,10 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     )
     if not asked or not os.path.isabs(runtime := asked.stdout.strip()):
         pytest.skip("this compiler has no address sanitizer")
+    for source in build.FOLDER.glob("*.[ch]"):
+        shutil.copy(source, tmp_path)
     checks = ["-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
-    library = build.compile_kernel(tmp_path / "kernel.so", [*build.kernel_flags(cpu_level()), *checks])
+    library = build.compile_folder(tmp_path / "kernel.so", [*build.kernel_flags(lib.cpu_level()), *checks])
     redirect = f"from efface.engine.native import build\nbuild.library_path = lambda _: {str(library)!r}\n"
     (tmp_path / "sitecustomize.py").write_text(redirect)
     settings = {"PYTHONPATH": str(tmp_path), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}

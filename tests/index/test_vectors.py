@@ -10,9 +10,8 @@ async def test_scores_are_cosines_in_any_dimension(node, rng, dim):
     await node.load(numbered(vectors))
     for vector in unit(rng.standard_normal((5, dim))):
         hits, cosines = node.search(vector), vectors @ vector
-        scores, error = [hit["score"] for hit in hits], 1e-4 if dim <= 192 else 0.03 / dim**0.5  # of 16 bits, or of 8
-        assert scores == pytest.approx(np.sort(cosines)[:-11:-1], abs=error)
-        assert scores == pytest.approx([cosines[int(hit["record"])] for hit in hits], abs=error)
+        assert [hit["score"] for hit in hits] == pytest.approx(np.sort(cosines)[:-11:-1], abs=1e-4)
+        assert [hit["score"] for hit in hits] == pytest.approx([cosines[int(hit["record"])] for hit in hits], abs=1e-4)
 
 
 def test_hits_have_the_public_shape(node):
@@ -93,10 +92,3 @@ def test_vectors_of_another_size(node):
     with pytest.raises(ValueError, match="same size"):
         node.add([record("r1", ("text", [1, 0, 0]))])
     assert node.ids([1, 0]) == ["r1"]
-
-
-@pytest.mark.parametrize(("k", "least"), [(100, 0.95), (1000, 0.92)])
-async def test_many_hits_are_the_nearest_though_their_rows_are_on_disk(make_node, rng, k, least):
-    node, vectors = make_node(memory_mb=1), clustered(rng, 20_000, 384)
-    await node.load(numbered(vectors))
-    assert node.recall(vectors, clustered(rng, 10, 384), k=k) >= least

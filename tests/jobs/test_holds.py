@@ -10,9 +10,9 @@ class Erasing:
     """A queue, with a clock that the test moves."""
 
     def __init__(self):
-        self.now_s = 0.0
+        self.now_s = self.purged_at_s = 0.0
         self.rebuilds = 0
-        self.queue = JobQueue()
+        self.queue = JobQueue(purging=lambda: self.now_s < self.purged_at_s)
 
     def erase(self, tenant, summaries):
         for number in range(summaries):
@@ -47,7 +47,8 @@ def test_a_burst_that_never_stops_holds_only_its_own_tenants_rebuilds_for_long(e
     assert erasing.first_taken_s(20, 20) == {b"quiet": TENANT_QUIET_S + 1, b"busy": LONGEST_HOLD_S}
 
 
-def test_a_trickle_holds_a_cheap_rebuild_for_a_moment(erasing):
+def test_a_trickle_holds_a_cheap_rebuild_for_a_moment_even_while_purges_never_stop(erasing):
+    erasing.purged_at_s = 1000
     assert erasing.first_taken_s(1.5, 2)[b"busy"] < 1
 
 
@@ -56,9 +57,10 @@ def test_the_same_trickle_holds_dear_rebuilds_longer(erasing):
     assert 2 * 100 <= erasing.rebuilds <= 195 * 100 / 4  # a quarter of what the erasures call for
 
 
-def test_however_many_are_held_they_start_a_second_after_the_last_erasure(erasing):
+def test_a_long_purge_holds_many_rebuilds_of_a_quiet_tenant_too(erasing):
+    erasing.purged_at_s = 2 * TENANT_QUIET_S
     erasing.erase(b"quiet", 1000)
-    assert erasing.first_taken_s(0, 0) == {b"quiet": 1}
+    assert erasing.first_taken_s(0, 0) == {b"quiet": erasing.purged_at_s}
 
 
 def test_after_a_long_hold_nothing_is_held_for_a_while_so_that_roll_ups_can_follow(erasing):

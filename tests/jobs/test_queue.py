@@ -29,7 +29,7 @@ def bytes_kept(action):
 
 
 async def test_a_backlog_of_one_recipe_or_tenant_keeps_no_other_waiting():
-    queue, catalog = JobQueue(), Catalog()
+    queue, catalog = JobQueue(purging=lambda: False), Catalog()
     enter(catalog, range(1, 100), EMBED)
     queue.add_records(b"importing", catalog)
     for number in range(100):
@@ -41,7 +41,7 @@ async def test_a_backlog_of_one_recipe_or_tenant_keeps_no_other_waiting():
 
 
 async def test_a_worker_gets_only_its_own_recipes_and_tenant():
-    queue = JobQueue()
+    queue = JobQueue(purging=lambda: False)
     for tenant in b"ours", b"theirs":
         for recipe in "embed", "summary":
             queue.add((tenant, recipe.encode()), recipe, hold=False)
@@ -49,7 +49,7 @@ async def test_a_worker_gets_only_its_own_recipes_and_tenant():
 
 
 async def test_jobs_that_come_back_and_records_in_line_take_turns():
-    queue, catalog = JobQueue(), Catalog()
+    queue, catalog = JobQueue(purging=lambda: False), Catalog()
     enter(catalog, range(1, 100), EMBED)
     queue.add_records(b"t", catalog)
     queue.add((b"t", b"again"), EMBED, hold=False)
@@ -61,7 +61,7 @@ async def test_jobs_that_come_back_and_records_in_line_take_turns():
 
 
 async def test_a_waiting_record_takes_under_a_byte():
-    queue, catalog, numbers = JobQueue(), Catalog(), range(1, 20_000)
+    queue, catalog, numbers = JobQueue(purging=lambda: False), Catalog(), range(1, 20_000)
     enter(catalog, numbers, "")
     assert bytes_kept(lambda: (enter(catalog, numbers, EMBED), queue.add_records(b"t", catalog))) < len(numbers)
     assert len(catalog.waiting) == len(numbers)
@@ -69,7 +69,7 @@ async def test_a_waiting_record_takes_under_a_byte():
 
 
 async def test_a_job_that_is_finished_long_before_its_lease_ends_leaves_a_few_bytes():
-    queue, outcomes, count = JobQueue(), Outcomes(), 20_000
+    queue, outcomes, count = JobQueue(purging=lambda: False), Outcomes(), 20_000
 
     def work():
         for number in range(count):
@@ -84,7 +84,7 @@ async def test_a_job_that_is_finished_long_before_its_lease_ends_leaves_a_few_by
 
 
 async def test_a_tenant_that_leaves_takes_all_its_jobs_and_no_others():
-    queue, catalog = JobQueue(), Catalog()
+    queue, catalog = JobQueue(purging=lambda: False), Catalog()
     enter(catalog, range(1, 100), EMBED)
     queue.add_records(b"leaving", catalog)
     queue.add((b"leaving", b"held"), "summary", hold=True)

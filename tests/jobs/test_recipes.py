@@ -1,9 +1,9 @@
+from itertools import repeat
+
 import numpy as np
-from msgspec.structs import replace
 
 from efface.base.items import Chunk
-from efface.engine.view import Content
-from efface.shard.jobs.calls import Input
+from efface.shard.jobs.calls import Form, Input
 from efface.shard.jobs.recipes import as_inputs, embed, fair_share, summarise
 
 
@@ -11,12 +11,10 @@ def vector(*values):
     return np.array(values, "<f4").tobytes()
 
 
-def contents(items, label="chunk"):
-    return [Content(f"r{at}", label, 7 + at, 0, chunks) for at, chunks in enumerate(items)]
-
-
 def summary_of(records, artifacts):
-    return summarise(as_inputs(contents(records) + contents([[each] for each in artifacts], "summary"), 1 << 20))
+    inputs = as_inputs(records, repeat(1), Form(None), of_records=True)
+    inputs += as_inputs(list(zip(artifacts)), repeat(1), Form(None), of_records=False)
+    return summarise([one.text for one in inputs], [one.vector for one in inputs])
 
 
 def test_a_summary_weighs_each_record_equally_and_repeats_no_word():
@@ -44,8 +42,7 @@ def test_embedding_is_a_unit_vector_even_of_no_words():
 def test_records_as_inputs():
     records = [[Chunk("a", vector(1, 0)), Chunk("b", vector(0, 1))], [], [Chunk("é" * 9, vector(0, 1)), Chunk("d")]]
     expected = [Input(7, "a\nb", vector(0.5, 0.5), 3), Input(8, "", None, 0), Input(9, "éé", vector(0, 1), 20)]
-    named = [replace(one, id=f"r{at}", label="chunk") for at, one in enumerate(expected)]
-    assert as_inputs(contents(records), 5) == named
+    assert as_inputs(records, [7, 8, 9], Form(5), of_records=True) == expected
 
 
 def test_only_the_longest_inputs_are_cut():

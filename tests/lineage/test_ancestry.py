@@ -2,7 +2,6 @@ import random
 import sys
 from types import FrameType
 
-import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -11,10 +10,6 @@ from efface.engine.lineage.encoding import encode
 
 numbers = st.builds(lambda term, n: (term << 32) + n, st.sampled_from([0, 1, 2**32 - 1]), st.integers(4080, 4110))
 keys = st.sampled_from([bytes([index]) for index in range(8)])
-
-
-def column(numbers):
-    return np.array(sorted(numbers), np.uint64)
 
 
 def reached_in(model: dict[bytes, set[int]], asked: list[int]) -> set[bytes]:
@@ -29,7 +24,7 @@ def test_it_agrees_with_plain_sets(steps: list[tuple[bytes, set[int] | None, lis
         if sources is None:
             ancestry.remove(key)
         else:
-            ancestry.set(key, column(list(sources)))
+            ancestry.set(key, encode(list(sources)))
         model[key] = sources or set()
         assert ancestry.reached(asked) == reached_in(model, asked)
 
@@ -43,7 +38,7 @@ def test_it_stays_exact_and_small_through_long_churn() -> None:
             model.pop(key, None)
         else:
             model[key] = set(rng.sample(range(start, start + 20_000), rng.choice([1, 200, 200, 1500])))
-            ancestry.set(key, column(list(model[key])))
+            ancestry.set(key, encode(list(model[key])))
         if step % 7 == 0:
             asked = [rng.randrange(start + 20_000) for _ in range(rng.choice([1, 12]))]
             asked += rng.sample(range(start, start + 300), rng.choice([0, 0, 100]))
@@ -55,7 +50,7 @@ def test_it_stays_exact_and_small_through_long_churn() -> None:
 
 
 def test_more_artifacts_than_tags() -> None:
-    ancestry, pairs = Ancestry(), [column([number, number + 1]) for number in range(1000)]
+    ancestry, pairs = Ancestry(), [encode([number, number + 1]) for number in range(1000)]
     for index in range(70_000):
         ancestry.set(index.to_bytes(4), pairs[index % 1000])
     ancestry.remove((69_005).to_bytes(4))
@@ -67,9 +62,9 @@ def test_the_reference_shape_takes_under_twelve_bytes_a_chunk() -> None:
     rng, records, ancestry, encoded_bytes = random.Random(0), 20_000, Ancestry(), 0
     first = [rng.sample(range(1 << 32, (1 << 32) + records), 200) for _ in range(records * 4 // 200)]
     second = [[number for one in first[at : at + 20] for number in one] for at in range(0, len(first), 20)]
-    for index, sources in enumerate(first + second):
-        ancestry.set(index.to_bytes(16), column(set(sources)))
-        encoded_bytes += len(encode(sources))
+    for index, sources in enumerate(map(encode, first + second)):
+        ancestry.set(index.to_bytes(16), sources)
+        encoded_bytes += len(sources)
     assert ancestry.nbytes + encoded_bytes + 8 * records < 12 * 4 * records
 
 
@@ -83,7 +78,7 @@ def test_it_grows_while_a_debugger_keeps_its_frames() -> None:
     sys.setprofile(keep_locals)
     try:
         for index in range(50):
-            ancestry.set(bytes([index]), column(range(100)))
+            ancestry.set(bytes([index]), encode(range(100)))
             assert len(ancestry.reached([7])) == index + 1
     finally:
         sys.setprofile(None)

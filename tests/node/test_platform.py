@@ -6,7 +6,6 @@ import os
 import socket
 import ssl
 from types import SimpleNamespace
-from unittest import mock
 
 import apsw
 import pytest
@@ -19,7 +18,6 @@ from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger_store import LedgerStore
 from efface.node import logs
-from efface.node.databases import Databases
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
 
@@ -33,13 +31,10 @@ from tests.simulation.world import Shape
     ids=["log", "ledger"],
 )
 def test_a_checkpoint_leaves_no_page_to_be_read_from_the_unchecked_write_ahead_log(tmp_path, checkpoint):
-    with mock.patch.object(apsw, "config"):  # it would end this process at another test's corrupt file
-        db = (databases := Databases(tmp_path)).open("a")
-    db.execute("CREATE TABLE kept (word); INSERT INTO kept VALUES ('needle')")
+    db = apsw.Connection(str(tmp_path / "a.db"))
+    db.execute("PRAGMA journal_mode = wal; CREATE TABLE kept (word); INSERT INTO kept VALUES ('needle')").fetchall()
     checkpoint(db)
-    assert b"needle" not in (tmp_path / "control/a.db").read_bytes()  # the loop has waited for no sync
-    asyncio.run(databases.sync("a"))
-    assert b"needle" in (tmp_path / "control/a.db").read_bytes()
+    assert b"needle" in (tmp_path / "a.db").read_bytes()
 
 
 def test_with_one_etcd_member_an_acknowledged_tombstone_is_synced_by_the_node_itself():

@@ -1,8 +1,7 @@
-from efface.cluster.control.model import Tenant
 from efface.engine.search import SearchView
 from efface.server.cache import MOST_CREDIT, SAMPLED_ONE_IN, ResultCache
 
-VIEW = SearchView(Tenant(b""), 0, None, b"t", (0,), 1, 0, (b"t", (0,)))
+VIEW = SearchView(b"t", (0,), 1, 0)
 
 
 def ask(cache, query):

@@ -1,10 +1,7 @@
 import random
 
-import pytest
-
 from efface.base.items import EMBED, SET_ASIDE, ArtifactDetail, Body, Head, Item, Kind, encode_detail
 from efface.engine.catalog import SUMMARISED, TERM_SHIFT, Catalog
-from efface.engine.heads import Heads
 
 
 def key(number):
@@ -23,8 +20,8 @@ def test_children_follow_parents_through_every_change():
             detail = encode_detail(ArtifactDetail("", None, [(parent, 1) for parent in parents[child]]))
             catalog.enter(Item(Head(child, Kind.ARTIFACT, seqno), Body("", "", [], detail)))
         links = {(parent, one) for one, theirs in parents.items() for parent in theirs}
-        assert {(parent, one) for parent in map(key, range(8)) for one in catalog.declared.children(parent)} == links
-        assert catalog.declared.count == len(links)
+        assert {(parent, one) for parent, some in catalog.children.items() for one in some} == links
+        assert catalog.parent_links == len(links) and all(catalog.children.values())
 
 
 def test_records_are_listed_by_number_across_terms_whatever_order_they_came_in():
@@ -71,30 +68,3 @@ def test_what_waits_for_a_job_follows_every_change():
                 expected[keys[at]] = job
         assert {one: catalog.waiting.get(one) for one in keys if one in catalog.waiting} == expected
         assert (catalog.waiting.among(keys), len(catalog.waiting)) == (sorted(expected), len(expected))
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_records_that_enter_as_columns_leave_the_catalog_as_they_would_one_by_one(seed):
-    rng, singly, together = random.Random(seed), Catalog(), Catalog()
-
-    def known(catalog):
-        heads = {one: (catalog.heads[one], catalog.waiting.get(one)) for one in catalog.heads}
-        marked = catalog.hidden, catalog.naming_stubs, catalog.set_aside, catalog.waiting.pages, len(catalog.waiting)
-        return heads, marked, catalog.last_numbers, catalog.last_number, catalog.fingerprints
-
-    for seqno in range(1, 40):
-        heads = [
-            Head(
-                *(key(at), rng.choice([Kind.RECORD, Kind.REMOTE_RECORD]), seqno, 1),
-                *(rng.choice([0, 1 << TERM_SHIFT, SUMMARISED]) + 30 * at + 1, key(999) * rng.randrange(2)),
-                job=rng.choice(["", EMBED, SET_ASIDE + EMBED]),
-                purged=rng.random() < 0.2,
-            )
-            for at in rng.sample(range(200), rng.randrange(100))
-        ]
-        for head in heads:
-            singly.enter(Item(head, None))
-        together.enter_records(Heads.of(heads))
-        assert known(together) == known(singly)
-        for catalog in singly, together:
-            catalog.hide([head.key for head in heads[::5]])

@@ -8,7 +8,6 @@ from tests.placement.model import apply, founded
 
 
 def copy(state: ClusterState, number: int, trusted: tuple[str, ...], receiver: str) -> None:
-    apply(state, c.Want(number, (*trusted[:2], receiver)))
     apply(state, c.Configure(number, state.shards[number].epoch, trusted[0], trusted, (receiver,), ()))
 
 
@@ -22,15 +21,6 @@ def test_copies_take_turns_at_their_busier_end():
     for number in range(6, 13):
         copy(state, number, ("n0", "n1"), "n6")
     assert copies_a_turn(state, 0, "n8") == 8 / BATCHES_A_NODE
-
-
-def test_a_spare_that_takes_only_new_writes_has_no_turn():
-    state = founded(9, 90)
-    for number in range(6):
-        copy(state, number, ("n0", "n1"), "n8")
-    for number in range(1, 6):
-        apply(state, c.Want(number, ("n0", "n1", "n2")))
-    assert copies_a_turn(state, 0, "n8") == 1
 
 
 def test_nothing_waits_for_a_turn_while_writes_wait_or_one_copy_is_left():

@@ -11,8 +11,7 @@ from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
 from efface.engine.catalog import Catalog
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.lineage.encoding import encode
-from efface.engine.lineage.sources import Lineage, pack
+from efface.engine.lineage.encoding import encode, union
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.layout import SLOT_BYTES
 from efface.engine.storage.segment_store import SegmentStore
@@ -35,7 +34,6 @@ def allocated(entering):
     tracemalloc.start()
     for item in entering:
         catalog.enter(item)
-    catalog.lineage.take_changes()
     item = None
     gc.collect()
     size = tracemalloc.get_traced_memory()[0]
@@ -54,16 +52,15 @@ def reference(roster, with_lineage):
     for at, owner in enumerate(roster.owners.tolist()):
         number, subject = (FIRST + at, owner.to_bytes(16)) if with_lineage else (0, b"")
         yield Item(Head(random.randbytes(16), Kind.RECORD, FIRST + at, 1, number, subject), None)
-    sets = [(Lineage(1, encode(numbers - roster.first_record + FIRST)), []) for numbers in roster.summaries]
-    refs = [lineage.ref(at.to_bytes(16)) for at, (lineage, _) in enumerate(sets)]
-    sets += [(Lineage(2, b"", b"".join(refs[at] for at in group)), group) for group in roster.overviews]
-    for at, (lineage, group) in enumerate(sets):
+    sets = [(encode(numbers - roster.first_record + FIRST), []) for numbers in roster.summaries]
+    sets += [(union(sets[at][0] for at in group), group) for group in roster.overviews]
+    for at, (sources, group) in enumerate(sets):
         detail = ArtifactDetail("digest", None, [(one.to_bytes(16), 1) for one in group] * with_lineage)
-        head = Head(at.to_bytes(16), Kind.ARTIFACT, 1, 1, sources=pack([lineage]) * with_lineage)
+        head = Head(at.to_bytes(16), Kind.ARTIFACT, 1, 1, sources=sources * with_lineage)
         yield Item(head, Body("", "", [], encode_detail(detail)))
 
 
-def test_the_reference_workload_is_counted_whole_and_takes_under_ten_bytes_a_chunk():
+def test_the_reference_workload_is_counted_whole_and_takes_under_twelve_bytes_a_chunk():
     workload = Workload(chunks=200_000, tenants=50)
     counted = real = on_disk = 0
     for tenant in range(workload.tenants):
@@ -74,7 +71,7 @@ def test_the_reference_workload_is_counted_whole_and_takes_under_ten_bytes_a_chu
         counted += lineage_memory_bytes(catalog)
         on_disk += lineage_disk_bytes(catalog)
     assert 0.99 * real < counted < 1.1 * real
-    assert max(counted, on_disk) < 10 * CHUNKS_PER_RECORD * workload.records
+    assert max(counted, on_disk) < 12 * CHUNKS_PER_RECORD * workload.records
 
 
 def test_a_stand_in_counts_whole():
@@ -82,7 +79,7 @@ def test_a_stand_in_counts_whole():
     segment_store = SegmentStore(MemoryDisk(1), "slice", Cipher(bytes(32)))
     list(segment_store.load())
     segment_store.put(list(items(Kind.REMOTE_RECORD)))
-    assert lineage_memory_bytes(catalog) - lineage_memory_bytes(Catalog()) == pytest.approx(size, rel=0.01)
+    assert lineage_memory_bytes(catalog) == pytest.approx(size, rel=0.01)
     written = sum(map(segment_store.stored_bytes, catalog.heads)) + COUNT * SLOT_BYTES
     assert lineage_disk_bytes(catalog) == pytest.approx(written, rel=0.05)
 

@@ -1,17 +1,12 @@
 import pytest
 
 from efface.cluster.control.model import Shard
-from efface.shard.replication.steering import Look, heirs, steer
+from efface.shard.replication.steering import heirs, steer
 
 
 def shard(in_sync, joining="", suspect="", wanted="abc"):
     members = tuple(in_sync + joining)
     return Shard(7, 1, "a", tuple(in_sync), tuple(joining), tuple(suspect), members, tuple(wanted))
-
-
-def described(change):
-    parts = change and (change.primary, change.in_sync, change.joining, change.suspect)
-    return parts and " ".join("".join(sorted(part)) for part in parts)
 
 
 @pytest.mark.parametrize(
@@ -31,28 +26,10 @@ def described(change):
     ],
 )
 def test_steering(before, min_disks, silent, reconciled, available, after):
-    change = steer(0, before, "a", min_disks, Look(silent, reconciled, available))
-    assert described(change) == after
+    change = steer(0, before, "a", min_disks, silent, reconciled, available)
+    parts = change and (change.primary, change.in_sync, change.joining, change.suspect)
+    assert (parts and " ".join("".join(sorted(part)) for part in parts)) == after
     assert change is None or change.epoch == before.epoch
-
-
-@pytest.mark.parametrize(
-    ("before", "min_disks", "look", "after"),
-    [
-        pytest.param(shard("abc"), 2, Look("", "abc", slow="c"), "a ab c ", id="a slow backup leaves the commit"),
-        pytest.param(shard("ab", "c"), 2, Look("", "abc", slow="c"), None, id="and stays out though it keeps up"),
-        pytest.param(shard("ab", "c"), 2, Look("b", "abc", slow="c"), "a ac  ", id="unless it is needed"),
-        pytest.param(shard("ab"), 2, Look("", "ab", slow="b"), None, id="the second whole copy stays in"),
-        pytest.param(shard("abc"), 3, Look("", "abc", "de", slow="c"), "a ab cd ", id="a spare takes its writes"),
-        pytest.param(shard("abc"), 3, Look("c", "ab", "de", slow="d"), "a ab e ", id="a slow spare comes last"),
-        pytest.param(shard("abc"), 3, Look("c", "ab", "d", slow="d"), "a ab d ", id="but is better than none"),
-        pytest.param(shard("abc"), 2, Look("b", "abc", late="c"), None, id="a primary that hears nobody drops nobody"),
-        pytest.param(shard("abc", "d"), 2, Look("bc", "abcd"), "a ad  ", id="until a spare is whole"),
-        pytest.param(shard("abc"), 2, Look("", "abc", slow="a"), "b abc  ", id="a slow primary hands over"),
-    ],
-)
-def test_steering_around_a_slow_node(before, min_disks, look, after):
-    assert described(steer(0, before, "a", min_disks, look)) == after
 
 
 def test_only_a_trusted_replica_may_take_over():

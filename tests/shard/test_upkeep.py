@@ -1,10 +1,6 @@
 import asyncio
-import time
 from types import SimpleNamespace
 
-from efface.base.counters import SharedCounters
-from efface.base.pace import Pace
-from efface.node.context import BOARD_BYTES
 from efface.shard.upkeep import build_indexes
 
 
@@ -25,8 +21,7 @@ class Building:
 async def test_a_long_training_keeps_no_other_slice_waiting(monkeypatch):
     monkeypatch.setattr("efface.shard.upkeep.LONG_STEP_S", 0.01)
     large, small = Building(), Building()
-    pace = Pace(SharedCounters(bytearray(BOARD_BYTES), 1), 0, 1, time.process_time)
-    store = SimpleNamespace(index_due=dict.fromkeys([large, small]), index_stirred=None, env=SimpleNamespace(pace=pace))
+    store = SimpleNamespace(index_due=dict.fromkeys([large, small]), index_stirred=None)
     building = asyncio.create_task(build_indexes(store))
     await asyncio.wait_for(small.begun.wait(), 30)
     assert large.upkeep.locked()

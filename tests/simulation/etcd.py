@@ -24,12 +24,7 @@ class Etcd:
     def client(self, node: str) -> MemoryControlStore:
         world = self.world
         return MemoryControlStore(
-            self.entries,
-            world.random,
-            lambda: self._has_quorum(node),
-            lambda: self.trouble,
-            world.later,
-            lambda: world.wires.held_s(Address(node, "log"), Address("etcd", "supervisor"), 0) / 2,
+            self.entries, world.random, lambda: self._has_quorum(node), lambda: self.trouble, world.later
         )
 
     def set_control(self, node: str, call: SetControl) -> bool:

@@ -7,7 +7,6 @@ from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING, Any
 
 from efface.base.config.settings import NodeConfig
-from efface.base.cores import CoreUse
 from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
 from efface.base.era import Era
@@ -38,7 +37,7 @@ from tests.fakes.disk import PowerCut
 from tests.simulation.archive import Mounted
 from tests.simulation.loop import Process
 from tests.simulation.network import Endpoint
-from tests.simulation.storage import Databases, Drive, Throttle
+from tests.simulation.storage import Databases, Drive
 from tests.simulation.words import WORD
 
 if TYPE_CHECKING:
@@ -52,7 +51,6 @@ class Machine:
     def __init__(self, world: "World", config: NodeConfig) -> None:
         self.world, self.config, self.name = world, config, config.me.name
         self._random = random.Random(world.random.random())
-        self.throttle = Throttle(world.loop)
         self.disk, self.databases = self.new_drive(), Databases()
         self.disk_is_current, self.standing = True, Standing()
         self.taken_out: list[tuple[int, Drive]] = []  # each with the position of the log just then
@@ -62,8 +60,6 @@ class Machine:
         self.speaks = SPOKEN
         self.running = self.gone = False
         self.frozen = 0  # pauses of the whole machine
-        self.waited_s = 0.0  # by its processes, for a core
-        self.rivals = 0  # busy processes on each of its cores
         self.holds = 0  # faults that keep it down
         self.ends: dict[Address, Endpoint] = {}
         self.envs: dict[Address, Environment] = {}
@@ -74,9 +70,7 @@ class Machine:
         self._boot, self._board = 0, bytearray()
 
     def new_drive(self) -> Drive:
-        drive = Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
-        drive.throttle = self.throttle
-        return drive
+        return Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
 
     def swap_disk(self, image: tuple[Drive, Databases] | None = None) -> None:
         """For an old image, or an empty disk. The machine must be down."""
@@ -169,28 +163,18 @@ class Machine:
 
     def _endpoint(self, address: Address) -> Endpoint:
         process = Process("/".join(map(str, address)))
-        process.pauses, process.on_sync = self.frozen, self.throttle.sync
+        process.pauses = self.frozen
         self.ends[address] = Endpoint(self.world.wires, address, process)
         return self.ends[address]
 
     def _spawn(self, address: Address) -> None:
         end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers)
-        disk, opened = self.disk, self.databases.open
-
-        async def sync_database(name: str) -> None:
-            await disk.run(opened(name).sync)
-
-        env = Environment(self.config, address, self._boot, end, disk, board, self._wall_ms, opened, sync_database)
+        env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
-        env.core_use, env.spin = self._core_use, lambda seconds: seconds * self.rivals
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _open_store(self, place: str) -> Any:
         return Mounted(lambda: self.mounts.get(place) or self.world.stores[place])
-
-    def _core_use(self) -> CoreUse:
-        waited_s, self.waited_s = self.waited_s, 0.0
-        return CoreUse(0.1, waited_s, 4)
 
     def _wall_ms(self) -> int:
         return EPOCH_MS + self.skew_ms + int(self.world.loop.now_s * 1000)

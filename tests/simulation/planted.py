@@ -19,7 +19,7 @@ from efface.server.access import Access
 from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
 from efface.shard.replica import Replica
-from efface.shard.writes import deriving
+from efface.shard.writes import artifacts
 from efface.shard.writes.fence import Fence
 
 
@@ -60,8 +60,7 @@ def _skipped_door() -> None:
 
 
 def _missed_nested_summary() -> None:
-    whole = deriving.Lineage
-    _replace(deriving, "Lineage", lambda name, records, _: whole(name, records))
+    _replace(artifacts, "_sources_of", lambda *_: [])
 
 
 def _acknowledgement_before_fsync() -> None:

@@ -19,7 +19,6 @@ from Crypto.Protocol import SecretSharing
 
 from efface.base.tasks import insist
 from efface.cluster.control import commands
-from efface.engine.storage import index_frames
 from tests.simulation.archive_faults import adopt_places
 from tests.simulation.clients import Clients
 from tests.simulation.disasters import Disasters
@@ -116,8 +115,6 @@ def run_here(seed: int, script: Script, shape: Shape, tell: bool) -> Outcome:
     gc.disable()
     os.urandom = random._urandom = SecretSharing.rng = random.Random(seed).randbytes
     shrink(shape.shrunk)
-    if seed % 2:  # or only vectors far wider than these would have index frames
-        index_frames.LEAST_DIM = 1
     note_splits()
     loop = VirtualLoop()
     world = World(loop, seed, shape)

@@ -5,9 +5,6 @@ from collections.abc import Iterable
 
 TINY = {
     "STEP_ITEMS": 2,
-    "STEP_US": 60,
-    "PIECE_US": 60,
-    "LEAST_SHIPPED": 1,
     "BATCH_BYTES": 300,
     "DESCRIBE_KEYS": 1,
     "STATES_A_CALL": 4,
@@ -23,8 +20,6 @@ TINY = {
     "SWEEP_S": 2.0,
     "RECOMPARE_S": 3.0,
     "CHECKPOINT_S": 1.0,
-    "RELAYS_ABOVE": 2,
-    "LARGE_ROWS": 1,
 }
 
 

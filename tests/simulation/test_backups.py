@@ -41,12 +41,9 @@ async def status(clients):
     return await insist(lambda: clients.read("cluster"))
 
 
-async def outcomes(clients, record, may_crash=False):
-    """Erases it, and gives what its certificate says of the snapshots. A crash takes the node's open polls with it."""
+async def outcomes(clients, record):
+    """Erases it, and gives what its certificate says of the snapshots."""
     erasure = await insist(lambda: clients.erase(record))
-    if may_crash:
-        async with asyncio.timeout(60):
-            await insist(lambda: clients.wait_complete(erasure))
     await clients.wait_complete(erasure)
     certificate = await insist(lambda: clients.read("certificate", id=erasure.id))
     return [one["outcome"] for one in certificate["custodians"] if one["name"] == "snapshots"]
@@ -283,7 +280,7 @@ def moving(crash_at="", **shape):
 
         world.wires.taps.append(crash)
         operation = await move(world)
-        assert await outcomes(clients, records[0], may_crash=bool(crash_at)) == ["verified"]
+        assert await outcomes(clients, records[0]) == ["verified"]
         assert (await moved(clients, operation)).state == "done"
         assert (crash in world.wires.taps) != bool(crash_at)
         assert not set(stores_of(world)) & set(old)

@@ -1,7 +1,6 @@
 """A running cluster and its recovery bundle. Most of these are traces of models/bundle.py."""
 
 import asyncio
-from unittest import mock
 
 import pytest
 
@@ -14,12 +13,10 @@ from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
-from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import Standing
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log, copy_of_bundle
 from tests.simulation.faults import Faults
-from tests.simulation.restoring import take_snapshot
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, write
 
 
@@ -350,8 +347,6 @@ async def test_a_snapshot_from_before_subjects_were_logged_is_followed_by_anothe
     settings = world.etcd.state.settings
     await log.handlers[Propose](Propose([c.ChangeSettings(settings.changed_at, {"snapshot_interval_s": 1e6}, "admin")]))
     await write(clients)
-    with mock.patch.object(StateFollower, "bundled", mock.AsyncMock()):  # no earlier release waited for that
-        await take_snapshot(clients)
-    assert not world.etcd.state.bundle.shared
+    await clients.read("create_snapshot")
     await world.until(lambda: world.etcd.state.snapshots.taken < 2 or world.etcd.state.snapshots.taking, 30)
     assert world.etcd.state.bundle.shared

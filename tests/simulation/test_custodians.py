@@ -19,16 +19,12 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import SliceIndex
 from efface.engine.phrases import Phrases
 from efface.engine.slice import Slice
-from efface.engine.storage import shredding
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.segment_store import SegmentStore
 from efface.erasure.custody import ReplicaCustodian
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
-from efface.server.drafts import Batch, Drafts
-from efface.shard.jobs.opened import OpenedInputs
 from efface.shard.replica import Replica
-from efface.shard.replication.primary import Primary
 from efface.snapshots import purge as archive_purge
 from efface.snapshots import worker
 from efface.snapshots.archive import Archive
@@ -76,7 +72,6 @@ PERSON = SERVING | {
     "the replica's whole purge": ("row", [(ReplicaCustodian, "purge", no_work)]),
     "hiding": ("row", [(Slice, "erase", nothing)]),
     "writing stubs": ("row", [(purge, "_write_stubs", no_work)]),
-    "writing stubs over slots": ("row", [(shredding, "write_stubs", lambda *_: [])]),
     "shredding": ("row", [(SegmentStore, "shred", only_sync)]),
     "shredding, though it is claimed": ("row", [(SegmentStore, "shred", only_claim)]),
     "shredding slots": ("row", [(Segment, "shred_slots", nothing)]),
@@ -108,8 +103,7 @@ async def fill(world: World) -> None:
     first = await erase(world, s.Target(subject="person-first"))
     while await state_of(world, first) != "complete":
         await asyncio.sleep(0.2)
-    for text in f"{SECRET} at first", SECRET:  # the first version's slot is shredded, and the second's becomes the stub
-        await world.ask("write_records", "t", s.WriteRecords([record("gone", text)]))
+    await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
 
 
 async def skipping(world: World, node: str, step):
@@ -164,59 +158,6 @@ def test_a_tenant_is_not_signed_for_without(step):
     check_erasure(TENANT[step], s.Target(everything=True))
 
 
-@pytest.mark.parametrize("is_dropped", [False, True])
-def test_a_person_is_not_signed_for_while_a_reply_waits_for_its_round(is_dropped):
-    async def script(clients: Clients) -> None:
-        world, endings = clients.world, []
-        await fill(world)
-        process, service = world.machines["n2"].services[0]
-        caught = await skipping(world, "n2", ("buffer", [] if is_dropped else [(Drafts, "drop", nothing)]))
-        mend = sabotage(Batch, "round_ended", lambda *given: endings.append(given))
-        search = world.spawn(world.ask("search", "t", s.Search(text=SECRET), node="n2"))
-        await world.until(lambda: not endings, 1)
-        mend()
-        [batch] = service.searcher._drafts.holding
-        assert SECRET.encode() in batch._replies[0]
-        erasure = await erase(world, s.Target(subject="person-gone"))
-
-        async def is_complete() -> bool:
-            return await state_of(world, erasure) == "complete"
-
-        if is_dropped:
-            await asyncio.sleep(5)
-            assert not await counted(world, "n2", "efface_leftovers_found_total")
-        else:
-            await caught(is_complete)
-        assert await is_complete()
-        assert not batch._replies
-        assert not search.done()
-        world.loop.call_soon(Batch.round_ended, *endings[0], context=process.context)
-        assert not (await search).hits
-
-    run(script, SHAPE)
-
-
-def test_a_person_is_not_signed_for_while_a_build_has_left_their_record_opened():
-    async def script(clients: Clients) -> None:
-        world = clients.world
-        await fill(world)
-        parents = [s.Parent(record="gone"), s.Parent(record="kept")]
-        jobs = [s.Artifact(name, "summary", parents, "outside") for name in ("one", "another")]
-        await world.ask("write_artifacts", "t", s.WriteArtifacts(jobs))
-        [job] = (await world.ask("lease_jobs", "", s.Lease(["outside"], 1))).jobs
-        assert SECRET in job.inputs[0].text
-        step = "cache", [(OpenedInputs, "forget_tenant", nothing)]
-        caught = await skipping(world, world.etcd.state.shards[0].primary, step)
-        erasure = await erase(world, s.Target(subject="person-gone"))
-
-        async def is_complete() -> bool:
-            return await state_of(world, erasure) == "complete"
-
-        await caught(is_complete)
-
-    run(script, SHAPE)
-
-
 @pytest.mark.parametrize("step", FORMER_REPLICA)
 def test_a_former_replica_is_not_released_without(step):
     async def script(clients: Clients) -> None:
@@ -224,8 +165,7 @@ def test_a_former_replica_is_not_released_without(step):
         await fill(world)
         first = world.etcd.state.shards[0].members
         async with Faults(clients).down(world.machines[first[-1]]):
-            with mock.patch.object(Primary, "_is_to_be_filled", return_value=True):
-                await world.until(lambda: not set(world.etcd.state.shards[0].trusted) - set(first), 30)
+            await world.until(lambda: not set(world.etcd.state.shards[0].trusted) - set(first), 30)
             [spare] = set(world.etcd.state.shards[0].trusted) - set(first)
             await asyncio.sleep(1)
             caught = await skipping(world, spare, FORMER_REPLICA[step])

@@ -3,16 +3,10 @@
 import asyncio
 from unittest.mock import patch
 
-from msgspec.structs import replace
-
 from efface.api import schemas as s
-from efface.base.items import Chunk
 from efface.engine.slice import Slice
 from efface.shard.jobs import inputs, recipes
-from efface.shard.jobs.opened import OpenedInputs
 from efface.shard.spread import describing
-from efface.shard.writes.updates import Revision
-from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import TENANT, is_a, scenario, summarise, write
 
 OTHER = "other"
@@ -81,9 +75,7 @@ async def test_a_build_reads_nothing_while_its_parents_await_embedding_and_start
     tenant, digests = clients.world.digests.tenant(OTHER), clients.world.digests
     await clients.world.ask("put_tenant", OTHER, s.TenantSettings(shards=2))
     known = clients.world.etcd.state.tenants[tenant]
-    near = [each for each in records if known.shard_of(digests.of(tenant, "record", each.id)) == known.shards[0]]
-    for each in near:  # they keep the summary on the first shard, and wait for nothing
-        each.chunks = [s.Chunk("x", [1.0, 0.0])]
+    records = [each for each in records if known.shard_of(digests.of(tenant, "record", each.id)) != known.shards[0]]
     await put(clients, records)
     await post(clients, records)
     clients.world.wires.taps.append(lambda _, __, call: reads.append(call) if is_a(call, "ReadInputs") else None)
@@ -99,76 +91,26 @@ async def test_a_build_reads_nothing_while_its_parents_await_embedding_and_start
 
 @scenario(shards=2, builtin_workers=False)
 async def test_a_parent_is_read_for_its_id_only_when_it_is_new_or_has_changed(clients):
-    near = await write(clients, shard=0)  # or the summary would live beside its parent
     record, as_remote_record = await write(clients, shard=1), describing.as_remote_record
     with patch.object(describing, "as_remote_record", side_effect=as_remote_record) as described:
-        await summarise(clients, [record, near])
-        await summarise(clients, [record, near])
+        await summarise(clients, [record])
+        await summarise(clients, [record])
         assert described.call_count == 1
         await clients.write([clients.draft(record, list(clients.history.records[record].subjects))])
-        await summarise(clients, [record, near])
+        await summarise(clients, [record])
         assert described.call_count == 2
 
 
 @scenario(shards=2)
 async def test_a_record_that_has_outlived_its_source_can_be_summarised_again(clients):
     """As after a restore, or a failed write of version 0.1.0."""
-    near = await write(clients, shard=0)  # or the summary would live beside its parent
     world, record, admit, slices = clients.world, await write(clients, shard=1), Slice.admit, set()
     key = world.digests.of(world.digests.tenant(TENANT), "record", record)
     with patch.object(Slice, "admit", lambda slice_, items: slices.add(slice_) or admit(slice_, items)):
-        first = await summarise(clients, [record, near])
+        first = await summarise(clients, [record])
     for slice_ in slices:
-        slice_.erase(key)
+        slice_.erase([key])
     del clients.history.posts[first]
     await asyncio.sleep(1)
-    assert [parent.record for parent in (await world.ask("get_artifact", TENANT, id=first)).parents] == [near]
-    assert await clients.get_artifact(await summarise(clients, [record, near]))
-
-
-@scenario(builtin_workers=False)
-async def test_a_record_is_opened_once_for_all_its_summaries_unless_it_changes_and_is_dropped_by_an_erasure(clients):
-    plain, names, made, stores = Plain(clients), list("abcd"), [], set()
-    await plain.store(*(record(name, name) for name in names))
-    await plain.store(*(summary(f"s{number}", names) for number in range(5)))
-    as_inputs, of = recipes.as_inputs, OpenedInputs.of
-
-    async def build():
-        [job] = (await plain.ask("lease_jobs", s.Lease(["summary"], 1))).jobs
-        assert await plain.complete(job) == ["stored"]
-        return "".join(given.text for given in job.inputs)
-
-    with (
-        patch.object(recipes, "as_inputs", lambda contents, size: made.extend(contents) or as_inputs(contents, size)),
-        patch.object(OpenedInputs, "of", lambda opened, slice_: stores.add(opened) or of(opened, slice_)),
-    ):
-        assert ([await build(), await build()], len(made)) == (["abcd"] * 2, 4)
-        await plain.store(record("b", "B"))
-        assert (await build(), len(made), sum(map(len, stores))) == ("aBcd", 5, 4)
-        await plain.erase("of c")
-        await asyncio.sleep(0.1)
-        assert not any(stores)
-    await plain.work(5)
-    assert {await plain.text(f"s{number}") for number in range(5)} == {"a + B + d"}
-
-
-@scenario(builtin_workers=False)
-async def test_a_write_that_is_merged_under_an_early_seqno_replaces_the_input_that_was_opened(clients):
-    plain, digests, read = Plain(clients), clients.world.digests, inputs.Inputs.read
-    await plain.store(*(record(name, name) for name in "ab"))
-    await plain.store(*(summary(f"s{number}", ["a", "b"]) for number in range(3)))
-    assert await plain.complete(*(await plain.ask("lease_jobs", s.Lease(["summary"], 1))).jobs) == ["stored"]
-
-    async def merge_and_read(self, drafts):
-        """As when a holder returns with a write that the members had lost."""
-        primary, tenant = self._primary, digests.tenant(TENANT)
-        old = primary.slice(tenant).stored(digests.of(tenant, "record", "a"))
-        if (chunk := old.body.chunks[0]).text == "a":
-            edit, revision = replace(old, body=replace(old.body, chunks=[Chunk("A", chunk.vector)])), Revision(old)
-            revision.take(edit, old.head.seqno + 1, old.head.version + 1, False)
-            primary._adopt(tenant, [revision.item(primary.slice(tenant).traces)])
-        await read(self, drafts)
-
-    with patch.object(inputs.Inputs, "read", merge_and_read):
-        await plain.work(30)
-    assert [await plain.text(name) for name in ("s1", "s2")] == ["A + b"] * 2
+    assert not await clients.get_artifact(first)
+    assert await clients.get_artifact(await summarise(clients, [record]))

@@ -7,12 +7,13 @@ import numpy as np
 
 from efface.api import limits
 from efface.api import schemas as s
+from efface.base.items import Kind
 from efface.base.net import wire
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control.calls import Stats
-from efface.engine.view import BATCH_BYTES, View
-from efface.shard.jobs import inputs
+from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.view import BATCH_BYTES
 from efface.shard.jobs.leases import Jobs
 from efface.shard.spread import describing
 from tests.simulation.faults import Faults
@@ -100,7 +101,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
     summary = s.Artifact("a", "summary", [s.Parent(record.id) for record in records], "other")
     await world.ask("write_artifacts", LARGE, s.WriteArtifacts([summary]))
 
-    read = View.contents
+    read = SegmentStore.get
     erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
     slices = []
     prepare = Jobs._plan
@@ -109,14 +110,15 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
         slices.append(held)
         return prepare(jobs, held, lease)
 
-    def read_then_erase(view, keys, most_bytes):
-        asyncio.get_running_loop().call_soon(slices[0].erase, erased)
-        return read(view, keys, most_bytes)
+    def read_then_erase(segment_store, key):
+        item = read(segment_store, key)
+        if item.head.kind is Kind.RECORD:
+            asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
+        return item
 
     with (
         patch.object(Jobs, "_plan", prepare_noting_the_slice),
-        patch.object(View, "contents", read_then_erase),
-        patch.object(inputs, "STEP_BYTES", 2048 * 8),  # one record's vectors
+        patch.object(SegmentStore, "get", read_then_erase),
     ):
         [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs
     given = [(each.text, each.vector) for each in job.inputs]

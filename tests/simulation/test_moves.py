@@ -12,10 +12,8 @@ from efface.cluster.control import commands as c
 from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.clients import COMMON, Clients
-from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.schedule import simulate
-from tests.simulation.settling import unwhole
 from tests.simulation.world import Shape
 
 TENANT = "tenant"
@@ -227,51 +225,5 @@ def test_a_tenant_that_is_erased_in_mid_move_counts_each_record_once(held):
         assert world.etcd.state.tenants[world.digests.tenant(TENANT)].move
         [erasure] = (await world.ask("erase", TENANT, s.Erase([s.Target(everything=True)]))).erasures
         assert await counted(clients, erasure.id) == len(names)
-
-    run(script)
-
-
-async def fill_for_two(clients: Clients, shards: int) -> list[str]:
-    """Returns the 24 records of `u0`."""
-    records = [s.Record(f"r{n}", [f"u{n % 2}"], [s.Chunk(COMMON)]) for n in range(48)]
-    await clients.put_tenant(TENANT, shards)
-    await clients.world.ask("write_records", TENANT, s.WriteRecords(records))
-    return [record.id for record in records[::2]]
-
-
-@pytest.mark.parametrize("shards", [1, 2], ids=["from the first shard", "from any"])
-@pytest.mark.parametrize("restarted", [1, 3])
-def test_a_record_that_has_moved_counts_once_though_stores_restart_before_the_purge(restarted, shards):
-    async def script(clients: Clients) -> None:
-        world, hers = clients.world, await fill_for_two(clients, shards)
-        delay(clients, 30, lambda _, __, call: is_a(call, "DischargeReplica"))
-        [erasure] = (await world.ask("erase", TENANT, s.Erase([s.Target(subject="u0")]))).erasures
-        assert await spread(clients, hers)
-        for machine in list(world.machines.values())[:restarted]:
-            machine.kill()
-            machine.start()
-        world.wires.taps.clear()
-        await world.until(lambda: unwhole(world), 120)
-        assert await counted(clients, erasure.id) == len(hers)
-
-    run(script)
-
-
-@pytest.mark.parametrize("held", ["nothing", "PurgeSlices", "DischargeReplica"])
-def test_a_record_that_a_restore_has_moved_back_counts_once(held):
-    async def script(clients: Clients) -> None:
-        world, hers = clients.world, await fill_for_two(clients, 1)
-        snapshot = await take_snapshot(clients)
-        assert await spread(clients, hers)
-        delay(clients, NEVER_S, lambda _, to, call: is_a(call, "DischargeReplica") and to.node == "n3")
-        delay(clients, NEVER_S, lambda _, __, call: is_a(call, held))
-        [erasure] = (await world.ask("erase", TENANT, s.Erase([s.Target(subject="u0")]))).erasures
-        await asyncio.sleep(15)
-        await world.ask("erase", TENANT, s.Erase([s.Target(subject="nobody")]))  # takes the receipts into the bundle
-        destroy(world)
-        world.wires.taps.clear()
-        delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Propose") and c.BeginMove in map(type, call.commands))
-        await restore_and_wait(clients, snapshot)
-        assert await counted(clients, erasure.id) == len(hers)
 
     run(script)

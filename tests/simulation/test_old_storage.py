@@ -5,7 +5,6 @@ import asyncio
 from efface.api import schemas as s
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
-from efface.cluster.control.log import SETTLE_S
 from efface.cluster.etcd.calls import Standing
 from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, bundled_log, running_on
 from tests.simulation.faults import Faults
@@ -140,7 +139,6 @@ def held_swap(lands_first: bool):
         with bundle_away(world, "n1", "n2"):
             asking = world.spawn(attempt(clients.erase(erased, "n3")))
             await held.reached.wait()
-            await asyncio.sleep(2 * SETTLE_S)  # until the hub has left the rest to n3
         with cut_off(clients, "n3"):
             for name in "n1", "n2":
                 world.machines[name].kill(power=True)
@@ -149,10 +147,10 @@ def held_swap(lands_first: bool):
             world.etcd.restore(backup.entries.tip.position)
 
             async def racing(name, data, tag):
-                if lands_first:  # than that of either node
+                store.swap = swap
+                if lands_first:
                     released.set()
                     await asyncio.sleep(0.1)
-                store.swap = swap
                 return await swap(name, data, tag)
 
             store.swap = racing

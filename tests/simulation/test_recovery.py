@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from efface.api import schemas as s
+from efface.base.config import voters
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Kind
 from efface.base.tasks import attempt, insist
@@ -22,7 +23,12 @@ from tests.simulation.world import Shape
 
 LOST = ("n1", "n2")  # of three voters, among seven nodes
 OLD_SIDE = ("n1", "n2", "n3")  # the voters, and the replicas of the first shard
-SHAPE = {"nodes": 7, "most_voters": 3, "shards": 2, "evict_after_s": 30.0}
+SHAPE = {"nodes": 7, "voters": 3, "shards": 2, "evict_after_s": 30.0}
+
+
+@pytest.fixture(autouse=True)
+def three_voters(monkeypatch):
+    monkeypatch.setattr(voters, "MOST_VOTERS", 3)
 
 
 async def history(clients):

@@ -12,7 +12,6 @@ from efface.cluster.control.commands import ArchiveTrouble
 from efface.cluster.control.marks import Marks
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.segment_store import SegmentStore
-from efface.shard.replication.primary import Primary
 from efface.snapshots.worker import LOAD_S
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import (
@@ -264,8 +263,7 @@ async def test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_r
     world.wires.taps.pop(0)
     await keep_erasing(lambda: world.loop.now_s > reopened_s)
     async with faults.down(world.machines["n3"]):
-        with patch.object(Primary, "_is_to_be_filled", return_value=True):
-            await keep_erasing(lambda: spare in world.etcd.state.shards[0].trusted)
+        await keep_erasing(lambda: spare in world.etcd.state.shards[0].trusted)
         await asyncio.sleep(6)
         assert await clients.get_record(record, spare)
     assert [note for note in world.notes if "verification" in note] == []

@@ -208,11 +208,7 @@ async def test_a_spare_is_described_as_one(clients):
     away.freeze()
     await asyncio.sleep(5.0)
     (spare,) = world.etcd.state.shards[0].joining
-    assert f"{spare} takes new writes for {away.name} (shards 0)" in (await world.ask("cluster", node="n1")).changes
-    second = world.machines[world.etcd.state.shards[0].in_sync[1]]
-    second.freeze()
-    await asyncio.sleep(10.0)
-    changes = (await world.ask("cluster", node="n1")).changes
-    assert f"{spare} stands in for {second.name}, {away.name} (shards 0)" in changes
+    assert f"filling the spare {spare} (shards 0)" in (await world.ask("cluster", node="n1")).changes
+    await asyncio.sleep(5.0)
+    assert f"{spare} stands in for {away.name} (shards 0)" in (await world.ask("cluster", node="n1")).changes
     away.thaw()
-    second.thaw()

@@ -1,7 +1,6 @@
 """A tenant on many shards and nodes: few calls, each hit once, and a quick way round a node that does not answer."""
 
 import asyncio
-import gc
 from collections import Counter
 
 import pytest
@@ -11,11 +10,9 @@ from efface.base.errors import Overloaded
 from efface.base.read_index import ReadIndex
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
-from efface.server import scatter
-from efface.server.forwarding import PassOn
+from efface.server import scatter, search
 from efface.server.http.exchange import Exchange
 from efface.server.scatter import Gather
-from efface.server.turns import Turns
 from tests.simulation.clients import Clients, vector_of
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape, World
@@ -30,20 +27,12 @@ REQUESTS = [
 
 
 async def fill(world: World, shards: int) -> list[tuple[str, Gather]]:
-    """Returns the list to which each later search of another node is added, with the node that it goes to."""
+    """Returns the list to which each later Gather is added, with the node that it goes to."""
     await world.ask("put_tenant", "t", s.TenantSettings(shards=shards))
     records = [s.Record(name, [name], [s.Chunk(f"{name} common", vector_of(name))]) for name in NAMES]
     await world.ask("write_records", "t", s.WriteRecords(records))
     calls: list[tuple[str, Gather]] = []
-
-    def tap(_, to, call) -> None:
-        if isinstance(call, PassOn):
-            (tenant,), (query,) = call.tenants, call.queries
-            call = Gather(call.position, tenant, list(world.etcd.state.tenants[tenant].shards), query, whole=True)
-        if isinstance(call, Gather):
-            calls.append((to.node, call))
-
-    world.wires.taps.append(tap)
+    world.wires.taps.append(lambda _, to, call: calls.append((to.node, call)) if isinstance(call, Gather) else None)
     return calls
 
 
@@ -133,6 +122,7 @@ def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is
 
 
 def test_a_crowd_of_large_searches_that_waited_for_the_gate_is_answered_over_several_turns(monkeypatch):
+    monkeypatch.setattr(search, "TURN_BYTES", 1)
     request, turns = s.Search(text="common", k=100, kinds=["chunk", "summary"]), []
 
     async def script(clients: Clients) -> None:
@@ -148,42 +138,3 @@ def test_a_crowd_of_large_searches_that_waited_for_the_gate_is_answered_over_sev
         assert turns == [1, 2, 3, 4, 5]
 
     assert not simulate(0, script, Shape(shards=1)).failure
-
-
-@pytest.mark.parametrize("shards", [1, 7])
-def test_a_long_search_is_dropped_on_every_node_once_its_client_has_gone(monkeypatch, shards):
-    """Until it ends, the hits that have been found for it are held, and no receipt covers those."""
-    exchanges, start, alive = [], Exchange.start, set()
-
-    def endless(*_):
-        alive.add(own := object())
-        try:
-            while True:
-                yield
-        finally:
-            alive.remove(own)
-
-    def serve_slowly(turns, _, serve=Turns._serve):
-        """The simulated clock stands still while there is work."""
-        asyncio.get_running_loop().call_later(0.001, serve, turns, 0)
-
-    async def script(clients: Clients) -> None:
-        world = clients.world
-        await fill(world, shards)
-        with monkeypatch.context() as slow:
-            slow.setattr(Turns, "_serve", serve_slowly)
-            slow.setattr(LocalIndex, "search_plain", lambda _, views, __: [b""] * len(views))
-            slow.setattr(LocalIndex, "search", endless)
-            slow.setattr(LocalIndex, "gather", endless)
-            slow.setattr(Exchange, "start", lambda exchange: exchanges.append(exchange) or start(exchange))
-            asked = [asyncio.ensure_future(world.ask("search", "t", REQUESTS[0], node=node)) for node in world.machines]
-            await asyncio.sleep(0.5)
-            assert len(alive) >= len(asked)
-            for exchange in exchanges:
-                exchange.abandon()
-            await asyncio.sleep(3 * scatter.GATHER_S + 1)
-            gc.collect()
-            assert not alive
-            await asyncio.gather(*asked, return_exceptions=True)
-
-    assert not simulate(1, script, SHAPE).failure

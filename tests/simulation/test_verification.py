@@ -9,7 +9,6 @@ from efface.base.errors import Unavailable
 from efface.engine import verify
 from efface.engine.slice import Slice
 from efface.erasure.custody import ReplicaCustodian
-from efface.erasure.forgetting import FORGET_S
 from efface.server.probe import Probe
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
@@ -50,28 +49,6 @@ def test_a_tenant_erased_between_purge_and_verification_is_no_leftover():
         await asyncio.sleep(15)
         assert (await world.ask("list_erasures", request=s.ErasureQuery(state="complete"))).total == 2
         assert not await counted(world, "n2", "efface_leftovers_found_total")
-
-    run(script)
-
-
-def test_a_stub_that_forgets_its_person_between_purge_and_verification_is_no_leftover():
-    async def script(clients: Clients) -> None:
-        world, sound = clients.world, ReplicaCustodian.verify
-
-        async def late(custody, *given):
-            await asyncio.sleep(FORGET_S + 1)
-            return await sound(custody, *given)
-
-        shared = s.Record("shared", ["one", "other"], [s.Chunk(KEPT)])  # a stub with two causes has a frame
-        kept = [record(f"kept{number}", KEPT) for number in range(8)]  # or the sweep would move all to a new file
-        await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET), shared, *kept]))
-        await world.ask("erase", "t", s.Erase([s.Target(subject="one"), s.Target(subject="other")]))
-        await asyncio.sleep(3)
-        ReplicaCustodian.verify = late
-        await world.ask("erase", "t", s.Erase([s.Target(subject="person-gone")]))
-        await asyncio.sleep(FORGET_S + 5)
-        assert not await counted(world, "n2", "efface_leftovers_found_total")
-        assert (await world.ask("list_erasures", request=s.ErasureQuery(state="complete"))).total == 3
 
     run(script)
 

@@ -6,7 +6,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from efface.base.tasks import insist, now_s
-from efface.gate import quorum, rounds
+from efface.gate import rounds
 from efface.placement import overseer, plan
 from efface.shard.routing import SHUN_S
 from tests.simulation.clients import Clients
@@ -62,7 +62,7 @@ async def test_slow_witnesses_are_not_passed_over_for_silent_ones(clients):
         machine.freeze()
     await asyncio.sleep(5)
     asked = count_calls(clients, "Witness")
-    delay(clients, 2 * quorum.HEDGE_S, lambda _, __, call: is_a(call, "Witness"))
+    delay(clients, 2 * rounds.HEDGE_S, lambda _, __, call: is_a(call, "Witness"))
     for _ in range(100):
         await clients.world.ask("whoami", node="n6")
     assert asked["n6", "n2"] >= 100

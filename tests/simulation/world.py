@@ -36,7 +36,6 @@ CLIENT_S = 20.0
 class Shape:
     nodes: int = 3
     voters: int = 0  # at the founding, if not as many as there should be
-    most_voters: int = 9
     shards: int = 2
     stores: int = 1
     workers: int = 1
@@ -86,7 +85,7 @@ class World:
             cluster_id=secret(8).hex(),
             me=members[0],
             founders=members,
-            control=[member.name for member in members[: shape.voters or voter_count(shape.nodes, shape.most_voters)]],
+            control=[member.name for member in members[: shape.voters or voter_count(shape.nodes)]],
             shards=shape.shards,
             settings=Settings(**given, snapshot_interval_s=0),
             folder=Path(),
@@ -107,7 +106,7 @@ class World:
 
     def successor(self, members: list[Member]) -> NodeConfig:
         """Of a cluster that is restored from this one."""
-        control = [member.name for member in members[: voter_count(len(members), self.shape.most_voters)]]
+        control = [member.name for member in members[: voter_count(len(members))]]
         admissions = self._endorse(self.config.cluster_id, members, len(members))
         fields = {"me": members[0], "founders": members, "control": control, "admissions": admissions}
         return msgspec.structs.replace(self.config, **fields)

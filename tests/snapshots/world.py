@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from efface.base.config.layout import Credentials
 from efface.base.digests import Digests
-from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Packed
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
 from efface.snapshots.archive import Archive
@@ -93,7 +93,7 @@ class World:
 
         async def fetch(keys):
             self.fetched += len(keys)
-            yield [Packed.of(by_key[key]) for key in keys]
+            yield [by_key[key] for key in keys]
 
         async with self.task() as section:
             await slices.save(section, number, TENANT, {key: item.head.seqno for key, item in by_key.items()}, fetch)
@@ -116,7 +116,7 @@ class World:
     async def scrub(self):
         """Returns what it found."""
         async with self.task() as section:
-            await scrub(section, self.archive.catalog.manifests.get(SLICE.shard), Cursor(), lambda _: True)
+            await scrub(section, self.archive.catalog.manifests.get(SLICE.shard), Cursor(), lambda: True)
         return section.losses
 
     async def items(self, number):

@@ -4,10 +4,9 @@ import hashlib
 import random
 
 from efface.base.disk import Disk
-from efface.base.items import Body, Chunk, Head, Inputs, Item, Kind
+from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.recovery import Loaded
 from efface.engine.storage.segment_store import SegmentStore
 
 FOLDER = "shards/0/tenant"
@@ -32,18 +31,6 @@ def record(number: int, seqno: int = 1, chunks: int = 2, dim: int = 8, subjects:
     return Item(head, Body(f"record-{number}-", "chunk", content, text.encode()))
 
 
-def index_marker(number: int, seqno: int) -> bytes:
-    return f"[{number}@{seqno}]".encode()
-
-
-def framed(item: Item) -> Item:
-    """With inputs, so that it gets an index frame if its vectors are wide."""
-    if not item.body:
-        return item
-    own = index_marker(item.head.number, item.head.seqno)
-    return Item(item.head, item.body, Inputs(digest(own) * 4 * item.head.chunks, own, digest("tag"), False))
-
-
 def summary(name: str, sources: list[int]) -> Item:
     head = Head(digest(name), Kind.ARTIFACT, 1, 1, sources=encode(sources), chunks=1, job="recipe")
     return Item(head, Body(name, "summary", [Chunk(f"summary {name}")], b""))
@@ -54,15 +41,9 @@ def purged(item: Item) -> Item:
     return Item(Head(head.key, head.kind, head.seqno + 1, head.version, head.number, purged=True), None)
 
 
-def steps_of(segment_store: SegmentStore) -> list[Loaded]:
-    return [step for segment in segment_store.begin_load() for step in segment_store.load_segment(segment, b"")]
-
-
 def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
     segment_store = SegmentStore(disk, FOLDER, cipher)
-    loaded = []
-    for step in steps_of(segment_store):
-        loaded += [item for item, _ in step.items] + segment_store.get_many(step.heads.keys.tolist())
+    loaded = [item for item, _ in segment_store.load()]
     items = {item.head.key: item for item in loaded}
     assert len(items) == len(loaded)
     return segment_store, items

@@ -6,20 +6,16 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any
 
-import numpy as np
 import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
-from msgspec.structs import replace
 
 from efface.base.items import Item
-from efface.engine.heads import Heads, Keys, Rows
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.index_frames import ListNumbers
 from efface.engine.storage.inspect import inspect
 from tests.fakes.disk import MemoryDisk, PowerCut
-from tests.storage.samples import FOLDER, PLAIN, by_key, digest, framed, index_marker, marker, record, reopen
+from tests.storage.samples import FOLDER, PLAIN, by_key, digest, marker, record, reopen
 
 NUMBERS = range(6)
 numbers = st.sampled_from(NUMBERS)
@@ -61,7 +57,6 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
         self.segment_store, items = reopen(self.disk, self.cipher)
         self.now = {item.head.number: item for item in items.values()}
         assert not self.segment_store.damaged
-        self.segment_store.put(list(map(framed, self.segment_store.get_many(self.segment_store.unframed))))
         for number in NUMBERS:
             assert self.now.get(number) in self.allowed[number]
             if not kill_only:
@@ -76,26 +71,9 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             if free_bytes is not None:
                 self.disk.fill(free_bytes)
             with suppress(OSError):
-                self.segment_store.put(list(map(framed, items)))
+                self.segment_store.put(items)
                 self.now |= {item.head.number: item for item in items}
             self.disk.capacity_bytes = None
-
-        self.attempt(cut, kill_only, action)
-
-    @rule(chosen=st.sets(numbers, min_size=1), kept=st.integers(0, 1), cut=cuts, kill_only=st.booleans())
-    def put_stubs(self, chosen: set[int], kept: int, cut: int | None, kill_only: bool) -> None:
-        heads = [self.now[number].head for number in sorted(chosen) if number in self.now]
-        stubs = [replace(head, subjects=head.subjects[: 16 * kept], purged=True) for head in heads]
-        for stub in stubs:
-            self.allowed[stub.number].append(Item(stub, None))
-
-        async def action() -> None:
-            columns = Heads.of(stubs)
-            rows, _, _ = await self.segment_store.put_stubs(
-                lambda: (self.segment_store._table.add(columns.keys), columns)
-            )
-            assert len(rows) == len(stubs)
-            self.now |= {stub.number: Item(stub, None) for stub in stubs}
 
         self.attempt(cut, kill_only, action)
 
@@ -129,9 +107,8 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             self.allowed = {number: [self.now.get(number)] for number in NUMBERS}
             image = self.disk.copy()
             image.power_loss()
-            live = {(number, item.head.seqno) for number, item in self.now.items() if item.body}
+            live = {(number, item.head.seqno) for number, item in self.now.items()}
             assert {version for version in self.written if image.holds(marker(*version))} == live
-            assert {version for version in self.written if image.holds(index_marker(*version))} <= live
             for upto in (None, self.segment_store.shredded):
                 assert (await inspect(image, FOLDER, self.cipher, b"", audit=True, upto=upto)).clean
 
@@ -139,18 +116,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
 
     @rule()
     def compact(self) -> None:
-        self.segment_store.put(list(map(framed, self.segment_store.get_many(self.segment_store.sparse_keys(3)))))
-
-    @rule(cut=cuts, kill_only=st.booleans())
-    def write_list_numbers(self, cut: int | None, kill_only: bool) -> None:
-        def numbers_of(keys: Keys, chunks: Rows) -> ListNumbers:
-            return ListNumbers(np.full(chunks.sum(), len(self.written), np.uint32), np.ones(chunks.sum(), np.uint16))
-
-        async def action() -> None:
-            for segment in self.segment_store.unlisted({1}):
-                await self.segment_store.write_list_numbers(segment, numbers_of)
-
-        self.attempt(cut, kill_only, action)
+        self.segment_store.put(self.segment_store.get_many(self.segment_store.sparse_keys(3)))
 
     @invariant()
     def holds_what_the_dict_does(self) -> None:

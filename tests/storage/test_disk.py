@@ -86,12 +86,3 @@ def test_the_fake_loses_tears_and_reorders_only_what_is_unsynced() -> None:
         names.add(tuple(disk.listdir("d")))
     assert outcomes == {b"aaa", b"aab", b"aba", b"abb"}
     assert names == {("file",), ("file", "unsynced")}
-
-
-def test_a_read_that_may_not_wait_gives_what_is_there_or_a_start_of_it(disk: Disk) -> None:
-    disk.write_file("file", data := bytes(range(256)) * 64)
-    assert disk.read("file", 100, 20_000) == disk.read_cached("file", 100, 20_000) == data[100:]
-    if isinstance(disk, RealDisk):
-        with (disk.root / "file").open() as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    assert data[100:].startswith(disk.read_cached("file", 100, 20_000))

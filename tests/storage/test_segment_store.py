@@ -1,25 +1,17 @@
 import asyncio
-from functools import partial
-from itertools import count, islice
+from itertools import islice
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from efface.base.counters import SharedCounters
 from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
-from efface.base.pace import Pace
 from efface.engine.storage import layout
-from efface.engine.storage.bodies import read_contents
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt, Unreadable
-from efface.engine.storage.frames import Block
 from efface.engine.storage.inspect import inspect
 from efface.engine.storage.reader import ChunkReader, StoredChunk
 from efface.engine.storage.segment_store import SegmentStore
-from efface.engine.table import PLACE
-from efface.node.context import BOARD_BYTES
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import (
     FOLDER,
@@ -53,10 +45,6 @@ def shapes() -> list[Item]:
     ]
 
 
-def contents_of(segment_store: SegmentStore, disk: Disk, cipher: Cipher, key: bytes) -> Block:
-    return read_contents(disk, FOLDER, cipher, [key], np.array([segment_store._place(key)], PLACE))[0]
-
-
 async def test_every_shape_of_item_comes_back(disk: Disk, cipher: Cipher) -> None:
     segment_store, items, reader = reopen(disk, cipher)[0], shapes(), ChunkReader(disk, cipher)
     all_locators = segment_store.put(items)
@@ -65,7 +53,7 @@ async def test_every_shape_of_item_comes_back(disk: Disk, cipher: Cipher) -> Non
     assert segment_store.nbytes == len(contents(disk))
     for item, locators in zip(items, all_locators, strict=True):
         body = item.body or Body("", "", [], b"")
-        assert contents_of(segment_store, disk, cipher, item.head.key).chunks == body.chunks
+        assert segment_store.get_chunks(item.head.key) == body.chunks
         assert segment_store.get_id(item.head.key) == body.id
         assert [reader.read(FOLDER, locator) for locator in locators] == [
             StoredChunk(body.id, body.label, item.head.version, index, chunk.text, chunk.vector)
@@ -148,23 +136,6 @@ async def test_concurrent_callers_share_a_sync() -> None:
     assert disk.syncs <= 2
     disk.power_loss()
     assert len(reopen(disk)[1]) == 50
-
-
-async def test_a_sync_waits_neither_for_a_shred_s_rests_nor_for_its_overwriting() -> None:
-    disk, rests, synced = MemoryDisk(), 0, 0
-    segment_store, _ = reopen(disk, PLAIN)
-    segment_store.put([record(number) for number in range(50)])
-    segment_store.put([purged(record(number)) for number in range(50)])
-    pace = Pace(SharedCounters(bytearray(BOARD_BYTES), 1), 0, 1, count().__next__)  # each step costs it a long rest
-    shredding = asyncio.ensure_future(pace.run(segment_store.shred()))
-    while not shredding.done():
-        segment_store.put([record(100 + synced)])
-        syncing = asyncio.ensure_future(segment_store.sync())
-        for _ in range(20):  # turns of the loop, with no time for a rest to end
-            await asyncio.sleep(0)
-        rests, synced = rests + 1, synced + syncing.done()
-        await asyncio.wait([syncing, asyncio.ensure_future(asyncio.sleep(0.02))])
-    assert synced == rests > 3 and not segment_store.dirty
 
 
 async def test_a_cancelled_sync_is_not_taken_for_done() -> None:
@@ -255,7 +226,7 @@ async def test_a_bad_frame_is_not_served_and_hides_no_other(disk: Disk, cipher: 
     locators = segment_store.put([record(1), record(2, seqno=2), record(3)])
     await segment_store.sync()
     disk.write(segment_paths(disk)[0], (locators[1][0] >> 4) % layout.MAX_FILE_BYTES + 30, b"rot!")
-    for get in (segment_store.get, partial(contents_of, segment_store, disk, cipher), segment_store.get_id):
+    for get in (segment_store.get, segment_store.get_chunks, segment_store.get_id):
         with pytest.raises(Corrupt):
             get(digest(2))
     assert ChunkReader(disk, cipher).read(FOLDER, locators[1][0]) is None

@@ -19,7 +19,7 @@ from efface.client import Target
 from efface.cluster.control.log import CHECKPOINT_S, PURGE_S
 from efface.node.local import NodeGroup
 from tests.snapshots.living import until
-from tests.upgrade import chains, sample
+from tests.upgrade import sample
 from tests.upgrade.sample import record
 
 SETTINGS = {"workers": 1, "stores": 2, "purge_interval_s": 0.2, "snapshot_interval_s": 0, "nightly_at": ""}
@@ -102,18 +102,6 @@ def main(folder: Path) -> None:
     pack(folder, sample.HERE / f"{version('efface')}.tar.xz")
 
 
-def make_chains(folder: Path) -> None:
-    layout.init_cluster(folder, [f"{sample.HOST}:{port}" for port in sample.PORTS], 3, SETTINGS)
-    with sample.running(folder) as group, Client(group.client_toml) as client:
-        chains.fill(client)
-        client.create_snapshot()
-        answers = chains.contents(client)
-        group.stop()
-    (folder / "answers.json").write_text(json.dumps(answers))
-    pack(folder, sample.HERE / f"{version('efface')}-chains.tar.xz")
-
-
 if __name__ == "__main__":
-    for make in main, make_chains:
-        with tempfile.TemporaryDirectory() as temporary:
-            make(Path(temporary))
+    with tempfile.TemporaryDirectory() as temporary:
+        main(Path(temporary))

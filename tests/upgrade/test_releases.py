@@ -107,13 +107,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, answers):
             version = client.get_record(tenant, "r4").version
             late, edit = client.put_records(tenant, [record(tenant, 0), record(tenant, 4, edition="third")])
             assert (late.status, edit.status) == ("erased", "stored") and edit.version > version
-            parents = [{"artifact": "top", "version": client.get_artifact(tenant, "top").version}]
-            [child] = client.put_artifacts(
-                tenant, [{"id": "child", "kind": "summary", "parents": parents, "text": "new"}]
-            )
-            assert child.status == "stored" and "child" in client.lineage(tenant, subject="u3").artifacts
             certificate, _ = erase(client, tmp_path, tenant, "u3")
-            assert not client.get_artifact(tenant, "child")
             assert certificate["removed"]["snapshot_items"] > 0
             assert not client.get_record(tenant, "r3") and not client.get_artifact(tenant, "note")
             until(lambda tenant=tenant: client.get_artifact(tenant, "top"))

@@ -30,8 +30,7 @@ SUBJECTS = 1000
 SUBJECTS_IN_ALL = 50_000  # that a record gathers over all its writes
 PHRASES = 1000
 PARENTS = 10_000
-KEPT_LINEAGE_BYTES = 8 << 20  # of one artifact's earlier versions that still have children
-EXPECTED_CHUNKS = 10**12
+SOURCES = 1_000_000  # the records that one artifact descends from
 SHARDS = 4096
 SEEN_BYTES = 128 * KIB
 
@@ -45,8 +44,6 @@ BOUND_BYTES = 40  # of a range over text; a UUID or a time to the nanosecond fit
 LEFT_LISTED = 1000  # near ids, mentions and named artifacts of one target
 PAGE = 10_000
 CURSOR_BYTES = 2 * KIB
-
-TENANT_TOKENS = 10_000  # that name one tenant. Every process of the cluster keeps each
 
 # Erasures and jobs
 TARGETS = 10_000

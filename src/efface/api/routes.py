@@ -121,7 +121,7 @@ def _create_token(service: Service, call: Call) -> Any:
 
 def _ready(service: Service, _: Call) -> s.Health:
     if not service.ready():
-        raise Unavailable("this node cannot serve promptly now")
+        raise Unavailable("this node cannot serve yet")
     return s.Health(ok=True)
 
 
@@ -268,7 +268,7 @@ SECTIONS: dict[str, list[Route]] = {
               ANY_ROLE, lambda v, c: v.metrics(), str, media=PROMETHEUS, cluster_wide=True, fresh=False),
         Route("healthz", "GET /healthz", "200 while the process runs",
               None, lambda v, c: s.Health(ok=True), s.Health, fresh=False),
-        Route("readyz", "GET /readyz", "200 while this node can serve promptly",
+        Route("readyz", "GET /readyz", "200 once this node can serve",
               None, _ready, s.Health, fresh=False),
     ],
 }

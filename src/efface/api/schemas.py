@@ -109,12 +109,9 @@ class Health(Reply):
 
 
 class TenantSettings(Request):
-    """`expected_chunks` places a new tenant where there is most room. It limits nothing."""
-
     shards: Annotated[int, Meta(ge=1, le=limits.SHARDS)] | None = None
     dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
     subject_match: SubjectMatch | None = None
-    expected_chunks: Annotated[int, Meta(ge=1, le=limits.EXPECTED_CHUNKS)] | None = None
 
 
 class TenantInfo(Reply):
@@ -273,14 +270,9 @@ JobToken = Annotated[str, Meta(min_length=1, max_length=limits.JOB_TOKEN_BYTES)]
 
 
 class Lease(Request):
-    """`worker`: any name that tells this worker from others with the same token, so that a broken one is not taken for
-    a bad input. `base64`: the inputs' vectors come as little-endian float32 in base64, a quarter of the size."""
-
     recipes: Labels
     max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
     lease_s: LeaseTime = 30.0
-    worker: Id | None = None
-    base64: bool = False
 
 
 class JobInput(Reply):
@@ -901,8 +893,7 @@ class GivenUp(Reply):
 class Cluster(Reply):
     """`healthy`: every shard has all its replicas in sync. `problems` says in words what is amiss.
 
-    `changes` says what is being moved, and `warnings` what to put right. Neither makes it unhealthy.
-    Without `in_touch`, the node that answers hears no majority, and may take sound nodes to be away."""
+    `changes` says what is being moved, and `warnings` what to put right. Neither makes it unhealthy."""
 
     nodes: list[Node]
     shards: int
@@ -910,4 +901,3 @@ class Cluster(Reply):
     problems: list[str] = []
     changes: list[str] = []
     warnings: list[str] = []
-    in_touch: bool = True

@@ -13,38 +13,12 @@ from efface.api import schemas as s
 from efface.api.schemas import Grant
 from efface.base.read_index import ReadIndex
 
-__all__ = ["Answer", "Asker", "Deliver", "Grant", "Service"]
+__all__ = ["Answer", "Grant", "Service"]
 
 T = TypeVar("T")
 
 # The reply, or its finished JSON, now or later. Only a coroutine costs a Task.
 Answer: TypeAlias = T | bytes | Coroutine[Any, Any, T | bytes] | Future[bytes]
-
-
-class Directed(bytes):
-    """A reply to a search that another node would have answered with less work."""
-
-    header: bytes  # a whole line, which names those nodes
-
-    @classmethod
-    def of(cls, reply: bytes, header: bytes) -> bytes:
-        if not reply or not header:
-            return reply
-        directed = cls(reply)
-        directed.header = header
-        return directed
-
-
-class Asker(Protocol):
-    """Stands for one search of a batch."""
-
-    @property
-    def abandoned(self) -> bool: ...
-
-
-# Takes some of a batch's askers, and the read index of its round: None if that failed, or has not ended before a
-# refusal. For each there is its finished JSON, or None for a refusal, or nothing if it is handed back for `search`.
-Deliver: TypeAlias = Callable[[Sequence[Any], Sequence[bytes | None], ReadIndex | None], None]
 
 
 class Service(Protocol):
@@ -97,10 +71,8 @@ class Service(Protocol):
 
     # Reads
 
-    def search_many(
-        self, tenants: Sequence[str], requests: Sequence[s.Search], askers: Sequence[Asker], deliver: Deliver
-    ) -> None:
-        """Runs a freshness round itself, and delivers each asker once. It raises as `when_fresh` does."""
+    def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
+        """The finished JSON of each search that can be answered at once. Empty for each that needs `search`."""
 
     def search(self, tenant: str, request: s.Search, at: ReadIndex) -> Answer[s.Hits]: ...
 

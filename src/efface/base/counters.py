@@ -9,6 +9,7 @@ _WIDTH = 2
 _ANNOUNCED = 8  # one for each serving process
 _LOADS = 256  # three for each serving process
 _AT_WORK = 512  # one for each store process
+_PURGING = 768  # one for each store process
 _APPLIED = 1024  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
@@ -76,6 +77,12 @@ class SharedCounters:
     def set_at_work_until_s(self, store: int, at_s: float) -> None:
         self._cells[_AT_WORK + store] = round(at_s * 1000)
 
+    def purging_until_s(self, store: int) -> float:
+        return self._cells[_PURGING + store] / 1000
+
+    def set_purging_until_s(self, store: int, at_s: float) -> None:
+        self._cells[_PURGING + store] = round(at_s * 1000)
+
     def applied(self, store: int) -> int:
         """The position through which this store process has set the dead bits of every tombstone."""
         return self._cells[_APPLIED + store]
@@ -94,11 +101,6 @@ class SharedCounters:
     def flipped(self, shard: int) -> int:
         """A reader whose state is older than this position may look in the shard for records that have left it."""
         return self._cells[_FLIPPED + shard]
-
-    def of_shards(self, count: int) -> tuple[bytes, int]:
-        """Something that changes with `serving` of any shard, and the highest of `flipped`."""
-        cells = self._cells
-        return cells[_SERVING : _SERVING + count].tobytes(), max(cells[_FLIPPED : _FLIPPED + count], default=0)
 
     def set_flipped(self, shard: int, position: int) -> None:
         self._cells[_FLIPPED + shard] = position

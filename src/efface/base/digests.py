@@ -1,7 +1,7 @@
 """Keyed digests: the only form in which an id appears outside a custodian."""
 
 import hashlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Literal
 
 DIGEST_BYTES = 16
@@ -20,28 +20,12 @@ class Digests:
 
     def of(self, tenant: bytes, kind: Named, name: str = "") -> bytes:
         """The digest of an id in a tenant. In hex, it is also the id of that target's erasure."""
-        return self._digest(_prefix(tenant, kind) + name.encode())
-
-    def maker(self, tenant: bytes, kind: Named) -> Callable[[str], bytes]:
-        """`of`, for many ids."""
-        begun = self._keyed.copy()
-        begun.update(_prefix(tenant, kind))
-
-        def digest(name: str) -> bytes:
-            state = begun.copy()
-            state.update(name.encode())
-            return state.digest()
-
-        return digest
+        return self._digest(b"%b\0%b%b" % (kind.encode(), tenant, name.encode()))
 
     def _digest(self, message: bytes) -> bytes:
         state = self._keyed.copy()
         state.update(message)
         return state.digest()
-
-
-def _prefix(tenant: bytes, kind: Named) -> bytes:
-    return b"%b\0%b" % (kind.encode(), tenant)
 
 
 def unpack(packed: bytes) -> Iterator[bytes]:

@@ -4,19 +4,15 @@ A write may be lost until `sync`, and a new or removed name until `sync_folder`.
 is that each 512-byte sector keeps one of the contents that it has had.
 """
 
-import errno
+import asyncio
 import os
 import resource
-import tempfile
 import threading
-import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol, TypeVar
-
-from efface.base.pace import in_thread
-from efface.base.threads import Threads
 
 T = TypeVar("T")
 
@@ -24,17 +20,13 @@ STEP_BYTES = 1 << 18
 ZEROS = bytes(STEP_BYTES)
 _MAX_OPEN_FILES = 8192
 _THREADS = 16
-_PROBE_FILE_BYTES = 8 << 20
 
 
 class Disk(Protocol):
-    """Paths are relative to a root and use "/". Every plain method may block, and may be called inside `run`."""
+    """Paths are relative to a root and use "/". Every method but `run` may block, and may be called inside `run`."""
 
     async def run(self, fn: Callable[[], T]) -> T:
         """Does blocking work away from the event loop."""
-
-    async def probe(self, size: int) -> float:
-        """How many seconds it takes to append and sync so many bytes, in a file that has no name."""
 
     def space(self) -> tuple[int, int]:
         """The bytes that are free, and the size, of its file system. Cheap enough to ask before every write."""
@@ -54,12 +46,6 @@ class Disk(Protocol):
 
     def read(self, path: str, offset: int, length: int) -> bytes:
         """Fewer bytes than asked for only at the end of the file."""
-
-    def read_cached(self, path: str, offset: int, length: int) -> bytes | bytearray:
-        """As `read`, but it stops short of what is not in memory, which it asks for."""
-
-    def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
-        """Asks for these starts and ends together, which off a cold disk takes a seventh of the CPU of one by one."""
 
     def write(self, path: str, offset: int, data: bytes) -> None:
         """After an OSError, any part of `data` may have been written."""
@@ -93,8 +79,6 @@ def write_zeros(disk: Disk, path: str, start: int, end: int) -> None:
 
 
 def is_zero(disk: Disk, path: str, start: int, end: int) -> bool:
-    if end - start <= STEP_BYTES:
-        return start >= end or ZEROS.startswith(disk.read(path, start, end - start))
     return all(ZEROS.startswith(disk.read(path, at, min(STEP_BYTES, end - at))) for at in range(start, end, STEP_BYTES))
 
 
@@ -121,25 +105,11 @@ class RealDisk:
         self.root = root
         self._max_open = max_open_files or min(_MAX_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
         self._files: dict[str, _OpenFile] = {}
-        self._no_wait = os.RWF_NOWAIT
         self._files_lock = threading.Lock()
-        self._threads = Threads(_THREADS, "disk")
-        self._scratch: _OpenFile | None = None
+        self._threads = ThreadPoolExecutor(_THREADS, thread_name_prefix="disk")
 
     async def run(self, fn: Callable[[], T]) -> T:
-        return await in_thread(self._threads.start, fn)
-
-    async def probe(self, size: int) -> float:
-        def append() -> float:
-            if self._scratch is None or os.fstat(self._scratch.fd).st_size > _PROBE_FILE_BYTES:
-                with tempfile.TemporaryFile(dir=self.root) as file:
-                    self._scratch = _OpenFile(os.dup(file.fileno()))
-            scratch, began_s = self._scratch, time.monotonic()
-            os.write(scratch.fd, bytes(size))
-            os.fdatasync(scratch.fd)
-            return time.monotonic() - began_s
-
-        return await self.run(append)
+        return await asyncio.get_running_loop().run_in_executor(self._threads, fn)
 
     def space(self) -> tuple[int, int]:
         status = os.statvfs(self.root)
@@ -178,26 +148,6 @@ class RealDisk:
             self._close(path)  # `remove` in another process empties a file, and the name may be in use again
         file = self._open(path)
         return os.pread(file.fd, length, offset)
-
-    def read_cached(self, path: str, offset: int, length: int) -> bytes | bytearray:
-        file, data = self._files.get(path) or self._open(path), bytearray(length)
-        try:
-            if (size := os.preadv(file.fd, (data,), offset, self._no_wait)) < length:
-                del data[size:]
-        except BlockingIOError:
-            return b""
-        except OSError as error:
-            if error.errno != errno.EOPNOTSUPP or not self._no_wait:
-                raise
-            self._no_wait = 0  # such as tmpfs, which has nothing to wait for
-            return self.read(path, offset, length)
-        return data
-
-    def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
-        file = self._files.get(path) or self._open(path)
-        for start, end in ranges:
-            if start < end:  # a length of zero means the rest of the file
-                os.posix_fadvise(file.fd, start, end - start, os.POSIX_FADV_WILLNEED)
 
     def write(self, path: str, offset: int, data: bytes) -> None:
         file = self._files.get(path) or self._open(path)

@@ -1,7 +1,7 @@
 """All that the rules of one process may touch. Production and the simulation each make their own."""
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -9,7 +9,6 @@ import apsw
 
 from efface.base.config import shared
 from efface.base.config.settings import NodeConfig, Settings
-from efface.base.cores import CoreUse
 from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
 from efface.base.disk import Disk
@@ -18,7 +17,6 @@ from efface.base.net.rpc import Address, Network
 from efface.base.notices import Notices
 from efface.base.pace import Pace
 from efface.base.sealing import Sealer
-from efface.base.strides import Strides
 from efface.base.tasks import now_s
 from efface.base.versions import SPOKEN, Versions
 
@@ -33,10 +31,7 @@ class Environment:
     board: SharedCounters
     wall_ms: Callable[[], int]
     open_database: Callable[[str], apsw.Connection]
-    sync_database: Callable[[str], Awaitable[None]]  # makes its commits durable, away from the event loop
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
-    core_use: Callable[[], CoreUse] = CoreUse  # of the whole node
-    spin: Callable[[float], float] = lambda _: 0.0  # works for so many seconds, and gives its wait for a core
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     speaks: Versions = SPOKEN
     era: Era = field(default_factory=Era)  # a node that enters another starts again
@@ -67,12 +62,7 @@ class Environment:
 
     @cached_property
     def pace(self) -> Pace:
-        stores = self.settings.stores
-        return Pace(self.board, self.me.slot if self.me.role == "store" else stores, stores, self.cpu_s)
-
-    @cached_property
-    def strides(self) -> Strides:
-        return Strides(self.cpu_s)
+        return Pace(self.board, self.me.slot, self.settings.stores, self.cpu_s)
 
     @cached_property
     def processes(self) -> list[Address]:

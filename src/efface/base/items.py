@@ -10,7 +10,6 @@ from msgspec import Struct
 
 EMBED = "embed"
 SET_ASIDE = "\0"  # before the recipe of a job that has failed too often, and is no longer offered
-LEAVING = 1  # as an artifact's number, or a pointer's version: it is being handed to its tenant's first shard
 
 
 class Kind(IntEnum):
@@ -18,7 +17,6 @@ class Kind(IntEnum):
     ARTIFACT = 2
     REMOTE_RECORD = 3  # stands for a record of another shard, so that artifacts here can name it
     WATERMARK = 4  # how far the nightly job has come
-    POINTER = 5  # stands for an artifact that another shard keeps. Its `chunks` is that shard
 
 
 class Head(Struct, array_like=True, frozen=True, gc=False):
@@ -28,7 +26,7 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
     version: int = 0  # what clients see; 0 for an artifact that has never been built
     number: int = 0  # how lineage names a record or source; never used again for this tenant and shard
     subjects: bytes = b""  # concatenated digests
-    sources: bytes = b""  # an artifact's lineages (engine/lineage/sources.py)
+    sources: bytes = b""  # an artifact's flattened lineage: encoded numbers
     chunks: int = 0  # how many the item has, or had when it was purged
     job: str = ""  # the recipe of the job that this item waits for
     purged: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
@@ -46,30 +44,9 @@ class Body(Struct, array_like=True, frozen=True, gc=False):
     detail: bytes  # an encoded RecordDetail, ArtifactDetail or RemoteDetail
 
 
-class Inputs(Struct, array_like=True, frozen=True, gc=False):
-    """What the search index takes of a body. It is made from that body alone, and holds for no other."""
-
-    codes: bytes  # of each vector
-    words: bytes
-    tags: bytes  # digests, without the subjects
-    needs_detail: bool  # the record has phrases, or descendants to queue
-
-
 class Item(Struct, array_like=True, frozen=True, gc=False):
     head: Head
     body: Body | None
-    inputs: Inputs | None = None  # only on its way to the replicas, so that each need not make them
-
-
-class Packed(Struct, array_like=True, frozen=True, gc=False):
-    """An item on its way into a snapshot, whose body nobody need decode."""
-
-    head: Head
-    body: bytes  # an encoded Body, or empty
-
-    @classmethod
-    def of(cls, item: Item) -> "Packed":
-        return cls(item.head, encode_body(item.body) if item.body else b"")
 
 
 class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -91,14 +68,13 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     recipe: str
-    records: bytes | None  # the parent records' numbers, where an earlier release put all ancestors in the head
+    records: bytes | None  # encoded numbers of the parent records; None when they are exactly the head's sources
     artifacts: list[tuple[bytes, int]]  # the key and version of each parent artifact
     read: int = 0  # the sum of the parent records' versions. They only rise, so it differs once any has changed
     order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts
 
 
-encode_detail = encode_body = msgspec.msgpack.Encoder().encode
-decode_body = msgspec.msgpack.Decoder(Body).decode
+encode_detail = msgspec.msgpack.Encoder().encode
 record_detail = msgspec.msgpack.Decoder(RecordDetail).decode
 source_detail = msgspec.msgpack.Decoder(RemoteDetail).decode
 artifact_detail = msgspec.msgpack.Decoder(ArtifactDetail).decode

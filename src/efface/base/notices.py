@@ -25,7 +25,6 @@ class Checkup(Call[list[Notice]]):
     """From a node's steward to each of its processes."""
 
     unfit: tuple[str, ...]
-    slow: tuple[str, ...] = ()
 
 
 class Knock(Call[bool]):
@@ -38,7 +37,6 @@ class Notices:
     def __init__(self, net: Network) -> None:
         self._standing: dict[str, Notice] = {}
         self._unfit: tuple[str, ...] = ()
-        self._slow: tuple[str, ...] = ()
         self._told_s = -math.inf
         net.handle(Checkup, self._checkup)
         net.handle(Knock, lambda _: True)
@@ -47,11 +45,6 @@ class Notices:
     def unfit(self) -> tuple[str, ...]:
         """The nodes that should hold no role while another can. It affects time, never safety."""
         return self._unfit if self._unfit and now_s() < self._told_s + BELIEVED_S else ()
-
-    @property
-    def slow(self) -> tuple[str, ...]:
-        """The nodes that work, but far more slowly than most: nothing should wait for one if another will do."""
-        return self._slow if self._slow and now_s() < self._told_s + BELIEVED_S else ()
 
     def problem(self, name: str, text: str) -> None:
         self._post(Notice(name, text, True))
@@ -69,5 +62,5 @@ class Notices:
         self._standing[notice.name] = notice
 
     def _checkup(self, call: Checkup) -> list[Notice]:
-        self._unfit, self._slow, self._told_s = call.unfit, call.slow, now_s()
+        self._unfit, self._told_s = call.unfit, now_s()
         return list(self._standing.values())

@@ -21,7 +21,6 @@ _ANY_ADDRESS = re.compile(_ADDRESS)
 _NAME = r"""(?:"(?:[^"\\]|\\.)*"|[^<>;"\r\n])*"""
 _MAILBOX = re.compile(rf"({_ADDRESS})(?:\s*\([^()]*\))?|{_NAME}<\s*({_ADDRESS})\s*>")
 _PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@[\w.-]+[A-Za-z]", re.ASCII)
-is_its_only_form = re.compile(r"[a-z0-9_+-]+|[a-z0-9_.+-]+@[a-z0-9_.-]+[a-z]").fullmatch  # a short cut for `near_forms`
 _LIST_MARK = re.compile(r"[,;\r\n]")
 _ZERO_DECIMALS = re.compile(r"(?<=.)(?:\.0+)+\Z")
 

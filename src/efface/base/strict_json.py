@@ -3,19 +3,9 @@
 import json
 from typing import Any
 
-import numpy as np
-
-_MAY_END_A_KEY = np.array([byte in b'" \t\r\n' for byte in range(256)])
-
 
 class _Repeated(Exception):
     pass
-
-
-def most_keys(document: bytes | bytearray) -> int:
-    """At least as many as the objects of this valid JSON give. If as many were decoded, none was given twice."""
-    letters = np.frombuffer(document, np.uint8)
-    return int(np.count_nonzero(_MAY_END_A_KEY.take(letters.take((letters[1:] == ord(":")).nonzero()[0]))))
 
 
 def repeated_key(document: bytes | bytearray | str) -> str | None:

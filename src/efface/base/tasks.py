@@ -15,18 +15,6 @@ def now_s() -> float:
     return asyncio.get_running_loop().time()
 
 
-def to_tick_s(interval_s: float) -> float:
-    """About this long, for a loop that runs all the time: it ends at a multiple of the interval on the clock.
-
-    A process that has slept wakes to cold caches, which costs more than most steps do. So its loops wake together, and
-    with those of the node's other processes that they call. Loops slower than once a second are left as they are.
-    """
-    if not 0 < interval_s <= 1:
-        return interval_s
-    now = now_s()
-    return round(now / interval_s + 1) * interval_s - now
-
-
 class Signal:
     """Wakes everyone who waits. They look again at whatever they were waiting for."""
 
@@ -69,7 +57,7 @@ async def every(interval_s: float, step: Callable[[], Awaitable[object]], wake: 
     while True:
         with contextlib.suppress(Unavailable):
             await step()
-        await (wake.wait if wake else asyncio.sleep)(to_tick_s(interval_s))
+        await (wake.wait(interval_s) if wake else asyncio.sleep(interval_s))
 
 
 async def insist(step: Callable[[], Awaitable[T]], pause_s: float = 0.1) -> T:

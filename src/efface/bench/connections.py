@@ -3,7 +3,6 @@
 A connection carries one request at a time. Every request ends in exactly one call of `settle`. One whose connection
 breaks is sent again, as any client would; it keeps its due time, so the delay counts. A new connection is used
 only once it has carried a reply, since a frozen node's kernel goes on accepting them.
-As the client does, and by the same rules, it prefers quick nodes and sends a late request to a second.
 """
 
 import asyncio
@@ -16,9 +15,7 @@ from typing import cast
 import httptools
 from msgspec import Struct
 
-from efface.base.latency import Budget, Latencies
 from efface.client.access import Node
-from efface.client.session import SAVED_TRIES
 
 TIME_OUT_S = 2.0  # For a free connection, and again for the reply.
 TIMED_OUT = 0  # In place of an HTTP status.
@@ -33,8 +30,6 @@ class Call(Struct, gc=False):
     due: float
     sample: int = -1  # Which recall sample it is, if any.
     sent: float = 0.0
-    twin: "Call | None" = None  # Its other copy, while neither has ended.
-    is_wanted: bool = True  # Until its twin has been answered.
 
 
 Settle = Callable[[Call, int, bytes], None]
@@ -48,7 +43,6 @@ class Lanes:
         self.idle: deque[Connection] = deque()
         self.open: set[Connection] = set()
         self.waiting: deque[Call] = deque()
-        self.has_answered = False  # Since the last sweep.
 
 
 class Connection(asyncio.Protocol):
@@ -83,7 +77,7 @@ class Connection(asyncio.Protocol):
         call, body = self.call, self._body
         self.call, self._body = None, b""
         if call is not None:
-            self._pool.answered(self._lanes, call, self._parser.get_status_code(), body)
+            self._pool.settle(call, self._parser.get_status_code(), body)
         if self._parser.should_keep_alive() and (call is not None or self not in self._lanes.open):
             self._lanes.open.add(self)
             self._take_next()
@@ -106,76 +100,41 @@ class Pool:
     """`routes` gives, for each tenant, the indexes of the nodes that hold it."""
 
     def __init__(self, nodes: Sequence[Node], routes: Sequence[Sequence[int]], settle: Settle) -> None:
-        self._settle = settle
-        self._latencies, self._hedges = Latencies[Lanes](time.monotonic), Budget(SAVED_TRIES)
+        self.settle = settle
         self._all = [Lanes(node) for node in nodes]
         self._routes = [[self._all[index] for index in route] or self._all for route in routes]
         self._turn = 0
 
-    def keep_connected(self, counts: Sequence[int]) -> list[asyncio.Task[None]]:
-        """So many connections to each node."""
-        wanted = zip(self._all, counts, strict=True)
-        return [asyncio.create_task(self._keep_one(lanes)) for lanes, count in wanted for _ in range(count)]
+    def keep_connected(self, per_node: int) -> list[asyncio.Task[None]]:
+        return [asyncio.create_task(self._keep_one(lanes)) for lanes in self._all for _ in range(per_node)]
 
     def send(self, call: Call) -> None:
-        """Takes the tenant's nodes in turn, passing over any that is slow or has no free connection."""
-        route, latencies = self._routes[call.tenant], self._latencies
-        self._hedges.earn()
+        """Takes the tenant's nodes in turn, passing over any that has no free connection."""
+        route = self._routes[call.tenant]
         for _ in route:
             self._turn += 1
-            lanes = route[self._turn % len(route)]
-            if lanes.idle and (latencies.takes_turn(lanes, route) or latencies.is_due_a_trial(lanes)):
-                lanes.idle.popleft().send(call)
+            if idle := route[self._turn % len(route)].idle:
+                idle.popleft().send(call)
                 return
         reachable = [lanes for lanes in route if lanes.open] or [lanes for lanes in self._all if lanes.open] or route
-        # The client would open another connection. Here a slower node's free one is the nearest to that.
-        lanes = min(reachable, key=lambda lanes: (latencies.is_overdue(lanes), not lanes.idle, len(lanes.waiting)))
+        lanes = min(reachable, key=lambda lanes: len(lanes.waiting))
         if lanes.idle:
             lanes.idle.popleft().send(call)
         else:
             lanes.waiting.append(call)
 
-    def answered(self, lanes: Lanes, call: Call, status: int, body: bytes) -> None:
-        if status >= 500:
-            self._latencies.note_failure(lanes)
-        else:
-            self._latencies.note(lanes, time.monotonic() - call.sent)
-        self._latencies.set_overdue(lanes, False)
-        lanes.has_answered = True
-        self._end(call, status, body)
-
-    def _end(self, call: Call, status: int, body: bytes) -> None:
-        if twin := call.twin:
-            call.twin = twin.twin = None
-            twin.is_wanted, call.is_wanted = status != 200, status == 200
-        if call.is_wanted:
-            self._settle(call, status, body)
-
-    def hedge(self) -> None:
-        now, latencies = time.monotonic(), self._latencies
-        for lanes in self._all:
-            late = now - latencies.hedge_s(lanes)
-            for call in [call for each in lanes.open if (call := each.call) and call.sent < late]:
-                latencies.set_overdue(lanes, True)
-                if call.is_wanted and not call.twin:
-                    others = [other for other in self._routes[call.tenant] if other.idle and other is not lanes]
-                    if others and self._hedges.spend():
-                        call.twin = Call(call.request, call.tenant, call.due, call.sample, twin=call)
-                        min(others, key=latencies.rank).idle.popleft().send(call.twin)
-
     def sweep(self) -> None:
-        """Gives up on overdue calls, and moves those that wait for a node that has gone or is silent."""
+        """Gives up on overdue calls, and moves those that wait for a node that has gone."""
         overdue = time.monotonic() - TIME_OUT_S
         for lanes in self._all:
             while lanes.waiting and lanes.waiting[0].due < overdue:
-                self._end(lanes.waiting.popleft(), TIMED_OUT, b"")
+                self.settle(lanes.waiting.popleft(), TIMED_OUT, b"")
             for connection in list(lanes.open):
                 if (call := connection.call) is not None and call.sent < overdue:
                     connection.call = None
                     connection.transport.abort()
-                    self._end(call, TIMED_OUT, b"")
-            has_answered, lanes.has_answered = lanes.has_answered, False
-            if not lanes.open or not has_answered:
+                    self.settle(call, TIMED_OUT, b"")
+            if not lanes.open:
                 for _ in range(len(lanes.waiting)):
                     self.send(lanes.waiting.popleft())
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from efface.bench import meters
 from efface.bench.plan import CERTIFIED_WITHIN_S
-from efface.bench.results import Evidence, Fault, Finale, Load, Marks, Reading, Result, Run, Tally
+from efface.bench.results import Evidence, Fault, Finale, Load, Reading, Result, Run, Tally
 
 WINDOW_S = 10
 SEARCH_P99_MS = 50
@@ -110,31 +110,19 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     )
     if any(run.stopped for run in runs):
         report.missed.append("the run was stopped before its audit")
-    # Purging and rebuilding that come later are added, so that putting work off gains nothing.
-    later_s = (_above_calm(marks, marks.last, meters.CPU_S) or 0) - (
-        _above_calm(marks, marks.window, meters.CPU_S) or 0
-    )
-    answered = Tally.total(between(marks.burst, marks.window)).answered
-    in_window_s = cpu_s(marks.burst, marks.window)  # 0 if no node could be read
-    report.require("searches_per_cpu_s", in_burst and _ratio(answered, in_window_s and in_window_s + max(0, later_s)))
-    figures["until_certified_searches_per_cpu_s"] = in_burst
+    report.require("searches_per_cpu_s", in_burst)
     figures["calm_searches_per_cpu_s"] = in_calm
     figures["burst_to_calm"] = _ratio(in_burst or 0, in_calm or 0)
     figures["until_rebuilt_searches_per_cpu_s"] = _ratio(to_rebuilt.answered, cpu_s(marks.burst, marks.rebuilt))
-    for name, last in ("burst_cpu_s", end), ("until_rebuilt_cpu_s", marks.rebuilt):
-        figures[name] = _above_calm(marks, last, meters.CPU_S)
-        kinds = meters.kinds_of_process(last.nodes).items()
-        figures[f"{name}_by_kind"] = {kind: _above_calm(marks, last, series) for kind, series in kinds}
     figures["searches_per_s"] = _ratio(burst.answered, len(seconds))
     figures["server_cores"] = _ratio(cpu_s(marks.burst, end), len(seconds))
     figures["nodes_unmetered"] = runs[0].cluster_nodes - len(meters.steady(marks.burst.nodes, end.nodes))
     for phase, tally in (("calm", calm), ("burst", burst)):
         figures[f"{phase}_p50_ms"], figures[f"{phase}_p99_ms"] = map(tally.latency.quantile_ms, (0.5, 0.99))
-    judged = between(marks.burst, max(end, marks.window, key=lambda reading: reading.at_s))
-    report.require("worst_window_p99_ms", worst_window_p99_ms(judged), most=SEARCH_P99_MS)
-    failed = sum((total := Tally.total(judged)).failed.values())
-    report.require("failed_share", _ratio(failed, failed + total.answered), most=FAILED_SHARE)
-    figures["failed"], figures["cached_share"] = total.failed, _ratio(burst.cached, burst.answered)
+    report.require("worst_window_p99_ms", worst_window_p99_ms(seconds), most=SEARCH_P99_MS)
+    failed = sum(burst.failed.values())
+    report.require("failed_share", _ratio(failed, failed + burst.answered), most=FAILED_SHARE)
+    figures["failed"], figures["cached_share"] = burst.failed, _ratio(burst.cached, burst.answered)
     for size in settings["tenant_sizes"]:
         recall = _ratio(counts.get(f"{size} found", 0), counts.get(f"{size} wanted", 0))
         report.require(f"recall_{size}", recall, least=RECALL)
@@ -147,17 +135,12 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     report.require("last_certificate_s", len(seconds) if marks.certified else None, most=CERTIFIED_WITHIN_S)
     figures["last_certificate_after_burst_s"] = len(seconds) - settings["burst_s"] if marks.certified else None
     figures["last_rebuild_s"] = marks.rebuilt.at_s - marks.burst.at_s
-    back_at_s = marks.back_at_s or marks.rebuilt.at_s
-    figures["summaries_back_after_burst_s"] = back_at_s - marks.burst.at_s - settings["burst_s"]
     figures["summaries_invalidated"] = counts.get("summaries reached", 0)
     figures["rebuilds_per_summary"] = _ratio(grown("summaries_rebuilt"), counts.get("summaries reached", 0))
     figures["summary_missing_p50_s"] = _quantile(evidence, "summary missing", 0.5)
     figures["summary_missing_max_s"] = _quantile(evidence, "summary missing", 1)
     if missing_s := evidence.timings.get("summary missing"):
         figures["summaries_away_share"] = float(np.mean(missing_s)) / max(1, figures["last_rebuild_s"])
-    if settings.get("chain"):
-        figures["chain_there"] = _ratio(counts.get("chain there", 0), counts.get("chain looks", 0))
-        figures["chain_back_max_s"] = _quantile(evidence, "chain back", 1)
     if settings.get("backlog"):
         figures["behind_backlog_max_s"] = _quantile(evidence, "behind backlog", 1)
         figures["backlog_drained_s"] = _quantile(evidence, "backlog drained", 1)
@@ -169,13 +152,6 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     figures["late_writes_refused"] = counts.get("late writes refused", 0)
     figures["generator_lag_p99_ms"] = burst.generator_lag.quantile_ms(0.99)
     figures["generator_cores"] = sum(run.generator_cpu_s / len(run.seconds) for run in runs)
-
-
-def _above_calm(marks: Marks, last: Reading, series: str) -> float | None:
-    """The CPU time from the first erasure on, less what the same searches and writes took with no erasures."""
-    calm = _ratio(meters.growth(marks.calm.nodes, marks.burst.nodes, series), marks.burst.at_s - marks.calm.at_s)
-    spent = meters.growth(marks.burst.nodes, last.nodes, series)
-    return None if calm is None else round(spent - calm * (last.at_s - marks.burst.at_s), 1)
 
 
 def _judge_load(report: Report, loads: Sequence[Load]) -> None:

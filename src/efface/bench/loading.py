@@ -7,6 +7,8 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
+import numpy as np
+
 from efface.api.schemas import Artifact, Parent, Settings, StoredArtifact
 from efface.base.errors import Unavailable
 from efface.bench import meters
@@ -22,20 +24,18 @@ T = TypeVar("T")
 
 CALLS_AT_ONCE = 6
 POLLS_AT_ONCE = 8
-TENANTS_AT_ONCE = 128
 POLL_S = 0.25
 BLOCKS_PER_SAMPLE = 10
 LEAST_SHARD_CHUNKS = 2_000_000
 IDLE_CORES_PER_NODE = 0.25
 SETTLE_READING_S = 2.0
 SETTLE_WITHIN_S = 600
-FIRST_SNAPSHOT_S, SNAPSHOT_MATTERS_CHUNKS = 65, 500_000
 
 
 async def load(plan: Plan, crew: Crew) -> Load:
     async with plan.client() as client:
         await client.put_settings(Settings(builtin_workers=True))  # they make the summaries
-    await _make_tenants(plan)
+    await _spread_large_tenants(plan)
     first, loaders = plan.part * plan.processes, plan.parts * plan.processes
     shares = [(plan, first + process, loaders) for process in range(plan.processes)]
     began = time.monotonic()
@@ -43,22 +43,11 @@ async def load(plan: Plan, crew: Crew) -> Load:
     written = time.monotonic()
     await asyncio.gather(*(crew.do(_have_summaries_built, *share) for share in shares))
     summaries_s = time.monotonic() - written
-    await _see_first_snapshot(plan, began)
     settled = await settle(plan)
     ingest_s = max(evidence.timings["ingest ended"]) - began
     return Load(
         evidence.counts["chunks"], ingest_s, summaries_s, settled, await meters.read(plan.client_toml), evidence
     )
-
-
-async def _see_first_snapshot(plan: Plan, began: float) -> None:
-    """A new cluster takes one after a minute. The burst should purge it, like any, and not pay for taking it."""
-    async with plan.client() as client:
-        while plan.workload.chunks >= SNAPSHOT_MATTERS_CHUNKS and time.monotonic() < began + SETTLE_WITHIN_S:
-            states = {snapshot.state for snapshot in await client.snapshots()}
-            if "running" not in states and (states or time.monotonic() > began + FIRST_SNAPSHOT_S):
-                return
-            await asyncio.sleep(1)
 
 
 async def settle(plan: Plan) -> bool:
@@ -81,21 +70,14 @@ async def built(client: AsyncClient, tenant: int, artifact: str, deadline: float
     return found
 
 
-async def _make_tenants(plan: Plan) -> None:
-    """With their sizes and the largest first, as a platform that moves in would. Each part asks for all of them."""
+async def _spread_large_tenants(plan: Plan) -> None:
     async with plan.client() as client:
         shards = (await client.cluster()).shards
         fits = plan.shard_chunks or max(LEAST_SHARD_CHUNKS, plan.workload.chunks / shards)
-        chunks = (plan.workload.sizes * CHUNKS_PER_RECORD).tolist()
-
-        async def make(tenant: int) -> None:
+        chunks = plan.workload.sizes * CHUNKS_PER_RECORD
+        for tenant in np.flatnonzero(chunks > fits).tolist():
             spread = min(shards, math.ceil(chunks[tenant] / fits))
-            await client.put_tenant(
-                tenant_name(tenant), shards=spread, dim=plan.workload.dim, expected_chunks=chunks[tenant]
-            )
-
-        await each(range(len(chunks))[:shards], make, 1)
-        await each(range(len(chunks))[shards:], make, TENANTS_AT_ONCE)
+            await client.put_tenant(tenant_name(tenant), shards=spread, dim=plan.workload.dim)
 
 
 async def _write_records(plan: Plan, loader: int, loaders: int) -> Evidence:

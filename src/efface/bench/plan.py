@@ -38,7 +38,6 @@ class Plan:
     part: int = 0
     parts: int = 1
     backlog: int = 0  # Records of one more tenant, which wait for their vectors when the burst begins.
-    chain: int = 0  # Links of a rolling summary, in a tenant of its own.
 
     @property
     def burst_at_s(self) -> int:

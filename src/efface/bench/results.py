@@ -93,12 +93,6 @@ class Marks(Struct):
     burst: Reading
     certified: Reading | None  # None: the last certificate did not come in time.
     rebuilt: Reading
-    window: Reading  # where the main figure stops counting searches
-    back_at_s: int | None = None  # when no summary waited any more, if that was before the last certificate
-
-    @property
-    def last(self) -> Reading:
-        return max(self.rebuilt, self.window, key=lambda reading: reading.at_s)
 
 
 class Load(Struct):

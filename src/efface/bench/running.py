@@ -8,12 +8,12 @@ import contextlib
 import math
 import signal
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Iterator
 
 import numpy as np
 
 from efface.base.errors import Unavailable
-from efface.bench import audit, backlog, bystanders, chain, erasing, fit, meters, recall, searching
+from efface.bench import audit, backlog, bystanders, erasing, fit, meters, recall, searching
 from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.people import RECORDS_PER_SUMMARY
 from efface.bench.plan import WARM_UP_S, Clock, Plan
@@ -23,20 +23,16 @@ from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
 from efface.client import AsyncClient
 from efface.client.access import find_nodes
 
-SEARCHES_PER_PROCESS_S, SEARCHES_PER_PROCESS_WITH_TLS_S = 10_000, 4_000
+SEARCHES_PER_PROCESS_S = 10_000
 OTHER_PROCESSES = 2  # One erases, and one writes.
 LEAD_S = 2.0
-WINDOW = 1.5  # of the main figure, in bursts: 90 s at full size
 OVERRUN_S = 2  # The other parts may see the end a poll later, and their last second must have the full load.
 BLOCKS_AUDITED = 100
 SUMMARIES_AUDITED = 25_000
 
-Fault = Callable[[], contextlib.AbstractContextManager[None]]  # lasts as long as the erasures keep coming
-
 
 def search_processes(plan: Plan) -> int:
-    has_tls = any(node.tls for node in find_nodes(plan.client_toml, None, None, None))
-    return math.ceil(plan.rate / plan.parts / (SEARCHES_PER_PROCESS_WITH_TLS_S if has_tls else SEARCHES_PER_PROCESS_S))
+    return math.ceil(plan.rate / plan.parts / SEARCHES_PER_PROCESS_S)
 
 
 async def find_routes(plan: Plan) -> list[list[int]]:
@@ -55,12 +51,11 @@ async def find_routes(plan: Plan) -> list[list[int]]:
     return routes
 
 
-async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None, fault: Fault | None = None) -> Run:
+async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) -> Run:
     await fit.check(plan)
     routes, aims = await asyncio.gather(find_routes(plan), erasing.take_aim(plan, victims, crew))
     if plan.backlog:
         await backlog.pile_up(plan)
-    links = await chain.lay(plan) if plan.chain else []
     if start_at is not None and start_at < time.time():
         raise Unavailable(f"this part was ready {time.time() - start_at:.0f} s after the start time; give a later one")
     clock, count = Clock.starting_at(start_at or time.time() + LEAD_S), search_processes(plan)
@@ -71,36 +66,21 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None, 
             searches = asyncio.gather(*(crew.do(searching.search, plan, s, victims, clock, stop) for s in shares))
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
-            extras = asyncio.gather(
-                *([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []),
-                *([crew.do(chain.erase_and_watch, plan, links, clock, stop)] if links else []),
-            )
-            harm = asyncio.create_task(_harm(plan, clock, fault or contextlib.nullcontext))
-            try:
-                following = _follow(plan, client, clock, signalled)
-                marks = await _unless_failed(following, searches, writes, erasures, extras, harm)
-            finally:
-                harm.cancel()
+            tickets = asyncio.gather(*([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []))
+            marks = await _unless_failed(_follow(plan, client, clock, signalled), searches, writes, erasures, tickets)
     searched, written, erased = await searches, await writes, await erasures
     evidence = Evidence().absorb(written.evidence, erased.evidence, *(share.evidence for share in searched))
-    evidence.absorb(*await extras)
+    evidence.absorb(*await tickets)
     samples = [sample for share in searched for sample in share.samples]
     if not signalled.is_set():
         audits = [recall.measure(crew, victims, samples), *_audits(plan, victims, crew, written.calls, erased.ids)]
-        audits += [chain.audit(plan, links, evidence.counts.get("chain erasures", 0))] if links else []
         evidence.absorb(*await asyncio.gather(*audits, *([backlog.audit(plan)] if plan.backlog else [])))
     seconds = {
         at_s: Tally.total([share.seconds[at_s] for share in searched if at_s in share.seconds])
-        for at_s in range(marks.last.at_s + OVERRUN_S)
+        for at_s in range(marks.rebuilt.at_s + OVERRUN_S)
     }
     generator_cpu_s = sum(share.cpu_s for share in searched)
     return Run(seconds, erased.acknowledged_s, marks, cluster_nodes, generator_cpu_s, evidence, signalled.is_set())
-
-
-async def _harm(plan: Plan, clock: Clock, fault: Fault) -> None:
-    await asyncio.sleep(clock.until(plan.burst_at_s + 0.1))  # after the meters have been asked
-    with fault():
-        await asyncio.sleep(clock.until(plan.burst_at_s + plan.burst_s))
 
 
 @contextlib.contextmanager
@@ -144,8 +124,7 @@ async def _follow(plan: Plan, client: AsyncClient, clock: Clock, signalled: asyn
         return clock.now() < plan.give_up_at_s and not signalled.is_set()
 
     calm, burst = await read_at(WARM_UP_S), await read_at(plan.burst_at_s)
-    certified, window = None, asyncio.ensure_future(read_at(plan.burst_at_s + math.ceil(WINDOW * plan.burst_s)))
-    back_at_s = None
+    certified = None
     await sleep_until(plan.burst_at_s + plan.burst_s - 0.5)
     while certified is None and goes_on():
         await sleep_until(next_second() + 0.8)  # Late in the second, as the phase ends on a whole one.
@@ -153,14 +132,11 @@ async def _follow(plan: Plan, client: AsyncClient, clock: Clock, signalled: asyn
             complete = await client.count_erasures(state="complete", reference=plan.reference)
             if complete >= plan.erasures + plan.tenant_leaves:
                 certified = await read_at(next_second())
-            elif back_at_s is None and not (left := await client.backlogs()).partial:
-                back_at_s = None if any(each.recipe == "summary" for each in left.recipes) else next_second()
     rebuilt = certified or await read_at(next_second())
     while meters.total(rebuilt.nodes, meters.JOBS_WAITING) and goes_on():
         rebuilt = await read_at(max(rebuilt.at_s + 1, next_second()))
-    marks = Marks(calm, burst, certified, rebuilt, await window, back_at_s)
-    await sleep_until(marks.last.at_s + OVERRUN_S)
-    return marks
+    await sleep_until(rebuilt.at_s + OVERRUN_S)
+    return Marks(calm, burst, certified, rebuilt)
 
 
 async def _unless_failed(following: Awaitable[Marks], *jobs: Awaitable[object]) -> Marks:

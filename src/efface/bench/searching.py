@@ -26,10 +26,8 @@ QUERIES_PER_BATCH = 100
 REASON_BYTES = 200
 TICK_S = 0.001
 SWEEP_S = 0.1
-HEDGE_LOOK_S = 0.005
 IN_FLIGHT_S = 0.025  # There are connections enough for every search to take this long.
 LEAST_CONNECTIONS = 8
-SPARE_DEVIATIONS = 3  # Arrivals are random, so the number in flight varies by its square root.
 RECALL_SAMPLES = 4000
 MOST_SAMPLED_SHARE = 0.02  # Samples are vector searches, so in the other modes they must stay rare.
 
@@ -54,15 +52,6 @@ async def search(plan: Plan, share: Share, victims: Victims, clock: Clock, stop:
     return await _Searcher(plan, share, victims, clock).run(stop)
 
 
-def connections_needed(rate: float, sizes: list[int], routes: list[list[int]], nodes: int) -> list[int]:
-    """For each node, by its own share of the searches: a large tenant's nodes get several times the mean."""
-    in_flight, each = [0.0] * nodes, rate * IN_FLIGHT_S / sum(sizes)
-    for size, route in zip(sizes, routes, strict=True):
-        for node in route or range(nodes):
-            in_flight[node] += each * size / (len(route) or nodes)
-    return [max(LEAST_CONNECTIONS, math.ceil(mean + SPARE_DEVIATIONS * math.sqrt(mean))) for mean in in_flight]
-
-
 class _Searcher:
     def __init__(self, plan: Plan, share: Share, victims: Victims, clock: Clock) -> None:
         self._plan, self._share, self._zero = plan, share, clock.zero
@@ -77,15 +66,13 @@ class _Searcher:
         self._open: defaultdict[int, _Second] = defaultdict(_Second)
 
     async def run(self, stop: Stop) -> Searched:
-        counts = connections_needed(
-            self._rate, self._plan.workload.sizes.tolist(), self._share.routes, len(self._nodes)
-        )
-        keepers = self._pool.keep_connected(counts)
+        per_node = math.ceil(self._rate * IN_FLIGHT_S / len(self._nodes))
+        keepers = self._pool.keep_connected(max(LEAST_CONNECTIONS, per_node))
         await asyncio.sleep(self._zero - time.monotonic())
         gc.freeze()
         cpu_began = time.process_time()
         calls = self._calls(max(self._zero, time.monotonic()))
-        call, sweep_at, hedge_at, stopping = next(calls), 0.0, 0.0, False
+        call, sweep_at, stopping = next(calls), 0.0, False
         while self._unsettled or not stopping:
             now = time.monotonic()
             while call.due <= now and not stopping:
@@ -93,11 +80,6 @@ class _Searcher:
                 self._open[int(call.due - self._zero)].lags_s.append(time.monotonic() - call.due)
                 self._pool.send(call)
                 call = next(calls)
-            if now >= hedge_at:
-                # After a pause of our own, the replies have yet to be read.
-                if now < hedge_at + HEDGE_LOOK_S:
-                    self._pool.hedge()
-                hedge_at = now + HEDGE_LOOK_S
             if now >= sweep_at:
                 sweep_at, stopping = now + SWEEP_S, stop.is_set()
                 self._pool.sweep()

@@ -15,12 +15,7 @@ STAGES = ("load", "run", "finale")
 
 
 async def perform(
-    plan: Plan,
-    victims: Victims,
-    stages: Collection[str],
-    start_at: float | None,
-    say: Callable[[str], None],
-    fault: running.Fault | None = None,
+    plan: Plan, victims: Victims, stages: Collection[str], start_at: float | None, say: Callable[[str], None]
 ) -> Result:
     result, began = Result(1, _settings(plan), plan.part), time.monotonic()
 
@@ -29,12 +24,12 @@ async def perform(
             say(f"{time.monotonic() - began:4.0f} s  {doing}")
         return stage in stages
 
-    others = running.OTHER_PROCESSES + bool(plan.backlog) + bool(plan.chain)
+    others = running.OTHER_PROCESSES + bool(plan.backlog)
     async with Crew(max(plan.processes, running.search_processes(plan) + others)) as crew:
         if reached("load", f"loading {plan.workload.chunks:,} chunks and their summaries"):
             result.load = await loading.load(plan, crew)
         if reached("run", f"{plan.rate:,.0f} searches a second: {plan.calm_s} s of calm, the burst, an audit"):
-            result.run = await running.run(plan, victims, crew, start_at, fault)
+            result.run = await running.run(plan, victims, crew, start_at)
             if result.run.stopped:
                 return result
         if reached("finale", "the cached rate, the person in many summaries, all targets in one call"):

@@ -48,7 +48,6 @@ class Stream(IntEnum):
     VICTIMS = 7
     WRITES = 8
     SAMPLES = 9
-    CHAIN = 10
 
 
 @dataclass(frozen=True)

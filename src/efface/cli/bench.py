@@ -6,7 +6,6 @@ import os
 import tempfile
 from collections.abc import Iterator
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,11 +18,8 @@ from efface.bench.fit import Misfit
 from efface.bench.judge import Report, judge
 from efface.bench.plan import Plan
 from efface.bench.results import Result
-from efface.bench.running import Fault
 from efface.bench.victims import Victims
 from efface.bench.workload import Workload
-from efface.chaos import ward
-from efface.chaos.sicknesses import SICKNESSES
 from efface.cli.cluster import split_settings
 from efface.client.access import find_nodes
 from efface.node.local import LocalCluster
@@ -51,9 +47,7 @@ _rate = click.FloatRange(1, 1e8)
 @click.option("--burst-s", type=click.IntRange(1, 600), show_default="60, scaled down", help="Erasures span this.")
 @click.option("--tenant-leaves", is_flag=True, help="Erase the largest tenant halfway through the burst.")
 @click.option("--trickle", type=click.FloatRange(0.01, 600), metavar="SECONDS", help="Erase one person so often.")
-@click.option("--chain", type=click.IntRange(0, 100_000), default=0, help="Links of a rolling summary, under erasures.")
 @click.option("--backlog", type=click.IntRange(0, 10**9), default=0, help="Records that wait for their vectors.")
-@click.option("--sick", type=click.Choice(list(SICKNESSES)), help="What ails the first node in the burst. Needs root.")
 @click.option("--nodes", type=click.IntRange(1, 99), default=3, help="Of the cluster that the benchmark starts.")
 @click.option("--shards", type=_count, help="Of the cluster that the benchmark starts.")
 @click.option("--workers", type=_count, help="Short for --set workers=N.")
@@ -94,19 +88,16 @@ def _measure(given: dict[str, Any]) -> Report:
     chosen = given["chosen"] or stages.STAGES
     if given["client_toml"] is None and ("load" not in chosen or plan.parts > 1 or plan.round):
         raise click.UsageError("--part, --round and leaving out the load stage all need --cluster")
-    if given["client_toml"] and (given["pairs"] or given["workers"] or given["shards"] or given["sick"]):
-        raise click.UsageError("--set, --workers, --shards and --sick cannot change the cluster that --cluster names")
-    if given["sick"] and (obstacle := "needs three nodes" if given["nodes"] < 3 else ward.obstacle(given["sick"])):
-        raise click.UsageError(f"--sick {given['sick']} {obstacle}")
+    if given["client_toml"] and (given["pairs"] or given["workers"] or given["shards"]):
+        raise click.UsageError("--set, --workers and --shards cannot change the cluster that --cluster names")
     if plan.parts > 1 and ("finale" in chosen or ("run" in chosen and given["start_at"] is None)):
         raise click.UsageError("--part needs either --stage load, or --stage run with --start-at")
-    with _cluster(given) as (client_toml, fault):
+    with _cluster(given) as client_toml:
         plan = replace(plan, client_toml=client_toml)
         try:
-            result = uvloop.run(stages.perform(plan, victims, chosen, given["start_at"], _progress, fault))
+            result = uvloop.run(stages.perform(plan, victims, chosen, given["start_at"], _progress))
         except Misfit as error:
             raise click.UsageError(str(error)) from error
-    result.settings |= {"sick": given["sick"]} if given["sick"] else {}
     if given["output"]:
         given["output"].write(msgspec.json.encode(result))
     if plan.parts > 1:
@@ -120,8 +111,8 @@ def _plan(given: dict[str, Any]) -> Plan:
         raise ValueError("--part is I/N, with I from 0 to N - 1")
     if given["trickle"] and given["erasures"]:
         raise ValueError("--trickle and --burst-s decide the number of erasures, so leave out --erasures")
-    if (given["backlog"] or given["chain"]) and int(parts) > 1:
-        raise ValueError("--backlog and --chain need a run of one part")
+    if given["backlog"] and int(parts) > 1:
+        raise ValueError("--backlog needs a run of one part")
     scale = given["scale"]
     shrink = min(1.0, scale)
     gently = max(0.1, math.sqrt(shrink))  # Rates and durations shrink less than sizes, or nothing could be timed.
@@ -146,24 +137,21 @@ def _plan(given: dict[str, Any]) -> Plan:
         part=int(part),
         parts=int(parts),
         backlog=given["backlog"],
-        chain=given["chain"],
     )
 
 
 @contextlib.contextmanager
-def _cluster(given: dict[str, Any]) -> Iterator[tuple[Path, Fault | None]]:
+def _cluster(given: dict[str, Any]) -> Iterator[Path]:
     if given["client_toml"]:
-        yield given["client_toml"].absolute(), None
+        yield given["client_toml"].absolute()
         return
     settings = split_settings(given["pairs"]) | ({"workers": given["workers"]} if given["workers"] else {})
-    with tempfile.TemporaryDirectory(prefix="efface-bench-") as scratch:
-        if given["sick"]:
-            with ward.open_ward(Path(scratch), given["nodes"], given["shards"], settings) as patients:
-                yield patients.client_toml, partial(patients.sick, 0, given["sick"])
-        else:
-            with LocalCluster(Path(scratch, "cluster"), given["nodes"], given["shards"], **settings) as cluster:
-                cluster.wait_healthy()
-                yield cluster.client_toml, None
+    with (
+        tempfile.TemporaryDirectory(prefix="efface-bench-") as scratch,
+        LocalCluster(Path(scratch, "cluster"), given["nodes"], given["shards"], **settings) as cluster,
+    ):
+        cluster.wait_healthy()
+        yield cluster.client_toml
 
 
 def _merge(paths: tuple[Path, ...]) -> Report:

@@ -1,11 +1,6 @@
 """`efface status`, `snapshot` and `condense`."""
 
 import os
-import threading
-import time
-from collections.abc import Callable
-from concurrent.futures import Future
-from typing import TypeVar
 
 import click
 
@@ -17,9 +12,6 @@ from efface.cli.options import ID, confirm, json_option, tenant_argument, with_c
 from efface.cli.output import counted, print_json, printable, remark, say, table
 from efface.client import Client
 
-T = TypeVar("T")
-
-UNHEALTHY_PATIENCE_S = 3.0
 OPEN_STATES: tuple[State, ...] = ("blocked", "purging", "verifying")
 
 snapshot_argument = click.argument("snapshot_id", type=ID, metavar="ID")
@@ -42,14 +34,17 @@ def status(client: Client, as_json: bool) -> None:
             say(f"  {problem}")
         for warning in cluster.warnings:
             say(f"Warning: {warning}")
-    # The nodes' health matters most when the rest cannot be read, so an unhealthy cluster is not waited for.
-    deadline = None if cluster.healthy else time.monotonic() + UNHEALTHY_PATIENCE_S
-    counting = _aside(lambda: {state: client.count_erasures(state=state) for state in OPEN_STATES})
-    listing = _aside(client.backlogs)
-    open_erasures, backlogs = (
-        _if_known("open erasures", counting, deadline),
-        _if_known("waiting jobs", listing, deadline),
-    )
+    open_erasures = backlogs = None
+    is_cut_off = False
+    try:
+        open_erasures = {state: client.count_erasures(state=state) for state in OPEN_STATES}
+    except (Refused, Unavailable) as error:  # the nodes' health matters most when the rest cannot be read
+        remark(f"The open erasures are unknown: {error}")
+        is_cut_off = isinstance(error, Unavailable)
+    try:
+        backlogs = None if is_cut_off else client.backlogs()
+    except (Refused, Unavailable) as error:
+        remark(f"The waiting jobs are unknown: {error}")
     if as_json:
         fields = {name: getattr(cluster, name) for name in cluster.__struct_fields__}
         print_json(fields | {"open_erasures": open_erasures, "backlogs": backlogs})
@@ -59,28 +54,6 @@ def status(client: Client, as_json: bool) -> None:
         show_backlogs(backlogs)
     if not cluster.healthy:
         raise click.exceptions.Exit(Exit.NOT_YET)
-
-
-def _aside(ask: Callable[[], T]) -> Future[T]:
-    """In a thread that the command's end does not wait for."""
-    answer: Future[T] = Future()
-
-    def run() -> None:
-        try:
-            answer.set_result(ask())
-        except Exception as error:
-            answer.set_exception(error)
-
-    threading.Thread(target=run, daemon=True).start()
-    return answer
-
-
-def _if_known(what: str, answer: Future[T], deadline: float | None) -> T | None:
-    try:
-        return answer.result(deadline and max(0.0, deadline - time.monotonic()))
-    except (Refused, Unavailable, TimeoutError) as error:
-        remark(f"The {what} are unknown: {str(error) or 'no node can tell them now'}")
-        return None
 
 
 @click.command()

@@ -65,14 +65,10 @@ class AsyncClient:
         shards: int | None = None,
         dim: int | None = None,
         subject_match: SubjectMatch | None = None,
-        expected_chunks: int | None = None,
     ) -> None:
         """Optional: sets what a tenant's first write or erasure would otherwise choose. Later, it can add shards."""
         await self._session.call(
-            b"PUT",
-            tenant_path(tenant),
-            dict,
-            encode(schemas.TenantSettings(shards, dim, subject_match, expected_chunks)),
+            b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim, subject_match))
         )
 
     async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
@@ -146,7 +142,7 @@ class AsyncClient:
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=_is_partial,
-            is_hedged=True,
+            may_overlap=True,
         )
 
     async def suggest(self, tenant: str, prefix: str, *, k: int = 10) -> schemas.Suggestions:
@@ -159,7 +155,7 @@ class AsyncClient:
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=_is_partial,
-            is_hedged=True,
+            may_overlap=True,
         )
 
     async def lineage(
@@ -286,17 +282,9 @@ class AsyncClient:
 
     # Jobs
 
-    async def lease_jobs(
-        self,
-        recipes: Sequence[str],
-        *,
-        count: int = 10,
-        lease_s: float = 30,
-        worker: str | None = None,
-        base64: bool = False,
-    ) -> list[schemas.Job]:
+    async def lease_jobs(self, recipes: Sequence[str], *, count: int = 10, lease_s: float = 30) -> list[schemas.Job]:
         """Takes up to `count` waiting jobs. `efface.client.worker.Worker` does this for you."""
-        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker, "base64": base64})
+        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s})
         return (await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, body)).jobs
 
     async def complete_jobs(self, results: Iterable[schemas.JobResult | Mapping[str, Any]]) -> list[schemas.JobStatus]:
@@ -357,9 +345,7 @@ class AsyncClient:
 
     async def cluster(self) -> schemas.Cluster:
         """The nodes and their health."""
-        return await self._session.call(
-            b"GET", "/v1/cluster", schemas.Cluster, patience_s=READ_PATIENCE_S, is_partial=lambda it: not it.in_touch
-        )
+        return await self._session.call(b"GET", "/v1/cluster", schemas.Cluster, patience_s=READ_PATIENCE_S)
 
     async def settings(self) -> schemas.Settings:
         """The settings that all nodes share."""
@@ -464,7 +450,7 @@ class AsyncClient:
             method, path, body = b"POST", tenant_path(tenant, f"/lookup/{what}"), encode({"id": name})
         try:
             return await self._session.call(
-                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, is_hedged=True
+                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, may_overlap=True
             )
         except Refused as refusal:
             if refusal.code == f"unknown_{what}":

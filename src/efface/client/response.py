@@ -6,13 +6,12 @@ import httptools
 class Response:
     """Grows as bytes are fed in. The `on_` methods are the parser's callbacks."""
 
-    __slots__ = ("_parser", "_parts", "complete", "keep_alive", "nodes", "status")
+    __slots__ = ("_parser", "_parts", "complete", "keep_alive", "status")
 
     def __init__(self) -> None:
         self._parts: list[bytes] = []
         self.complete = self.keep_alive = False
         self.status = 0
-        self.nodes = b""  # the URLs of those that this call should have gone to
         self._parser = httptools.HttpResponseParser(self)
 
     def feed(self, data: bytes) -> None:
@@ -22,10 +21,6 @@ class Response:
             raise OSError("the reply is not HTTP") from error
         if self.complete:
             del self._parser  # it points back here, and the cycle would keep the body until the next collection
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        if name.lower() == b"efface-nodes":
-            self.nodes = value
 
     def on_body(self, part: bytes) -> None:
         self._parts.append(part)

@@ -1,4 +1,4 @@
-"""Makes a call succeed if any node can answer it: hedging, failover, back-off and deadlines.
+"""Makes a call succeed if any node can answer it: failover, back-off and deadlines.
 
 Every call in the API is safe to repeat, so all are retried alike. A call ends in a reply, in Refused (a 4xx: it is
 wrong, and is never repeated) or, once `retry_s` has passed, in Unavailable.
@@ -16,18 +16,15 @@ from typing import Any, Protocol, TypeVar, cast
 import msgspec
 
 from efface.api import limits
-from efface.api.schemas import Failure
+from efface.api.schemas import Failure, TenantInfo
 from efface.base.errors import Overloaded, Refused, Unavailable
-from efface.base.latency import Budget
 from efface.client.access import Node
-from efface.client.encoding import batches
+from efface.client.encoding import batches, tenant_path
 from efface.client.halving import send_in_parts
 from efface.client.lookout import Lookout
 from efface.client.response import Response
-from efface.client.routing import ROUTES, Router
-from efface.client.transport import TICK_S, Transport
-from efface.client.turns import AT_ONCE, Lane, Turn
-from efface.client.vigil import Hedge, NodeVigil
+from efface.client.routing import Router
+from efface.client.transport import Transport
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0
@@ -40,7 +37,6 @@ FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
 PARTIAL_ATTEMPTS = 3
-SAVED_TRIES = 2 * AT_ONCE  # hedges, and failovers without a pause, beyond a tenth of the calls
 CROWDED_RETRIES = 10  # a write that a crowd keeps from its turn is tried for up to this many times `retry_s`
 
 
@@ -59,8 +55,6 @@ class Session:
         self._lookout = Lookout(nodes, transport)
         self._router = Router(nodes, self._lookout)
         self._retry_s = retry_s
-        self._hedges, self._failovers = Budget(SAVED_TRIES), Budget(SAVED_TRIES)
-        self._ailing: set[tuple[Lane, str | None]] = set()  # tenants whose last call of that kind got nowhere
         self._seen: dict[str, str] = {}  # by tenant
 
     async def call(
@@ -74,41 +68,31 @@ class Session:
         patience_s: float = WRITE_PATIENCE_S,
         is_partial: Callable[[T], bool] | None = None,
         may_overlap: bool = False,
-        is_hedged: bool = False,
         is_fenced: bool = False,
         outlasts_crowds: bool = False,
     ) -> T:
         """A partial reply is asked for again on other nodes, and returned only if none of them does better.
 
         `may_overlap` says that two copies of the call may run at once or out of order, as those of any GET may.
-        `is_hedged` says that it is also a light read. `is_fenced` says that it carries `seen`.
+        `is_fenced` says that it carries `seen`.
         """
+        if tenant is not None and self._router.wants_route(tenant):
+            await self._look_up(tenant)
         # Before a node is chosen, or calls would queue for one that has since gone. The wait is no part of `retry_s`.
-        lane: Lane = "read" if is_hedged else "write" if is_fenced else "other"
-        turn = await self._take_turn(key := (lane, tenant))
+        await (turn := self.transport.turn()).take()
         deadline = time.monotonic() + self._retry_s
         last_deadline = deadline + (CROWDED_RETRIES - 1) * self._retry_s * outlasts_crowds
         tried: list[Node] = []
         untrusted: set[Node] = set()
         partial: T | None = None
-        maybe_done, rounds, pauses = False, 0, 0
-        self._hedges.earn()
-        self._failovers.earn()
-        hedge = functools.partial(self._hedge, tenant, (method, path, body), [], tried) if is_hedged else None
-        may_overlap = may_overlap or is_hedged or method == b"GET"
-        silence_s = SILENCE_S if may_overlap else WRITE_SILENCE_S if is_fenced else math.inf
+        maybe_done, rounds = False, 0
+        silence_s = SILENCE_S if may_overlap or method == b"GET" else WRITE_SILENCE_S if is_fenced else math.inf
         try:
-            node = await self._router.choose(tenant, tried, is_hedged)
+            node = await self._router.choose(tenant, tried)
             while True:
                 tried.append(node)
                 try:
-                    request = node.request(method, path, body)
-                    response = await self._attempt(node, request, patience_s, silence_s, hedge, tenant)
-                    if is_hedged and self._ailing and response.status < 500:
-                        self._ailing.discard(key)
-                    if response.nodes and tenant:
-                        self._router.learn(tenant, response.nodes.decode("latin-1").split())
-                    answer = _decode(response, reply)
+                    answer = await self._attempt(node, node.request(method, path, body), reply, patience_s, silence_s)
                 except Refused as refusal:
                     is_missing = refusal.status == 404 and refusal.code not in ("not_efface", "no_such_path")
                     if method == b"DELETE" and is_missing and maybe_done:
@@ -118,8 +102,6 @@ class Session:
                     cause, maybe_done = str(error), True
                     if isinstance(error, Overloaded):
                         deadline = min(time.monotonic() + self._retry_s, last_deadline)
-                    elif len(tried) > 1:
-                        self._note_ailing(key)
                 except OSError as error:
                     cause = error.strerror or str(error) or "timed out"
                     maybe_done |= not isinstance(error, ConnectionRefusedError)
@@ -132,34 +114,20 @@ class Session:
                     if is_partial is None or not is_partial(answer):
                         return answer
                     partial, cause = answer, "the reply was partial"
-                node = await self._router.choose(tenant, tried, is_hedged)
+                node = await self._router.choose(tenant, tried)
                 out_of_time = time.monotonic() >= deadline and node in tried
                 if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
                     return partial
                 if out_of_time or len(untrusted) == len(self._router.nodes):
                     raise Unavailable(f"no node could answer; the last one tried was {tried[-1].url}: {cause}")
-                if (is_new_round := tried.count(node) > rounds) or key in self._ailing or not self._failovers.spend():
-                    rounds, pauses = rounds + is_new_round, pauses + 1
+                if tried.count(node) > rounds:
+                    rounds += 1
                     turn.end()
-                    await self._pause(pauses)
-                    turn = await self._take_turn(key)
-                    node = await self._router.choose(tenant, tried, is_hedged)
+                    await self._pause(rounds)
+                    await turn.take()
+                    node = await self._router.choose(tenant, tried)
         finally:
             turn.end()
-
-    async def _take_turn(self, key: tuple[Lane, str | None]) -> Turn:
-        is_ailing = key in self._ailing
-        await (turn := self.transport.turn(key[0], is_ailing)).take()
-        if not is_ailing and key in self._ailing:  # it was found out while this call waited
-            turn.end()
-            await (turn := self.transport.turn(key[0], True)).take()
-        return turn
-
-    def _note_ailing(self, key: tuple[Lane, str | None]) -> None:
-        if len(self._ailing) >= ROUTES:
-            self._ailing.clear()
-        if key[0] != "other":
-            self._ailing.add(key)
 
     async def write(
         self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None
@@ -199,70 +167,33 @@ class Session:
                 is_fresh = any(moved for _, moved in replies)
                 settled.update(zip(waiting, answered, strict=True))
                 waiting = [index for index in waiting if settled[index].status == "unavailable"]
-                if len(waiting) == len(answered) and not is_fresh:
-                    self._note_ailing(("write", tenant))
                 if len(waiting) < len(answered):
-                    self._ailing.discard(("write", tenant))
                     deadline = time.monotonic() + self._retry_s
             results += settled.values()
         return results
 
-    async def _attempt(
-        self, node: Node, request: bytes, wait_s: float, silence_s: float, hedge: Hedge | None, tenant: str | None
-    ) -> Response:
-        if len(self._router.nodes) == 1:
-            return await self.transport.exchange(node, request, wait_s, _Patience())
-        lookout = self._lookout
-        vigil = NodeVigil(lookout, node, silence_s, hedge)
+    async def _attempt(self, node: Node, request: bytes, reply: type[T], wait_s: float, silence_s: float) -> T:
+        vigil = self._lookout.vigil(node, silence_s) if len(self._router.nodes) > 1 else _wait_on
+        began = time.monotonic()
         try:
             response = await self.transport.exchange(node, request, wait_s, vigil)
-        except OSError as error:
-            if vigil.answer:
-                lookout.reads.note(node, 2 * (time.monotonic() - vigil.began))  # a guess, since nobody waits to see
-                return vigil.answer
-            if hedge and isinstance(error, TimeoutError) and lookout.was_heard(node, time.monotonic() - SILENCE_S):
-                self._note_failed_read(node, tenant)  # it may only be waiting for a lost shard, as any node would
-            else:
-                lookout.shun(node, time.monotonic() - vigil.began)
+        except OSError:
+            self._lookout.shun(node, time.monotonic() - began)
             raise
-        if response.status >= 500:
-            lookout.suspect(node)
-            if hedge:
-                self._note_failed_read(node, tenant)
-        else:
-            lookout.heard(node)
-            if hedge:
-                lookout.reads.note(node, time.monotonic() - vigil.began)
-        return response
+        self._lookout.heard(node)
+        if not 200 <= response.status < 300:
+            raise _failure(response)
+        try:
+            return _decoder(reply).decode(response.body or b"{}")
+        except msgspec.DecodeError as error:
+            raise Unavailable(f"the reply is not efface's: {error}") from error
 
-    def _note_failed_read(self, node: Node, tenant: str | None) -> None:
-        """A tenant whose reads fail everywhere says nothing of a node, and would drive others to the luckiest one."""
-        if ("read", tenant) not in self._ailing:
-            self._lookout.reads.note_failure(node)
-
-    def _hedge(
-        self, tenant: str | None, call: tuple[bytes, str, bytes], hedged: list[Node], tried: list[Node], late: NodeVigil
-    ) -> bool:
-        """Only a good answer from the other node counts. Whatever else happens is left to the first try."""
-        if ("read", tenant) in self._ailing:
-            return False
-        if late.is_past_hedging:
-            self._note_ailing(("read", tenant))
-            return False
-        if (node := self._router.stand_in(tenant, tried + hedged)) is None or not self._hedges.spend():
-            return False
-
-        async def ask() -> None:
-            with suppress(OSError):
-                response = await self._attempt(
-                    node, node.request(*call), READ_PATIENCE_S, SILENCE_S, lambda _: False, tenant
-                )
-                if response.status in (200, 404):
-                    late.answer = response
-
-        hedged.append(node)
-        self.transport.start(ask)
-        return True
+    async def _look_up(self, tenant: str) -> None:
+        with suppress(Refused, Unavailable, OSError):
+            node = await self._router.choose(tenant, ())
+            request = node.request(b"GET", tenant_path(tenant))
+            info = await self._attempt(node, request, TenantInfo, READ_PATIENCE_S, SILENCE_S)
+            self._router.learn(tenant, info.urls)
 
     async def _pause(self, rounds: int) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))
@@ -272,22 +203,8 @@ class Session:
 _decoder = cast("Callable[[type[T]], msgspec.json.Decoder[T]]", functools.cache(msgspec.json.Decoder))
 
 
-class _Patience:
-    """The vigil of a client that knows one URL, and so has nowhere else to go."""
-
-    tick_s = TICK_S
-
-    def is_worth_waiting(self) -> bool:
-        return True
-
-
-def _decode(response: Response, reply: type[T]) -> T:
-    if not 200 <= response.status < 300:
-        raise _failure(response)
-    try:
-        return _decoder(reply).decode(response.body or b"{}")
-    except msgspec.DecodeError as error:
-        raise Unavailable(f"the reply is not efface's: {error}") from error
+def _wait_on() -> bool:
+    return True
 
 
 @functools.cache

@@ -12,36 +12,27 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
-from concurrent.futures import Future, wait
 from contextlib import suppress
-from functools import partial
 from typing import Any, Protocol
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
-from efface.client.pool import CONNECT_TIMEOUT_S, DialPace, Pool
+from efface.client.pool import CONNECT_TIMEOUT_S, Pool
 from efface.client.response import Response
-from efface.client.turns import Lane, Turn, Turns
+from efface.client.turns import Turn, Turns
 
 READ_BYTES = 1 << 16
 TICK_S = 0.1
-BEHIND_S = 0.005  # a timer that is later than this shows a busy loop, which may have yet to read the reply
 
+Vigil = Callable[[], bool]  # asked after each tick without a reply: whether to go on waiting
 Chore = Callable[[], Coroutine[Any, Any, None]]
-
-
-class Vigil(Protocol):
-    tick_s: float  # until it is asked next
-
-    def is_worth_waiting(self) -> bool:
-        """Asked after each tick without a reply."""
 
 
 class Transport(Protocol):
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         """With no vigil it is a probe."""
 
-    def turn(self, lane: Lane, is_ailing: bool) -> Turn:
+    def turn(self) -> Turn:
         """For one call, which holds it except while it pauses."""
 
     def start(self, chore: Chore) -> None:
@@ -66,38 +57,23 @@ class BlockingTransport:
         with suppress(IndexError, ConnectionError):
             return self._exchange_on(self._idle[node].pop(), node, request, timeout_s, vigil)
         pool = self._idle
-        dial = partial(_dial, node, min(timeout_s, CONNECT_TIMEOUT_S))
-        stream = self._dial_aside(dial, vigil) if vigil else dial()
+        stream = socket.create_connection((node.host, node.port), min(timeout_s, CONNECT_TIMEOUT_S))
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if node.tls:
+            stream = node.tls.wrap_socket(stream, server_hostname=node.host)
         if pool is not self._idle and vigil is None:
             stream.close()
             raise ConnectionAbortedError("the client was closed")
         return self._exchange_on(stream, node, request, timeout_s, vigil)
-
-    def _dial_aside(self, dial: Callable[[], socket.socket], vigil: Vigil) -> socket.socket:
-        """In another thread, so that a call can leave a node that does not pick up."""
-        dialled: Future[socket.socket] = Future()
-
-        async def chore() -> None:
-            try:
-                dialled.set_result(dial())
-            except Exception as error:
-                dialled.set_exception(error)
-
-        self.start(chore)
-        while not wait([dialled], vigil.tick_s).done:
-            if not vigil.is_worth_waiting():
-                dialled.add_done_callback(lambda late: None if late.exception() else late.result().close())
-                raise TimeoutError("timed out")
-        return dialled.result()
 
     def _exchange_on(
         self, stream: socket.socket, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None
     ) -> Response:
         response, pool, unsent, waited_s = Response(), self._idle, memoryview(request), 0.0
         try:
+            if stream.gettimeout() != TICK_S:
+                stream.settimeout(TICK_S)
             while not response.complete:
-                if stream.gettimeout() != (tick_s := vigil.tick_s if vigil else TICK_S):
-                    stream.settimeout(tick_s)
                 try:
                     if unsent:
                         unsent = unsent[stream.send(unsent[:READ_BYTES]) :]
@@ -107,8 +83,8 @@ class BlockingTransport:
                         raise ConnectionResetError("the node closed the connection")
                     waited_s = 0.0
                 except TimeoutError:
-                    waited_s += tick_s
-                    if waited_s >= timeout_s or (vigil and not vigil.is_worth_waiting()):
+                    waited_s += TICK_S
+                    if waited_s >= timeout_s or (vigil and not vigil()):
                         raise TimeoutError("timed out") from None
         finally:
             if not response.complete:
@@ -119,7 +95,7 @@ class BlockingTransport:
                 stream.close()
         return response
 
-    def turn(self, lane: Lane, is_ailing: bool) -> Turn:
+    def turn(self) -> Turn:
         """Each caller is a thread, so there are few, and none waits."""
         return Turn(Turns())
 
@@ -128,7 +104,7 @@ class BlockingTransport:
             with suppress(StopIteration):
                 chore().send(None)
 
-        threading.Thread(target=run, name="efface-client", daemon=True).start()
+        threading.Thread(target=run, name="efface-probe", daemon=True).start()
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
@@ -141,12 +117,6 @@ class BlockingTransport:
                 stream.close()
 
 
-def _dial(node: Node, timeout_s: float) -> socket.socket:
-    stream = socket.create_connection((node.host, node.port), timeout_s)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return node.tls.wrap_socket(stream, server_hostname=node.host) if node.tls else stream
-
-
 class AsyncioTransport:
     """Belongs to one event loop until that is closed."""
 
@@ -156,8 +126,7 @@ class AsyncioTransport:
     def _move_to(self, loop: asyncio.AbstractEventLoop | None) -> None:
         self._loop, self._pid = loop, os.getpid()
         self._pools: dict[Node, Pool] = {}
-        self._turns: dict[tuple[Lane, bool], Turns] = {}
-        self._pace = DialPace()
+        self._turns = Turns()
         self._chores: set[asyncio.Task[None]] = set()
 
     def _check_loop(self) -> None:
@@ -170,22 +139,17 @@ class AsyncioTransport:
 
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         self._check_loop()
-        loop = asyncio.get_running_loop()
-        pool = self._pools.get(node) or self._pools.setdefault(node, Pool(node, self._pace))
+        loop, pool = asyncio.get_running_loop(), self._pools.get(node) or self._pools.setdefault(node, Pool(node))
         timer: asyncio.TimerHandle
 
-        def tick(due: float) -> None:
+        def tick() -> None:
             nonlocal timer
-            if (now := loop.time()) > due + BEHIND_S:
-                timer = loop.call_later(BEHIND_S, tick, math.inf)
-            elif now >= deadline or (vigil and not vigil.is_worth_waiting()):
+            if loop.time() >= deadline or (vigil and not vigil()):
                 limit.reschedule(-math.inf)
             else:
-                tick_s = vigil.tick_s if vigil else TICK_S
-                timer = loop.call_later(tick_s, tick, now + tick_s)
+                timer = loop.call_later(TICK_S, tick)
 
-        began, first_s = loop.time(), vigil.tick_s if vigil else TICK_S
-        deadline, timer = began + timeout_s, loop.call_later(first_s, tick, began + first_s)
+        deadline, timer = loop.time() + timeout_s, loop.call_later(TICK_S, tick)
         async with asyncio.timeout(None) as limit:
             try:
                 if connection := pool.take_idle():
@@ -198,10 +162,9 @@ class AsyncioTransport:
             finally:
                 timer.cancel()
 
-    def turn(self, lane: Lane, is_ailing: bool) -> Turn:
+    def turn(self) -> Turn:
         self._check_loop()
-        key = lane, is_ailing
-        return Turn(self._turns.get(key) or self._turns.setdefault(key, Turns(is_ailing)))
+        return Turn(self._turns)
 
     def start(self, chore: Chore) -> None:
         self._check_loop()

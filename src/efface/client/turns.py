@@ -2,14 +2,11 @@
 
 They go in order while the queue moves. Once it stands, the newest go first: the oldest would get their turn just as
 their callers give up, and then no call would ever succeed again.
-
-Each lane has turns of its own, so calls that hang in one keep none of another waiting.
 """
 
 import asyncio
 import time
 from collections import OrderedDict
-from typing import Literal
 
 from efface.base.errors import Overloaded
 
@@ -17,13 +14,10 @@ AT_ONCE = 128
 WAITING = 65_536
 STANDING_S = 0.1
 
-Lane = Literal["read", "write", "other"]
-
 
 class Turns:
-    def __init__(self, is_ailing: bool = False) -> None:
-        """`is_ailing` is for the tenants whose calls have been failing, as those of a lost shard do."""
-        self._free = max(1, AT_ONCE // 4) if is_ailing else AT_ONCE
+    def __init__(self) -> None:
+        self._free = AT_ONCE
         self._waiting: OrderedDict[asyncio.Future[None], float] = OrderedDict()  # with the time at which each came
 
     async def take(self) -> None:

@@ -5,22 +5,21 @@ Its *state* is its seqno and whether it is dead: replicas that have the same sta
 """
 
 import sys
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
-from efface.base.items import LEAVING, SET_ASIDE, Head, Item, Kind, artifact_detail
+from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail
 from efface.cluster.control.model import Move
-from efface.engine.heads import HAS_JOB, PURGED, Heads, Rows, keys_in
-from efface.engine.lineage.edges import Edges
+from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
-from efface.engine.lineage.graph import LineageGraph
-from efface.engine.table import BUCKET_BYTE, Table
-from efface.engine.table import BUCKETS as BUCKETS
+from efface.engine.native.columns.table import Table
 from efface.engine.waiting import Waiting
 from efface.engine.withheld import Withheld
 
+BUCKETS = 256
 TERM_SHIFT = 32
 WATERMARK_KEY = bytes(16)
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
@@ -29,15 +28,15 @@ _NUMBERS_A_STEP = 4096
 
 
 def bucket_of(key: bytes) -> int:
-    return key[BUCKET_BYTE]
+    return key[2]  # the first two bytes choose the shard
 
 
 def seqno_in(state: int) -> int:
     return state >> 2
 
 
-def _column(numbers: Numbers | Sequence[int]) -> Numbers:
-    return np.asarray(numbers, np.uint64)
+def _packed(numbers: Numbers | Sequence[int]) -> bytes:
+    return (numbers if isinstance(numbers, np.ndarray) else array("Q", numbers)).tobytes()
 
 
 class DeadNumbers:
@@ -51,36 +50,31 @@ class DeadNumbers:
     def __len__(self) -> int:
         return self._heads.dead_numbers
 
-    def __contains__(self, number: int) -> bool:
-        return self._heads.is_dead_number(number)
-
     def isdisjoint(self, numbers: Numbers | Sequence[int]) -> bool:
-        return not self._heads.tally(_column(numbers))[1]
+        return not self._heads.tally(_packed(numbers))[1]
 
     def issuperset(self, numbers: Numbers | Sequence[int]) -> bool:
-        if len(numbers) and int(numbers[0]) not in self:  # as nearly always
-            return False
-        return self._heads.tally(_column(numbers))[1] == len(numbers)
+        return self._heads.tally(_packed(numbers))[1] == len(numbers)
 
 
 class Catalog:
     def __init__(self) -> None:
-        self.heads = Table()  # without `sources`, which `lineage` holds more compactly
+        self.heads = Table()  # without `sources`, which `ancestry` holds more compactly
         self.hidden: dict[bytes, None] = {}
         self.naming_stubs: dict[bytes, None] = {}  # purged records that still name the people who were erased
         self.withheld = Withheld()
         self.dead_numbers = DeadNumbers(self.heads)
-        self.lineage = LineageGraph(self.heads)
+        self.ancestry = Ancestry()
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
         self.recipes: dict[bytes, str] = {}
-        self.declared = Edges()  # between artifacts, as each now names its parents
-        self.leaving: dict[bytes, None] = {}  # artifacts that take no change, on their way to the first shard
+        self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
+        self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
         self.waiting = Waiting(self.heads)
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, None] = {}  # records whose descendants have yet to follow a change of text
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
-        self.encoded_sources_bytes = 0
+        self.parent_links = self.encoded_sources_bytes = 0
 
     @property
     def records(self) -> int:
@@ -106,17 +100,13 @@ class Catalog:
         """The head, if the item has content that may be shown."""
         head = self.heads.get(key)
         is_unready = head and head.kind is Kind.ARTIFACT and (not head.chunks or key in self.withheld)
-        return None if head is None or self.is_dead(head) or is_unready or head.kind is Kind.POINTER else head
+        return None if head is None or self.is_dead(head) or is_unready else head
 
     def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
         """Their versions, and the numbers of records and remote records. Zeros for a key that is unknown or dead."""
-        rows = self.heads.find(keys_in(b"".join(keys)))
-        rows[self.heads.dead_at(rows)] = 0
-        return self.heads.column("version", rows), self.heads.numbers_at(rows)
-
-    def kept_by(self, artifact: bytes) -> int | None:
-        """The shard that a pointer names. None for an artifact that is here, or unknown."""
-        return head.chunks if (head := self.heads.get(artifact)) and head.kind is Kind.POINTER else None
+        versions, numbers, dead = np.frombuffer(self.heads.look_up(b"".join(keys)), np.uint64).reshape(-1, 3).T
+        alive = dead == 0
+        return versions * alive, numbers * alive
 
     def has_future(self, artifact: bytes) -> bool:
         if artifact in self.recipes:
@@ -130,14 +120,26 @@ class Catalog:
     @property
     def fingerprints(self) -> list[int]:
         """One for each bucket."""
-        return self.heads.fingerprints()
+        return array("Q", self.heads.fingerprints()).tolist()
 
     def fingerprint(self) -> int:
         return sum(self.fingerprints) & _WORD
 
+    def knows_all(self, numbers: Numbers) -> bool:
+        return sum(self.heads.tally(numbers.tobytes())) == len(numbers)
+
+    def an_unknown(self, numbers: Numbers) -> int | None:
+        """The highest of the numbers that no item here has, since that one tends to come last."""
+        if self.knows_all(numbers):
+            return None
+        while len(numbers) > 1:
+            low, high = np.array_split(numbers, 2)
+            numbers = low if self.knows_all(high) else high
+        return int(numbers[0])
+
     def keys_of(self, numbers: Numbers | Sequence[int]) -> list[bytes]:
         """The keys of those numbers that are alive."""
-        return self.heads.living_keys(_column(numbers))
+        return self.heads.living_keys(_packed(numbers))
 
     def numbered_after(self, number: int) -> Iterator[bytes]:
         """The living, in the order of their numbers."""
@@ -145,7 +147,7 @@ class Catalog:
             if term < SUMMARISED >> TERM_SHIFT:
                 end = self.last_numbers[term] + 1
                 for first in range(max(number + 1, term << TERM_SHIFT), end, _NUMBERS_A_STEP):
-                    yield from self.keys_of(np.arange(first, min(first + _NUMBERS_A_STEP, end), dtype=np.uint64))
+                    yield from self.keys_of(range(first, min(first + _NUMBERS_A_STEP, end)))
 
     def last_summarised(self, term: int) -> int:
         first = SUMMARISED + (term << TERM_SHIFT)
@@ -163,7 +165,7 @@ class Catalog:
         """The artifact, and all that name it as a parent, at any depth. Not through one that only awaits its purge."""
         found, queue = {artifact: None}, [artifact]
         while queue:
-            children = self.declared.children(queue.pop())
+            children = self.children.get(queue.pop(), ())
             fresh = [child for child in children if child not in found and self.has_future(child)]
             found |= dict.fromkeys(fresh)
             queue += fresh
@@ -181,65 +183,21 @@ class Catalog:
             if key in self.artifact_keys:
                 self._leave_artifact(key)
             self.heads.enter(head)
-            if head.kind is Kind.POINTER and head.version == LEAVING:
-                self.leaving[key] = None
-            elif self.leaving:
-                self.leaving.pop(key, None)
             if head.purged and head.subjects:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:
                 self.naming_stubs.pop(key, None)
-            self._note_number(number)
+            if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
+                self.last_numbers[number >> TERM_SHIFT] = number
+                if self.last_number < number < SUMMARISED:
+                    self.last_number = number
         if self.hidden:
             self.hidden.pop(key, None)
         if head.job:
-            self._note_job(head)
-
-    def enter_records(self, heads: Heads, rows: Rows | None = None) -> Rows:
-        """As `enter`, for distinct keys that are no artifacts'. A caller may know their rows in the table already."""
-        table, fields = self.heads, heads.fields
-        rows = table.add(heads.keys) if rows is None else rows
-        if known := table.keys_at(rows[table.column("kind", rows) != 0]):
-            self._forget_work_of(known)
-            for key in filter(self.artifact_keys.__contains__, known):
-                self._leave_artifact(key)
-            for marked in self.hidden, self.naming_stubs:
-                for key in filter(marked.__contains__, known if marked else ()):
-                    del marked[key]
-        table.enter_all(heads, rows)
-        self.naming_stubs |= dict.fromkeys(
-            heads.keys[(fields["flags"] & PURGED != 0) & (fields["subjects"] != 0)].tolist()
-        )
-        numbers = np.sort(fields["number"])
-        terms = numbers >> TERM_SHIFT
-        for last in numbers[:-1][terms[1:] != terms[:-1]].tolist() + numbers[-1:].tolist():
-            self._note_number(last)
-        if (has_job := fields["flags"] & HAS_JOB != 0).any():
-            to_embed = has_job & (fields["kind"] == Kind.RECORD) & (fields["number"] != 0)
-            to_embed[list(heads.jobs)] = False
-            self.waiting.add_numbers(fields["number"][to_embed])
-            for key in heads.keys[has_job & ~to_embed].tolist():
-                self._note_job(table[key])
-        return rows
-
-    def _note_number(self, number: int) -> None:
-        if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
-            self.last_numbers[number >> TERM_SHIFT] = number
-            if self.last_number < number < SUMMARISED:
-                self.last_number = number
-
-    def _note_job(self, head: Head) -> None:
-        if head.job.startswith(SET_ASIDE):
-            self.set_aside[head.key] = head.job.removeprefix(SET_ASIDE)
-        else:
-            self.waiting.add(head)
-
-    def _forget_work_of(self, keys: list[bytes]) -> None:
-        for key in self.waiting.among(keys):
-            self._forget_work(key)
-        for work in self.set_aside, self.unreported:
-            for key in filter(work.__contains__, keys if work else ()):
-                self._forget_work(key)
+            if head.job.startswith(SET_ASIDE):
+                self.set_aside[key] = head.job.removeprefix(SET_ASIDE)
+            else:
+                self.waiting.add(head)
 
     def _forget_work(self, key: bytes) -> None:
         self.waiting.discard(key)
@@ -248,38 +206,49 @@ class Catalog:
 
     def _enter_artifact(self, item: Item) -> bytes:
         head, size = item.head, len(item.head.sources)
-        key = self.artifact_keys.get(head.key, head.key)
+        key, same_lineage = self.artifact_keys.get(head.key, head.key), False
         if key in self.artifact_keys:
-            self._forget_artifact(key)
+            old = self.heads[key]
+            same_lineage = old.seqno == head.seqno and old.number == size
+            self._leave_artifact(key, keep_lineage=same_lineage)
+        if size and not same_lineage:
+            self.ancestry.set(key, head.sources)
         self.heads.enter(replace(head, number=size))  # artifacts have no number of their own
-        self.lineage.enter(key, head)
         self.encoded_sources_bytes += size
         self.artifact_keys[key] = key
-        if head.number == LEAVING:
-            self.leaving[key] = None
         if item.body:
             detail = artifact_detail(item.body.detail)
             if detail.recipe:
                 self.recipes[key] = sys.intern(detail.recipe)
             if detail.artifacts:
-                self.declared.link(key, (self.artifact_keys.get(parent, parent) for parent, _ in detail.artifacts))
+                self._link(key, dict.fromkeys(parent for parent, _ in detail.artifacts))
         return key
 
-    def sources_bytes(self, artifact: bytes) -> int:
-        return self.heads[artifact].number if artifact in self.artifact_keys else 0
+    def _link(self, child: bytes, parents: Iterable[bytes]) -> None:
+        self.parents[child] = tuple(self.artifact_keys.get(parent, parent) for parent in parents)
+        self.parent_links += len(self.parents[child])
+        alone = (child,)
+        for parent in self.parents[child]:
+            others = self.children.setdefault(parent, alone)
+            if isinstance(others, dict):
+                others[child] = None
+            elif others is not alone:
+                self.children[parent] = dict.fromkeys(others + alone)
 
-    def _forget_artifact(self, key: bytes) -> None:
-        """All but its lineages, which its next version may keep."""
-        self.encoded_sources_bytes -= self.sources_bytes(key)
+    def _leave_artifact(self, key: bytes, keep_lineage: bool = False) -> None:
+        if not keep_lineage:
+            self.ancestry.remove(key)
+        self.encoded_sources_bytes -= self.heads[key].number
         del self.artifact_keys[key]
         self.withheld.discard(key)
         self.recipes.pop(key, None)
-        self.leaving.pop(key, None)
-        self.declared.remove(key)
-
-    def _leave_artifact(self, key: bytes) -> None:
-        self._forget_artifact(key)
-        self.lineage.remove(key)
+        for parent in self.parents.pop(key, ()):
+            self.parent_links -= 1
+            others = self.children[parent]
+            if isinstance(others, dict) and len(others) > 1:
+                del others[key]
+            else:
+                del self.children[parent]
 
     def remove(self, key: bytes) -> None:
         if key in self.artifact_keys:
@@ -287,18 +256,19 @@ class Catalog:
         self._forget_work(key)
         self.heads.remove(key)
         self.naming_stubs.pop(key, None)
-        self.leaving.pop(key, None)
         self.hidden.pop(key, None)
 
-    def hide(self, keys: list[bytes], rows: Rows | None = None) -> Numbers:
-        """Of distinct keys, whose rows the caller may know. Returns the numbers of the records and remote records.
+    def hide(self, keys: list[bytes]) -> Numbers:
+        """Returns the numbers of the records and remote records among them.
 
         A purged artifact that waits for a rebuild can be hidden again, since its last parent may have gone.
         """
-        if rows is None:
-            rows = self.heads.find(keys_in(b"".join(keys)))
-        numbers = self.heads.hide_rows(rows)
+        numbers = np.frombuffer(self.heads.hide(b"".join(keys)), np.uint64)
         self.hidden |= dict.fromkeys(keys)
-        self._forget_work_of(keys)
+        for key in self.waiting.among(keys):
+            self._forget_work(key)
+        for work in self.set_aside, self.unreported:
+            for key in filter(work.__contains__, keys if work else ()):
+                self._forget_work(key)
         self.waiting.by_key |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}
         return numbers.compress(numbers)

@@ -5,10 +5,9 @@ It runs in the same step of the event loop as the write that follows it, and so 
 a tombstone either here or in the slice, never in neither.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
-import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
@@ -17,9 +16,7 @@ from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
-from efface.engine.heads import PURGED, Heads, Mask
-from efface.engine.lineage.graph import LineageGraph
-from efface.engine.lineage.sources import only_earlier, parent_numbers
+from efface.engine.lineage.encoding import decode
 
 
 class Surroundings(Protocol):
@@ -28,7 +25,6 @@ class Surroundings(Protocol):
     tenant: bytes
     shard: int
     dead_numbers: DeadNumbers
-    lineage: LineageGraph
 
     def has_future(self, artifact: bytes) -> bool:
         """Whether the artifact is alive or will be rebuilt."""
@@ -39,8 +35,8 @@ class Door:
 
     - It knows every tombstone that its process has applied, however old, and the records that they struck.
     - A covered record comes out as a stub with the same seqno, so replicas agree wherever the tombstone met them.
-    - An artifact with a dead ancestor comes out with no content. So a slice enters a batch's records before it shows
-      the door that batch's artifacts.
+    - An artifact with a dead source comes out with no content. So a slice enters a batch's records before it shows the
+      door that batch's artifacts.
     - It refuses nothing and changes nothing itself: what is not covered comes out as the same object.
     """
 
@@ -50,31 +46,15 @@ class Door:
 
     def tombstones(self, tenant: bytes, heads: Sequence[Head]) -> set[bytes]:
         """The erased ones among these records and their subjects."""
-        if not self._state.tenants[tenant].erased_at:
+        known = self._state.tenants[tenant]
+        if not known.erased_at:
             return set()
         digests = {digest for head in heads for digest in digests_of(head)}
-        return self._erased(tenant, digests, [head.key for head in heads])
-
-    def stops(self, inside: Surroundings, heads: Heads) -> Mask:
-        """Which of these `screen` must see. It would let the others through as they are, unless they are artifacts."""
-        stopped, tenant = np.zeros(len(heads), bool), inside.tenant
-        if reloaded_at := self._state.losses.reloaded_at.get(inside.shard):
-            logged = {key for key, _, _ in self.logged.subjects(heads.keys.tolist(), reloaded_at)}
-            stopped |= _among(heads.keys.tolist(), logged)
-        if self._state.tenants[tenant].erased_at:
-            keys, subjects = heads.keys.tolist(), heads.subjects.tolist()
-            if erased := self._erased(tenant, [*keys, *dict.fromkeys(subjects)], keys):
-                stopped |= _among(keys, erased)
-                stopped[heads.owners()[_among(subjects, erased)]] = True
-        stopped &= heads.fields["flags"] & PURGED == 0
-        return stopped
-
-    def _erased(self, tenant: bytes, digests: Collection[bytes], keys: list[bytes]) -> set[bytes]:
-        if self._state.tenants[tenant].gone:
-            return set(digests)
+        if known.gone:
+            return digests
         erased, links = self.logged.among(list(digests), self._state.position), self._state.links.get(tenant)
         if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
-            erased |= self.logged.reached(keys, through)
+            erased |= self.logged.reached([head.key for head in heads], through)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
     def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head]) -> set[bytes]:
@@ -107,22 +87,16 @@ class Door:
             gained = self._logged_subjects([item.head for item in items if not item.head.purged], reloaded_at)
             items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
         erased = self.tombstones(inside.tenant, [item.head for item in items])
-        artifacts = [item.head for item in items if item.head.sources]
-        doomed = inside.lineage.doomed(artifacts) if artifacts else set()
-        if not erased and not doomed:
+        if not erased and not inside.dead_numbers:
             return list(items)
-        return [self._screen(inside, item, erased, doomed) for item in items]
+        return [self._screen(inside, item, erased) for item in items]
 
-    def _screen(self, inside: Surroundings, item: Item, erased: set[bytes], doomed: set[tuple[bytes, int]]) -> Item:
+    def _screen(self, inside: Surroundings, item: Item, erased: set[bytes]) -> Item:
         head = item.head
         if head.kind is Kind.ARTIFACT:
-            stub = artifact_stub(inside, item) if item.body and (head.key, head.seqno) in doomed else item
-            return item if head.purged and stub == item else stub
+            tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
+            return artifact_stub(inside, item) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
-
-
-def _among(digests: list[bytes], chosen: set[bytes]) -> Mask:
-    return np.frombuffer(bytes(map(chosen.__contains__, digests)), bool)
 
 
 def _with_subjects(item: Item, more: bytes) -> Item:
@@ -142,8 +116,8 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
     head, body = item.head, item.body
     detail = artifact_detail(body.detail) if body else None
     if body and detail and detail.recipe:
-        records = parent_numbers(item)
+        records = decode(head.sources if detail.records is None else detail.records)
         if not inside.dead_numbers.issuperset(records) or any(inside.has_future(key) for key, _ in detail.artifacts):
             waiting = replace(head, job=detail.recipe, purged=True)
             return Item(waiting, Body(body.id, body.label, [], body.detail))
-    return Item(replace(head, sources=only_earlier(head.sources), job="", purged=True), None)
+    return Item(replace(head, sources=b"", job="", purged=True), None)

@@ -17,56 +17,50 @@ class Phrases:
     def __init__(self) -> None:
         self.by_record: dict[bytes, tuple[str, ...]] = {}
         self.counts: dict[str, int] = {}
-        self.blocks: list[list[tuple[str, str]]] = [[]]
-        self.splits: list[tuple[str, str]] = []  # no entry of a block is below the split before it
+        self._blocks: list[list[tuple[str, str]]] = [[]]
+        self._splits: list[tuple[str, str]] = []  # no entry of a block is below the split before it
         self._bounds: list[int] = [0]
-        self.links = 0  # between records and phrases
-        self.recounted: list[tuple[int, int] | None] = [None]  # verification's note of each block, until it changes
 
     def add(self, record: bytes, phrases: Sequence[str]) -> None:
         self.by_record[record] = tuple(dict.fromkeys(phrases))
-        self.links += len(self.by_record[record])
         for phrase in self.by_record[record]:
             count = self.counts[phrase] = self.counts.get(phrase, 0) + 1
             entry = (caseless(phrase), phrase)
-            at = bisect_right(self.splits, entry)
-            self._bounds[at], self.recounted[at] = max(self._bounds[at], count), None
+            at = bisect_right(self._splits, entry)
+            self._bounds[at] = max(self._bounds[at], count)
             if count == 1:
-                insort(self.blocks[at], entry)
-                if len(self.blocks[at]) > 2 * _BLOCK:
+                insort(self._blocks[at], entry)
+                if len(self._blocks[at]) > 2 * _BLOCK:
                     self._split(at)
 
     def _split(self, at: int) -> None:
-        block = self.blocks[at]
-        self.blocks[at : at + 1] = halves = [block[:_BLOCK], block[_BLOCK:]]
+        block = self._blocks[at]
+        self._blocks[at : at + 1] = halves = [block[:_BLOCK], block[_BLOCK:]]
         self._bounds[at : at + 1] = [max(self.counts[phrase] for _, phrase in half) for half in halves]
-        self.recounted.insert(at, None)
-        self.splits.insert(at, block[_BLOCK])
+        self._splits.insert(at, block[_BLOCK])
 
     def remove(self, record: bytes) -> None:
-        self.links -= len(phrases := self.by_record.pop(record, ()))
-        for phrase in phrases:
-            entry = (caseless(phrase), phrase)
-            at = bisect_right(self.splits, entry)
+        for phrase in self.by_record.pop(record, ()):
             self.counts[phrase] -= 1
-            self.recounted[at] = None
             if not self.counts[phrase]:
                 del self.counts[phrase]
-                block = self.blocks[at]
+                entry = (caseless(phrase), phrase)
+                at = bisect_right(self._splits, entry)
+                block = self._blocks[at]
                 del block[bisect_left(block, entry)]
                 # A split is a copy of a phrase, and must go with it.
-                if not block and self.splits:
-                    del self.blocks[at], self._bounds[at], self.recounted[at], self.splits[max(at - 1, 0)]
+                if not block and self._splits:
+                    del self._blocks[at], self._bounds[at], self._splits[max(at - 1, 0)]
                 elif at:
-                    self.splits[at - 1] = block[0]
+                    self._splits[at - 1] = block[0]
 
     def top(self, prefix: str, count: int) -> list[tuple[str, int]]:
         """The most supported phrases with this prefix, whatever its case; among equals, in order."""
         low, high = (caseless(prefix), ""), (caseless(prefix) + _LAST, _LAST)
-        span = range(bisect_right(self.splits, low), bisect_right(self.splits, high) + 1)
+        span = range(bisect_right(self._splits, low), bisect_right(self._splits, high) + 1)
         best: list[tuple[int, tuple[str, str]]] = []
         for at in sorted(span, key=lambda at: -self._bounds[at]):
-            block = self.blocks[at]
+            block = self._blocks[at]
             if len(best) == count and best[-1] < (-self._bounds[at], block[0]):
                 break
             matches = block[bisect_left(block, low) : bisect_right(block, high)]
@@ -74,4 +68,4 @@ class Phrases:
         return [(entry[1], -negated) for negated, entry in best]
 
     def listed(self) -> list[str]:
-        return [phrase for block in self.blocks for _, phrase in block]
+        return [phrase for block in self._blocks for _, phrase in block]

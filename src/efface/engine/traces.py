@@ -5,14 +5,13 @@ cluster no longer knows the address (journal/spellings.md).
 """
 
 from collections.abc import Iterator
-from itertools import filterfalse
 
 import msgspec
 
 from efface.base.digests import Digests
 from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
 from efface.base.mentions import addresses_in, count_marks
-from efface.base.spellings import is_its_only_form, lower_case, near_forms
+from efface.base.spellings import lower_case, near_forms
 from efface.engine.index.tags import tag
 
 MOST_MARKS = 256  # a record with more is not parsed as it is stored, which would hold up the loop, but at each look
@@ -58,8 +57,7 @@ class Traces:
         if head.kind is not Kind.RECORD:
             return []
         detail = record_detail(body.detail)
-        unusual = filterfalse(is_its_only_form, detail.subjects)
-        tags = [near_tag(form) for subject in unusual for form in near_forms(subject) if form != subject]
+        tags = [near_tag(form) for subject in detail.subjects for form in near_forms(subject) if form != subject]
         text = "\n".join(texts_of(body, detail))
         if marks := count_marks(text):
             tags += [UNPARSED] if marks > MOST_MARKS else map(mention_tag, self.addresses(text))

@@ -4,16 +4,17 @@ The files are judged first, and tell which keys of the index and the suggest lis
 all that they do not show alive, and after an incremental one those that have died. The audit skips nothing.
 """
 
+from collections import Counter
 from collections.abc import Callable
+from itertools import chain
 from typing import NamedTuple
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.tasks import paced
 from efface.engine.keyset import KeySet
-from efface.engine.phrase_inspection import miscounted, supporters, unbalanced
 from efface.engine.slice import EngineContext, Slice
-from efface.engine.storage.inspect import Findings, inspect
+from efface.engine.storage.inspect import inspect
 from efface.engine.storage.layout import Extent
 
 Doubtful = Callable[[bytes], list[bytes]]  # picks from concatenated keys
@@ -83,9 +84,9 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
     found = {
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
-        "vector": await _index_orphans(slice_, files, doubtful, audit, before.hides),
+        "vector": await _index_orphans(slice_, doubtful, audit, before.hides),
         "missing": await _unindexed(slice_, files.living),
-        "suggest": await _stale_phrases(slice_, files, doubtful, audit),
+        "suggest": await _stale_phrases(slice_, doubtful),
     }
     slice_.segment_store.notes.known = None if any(found.values()) else known
     return found
@@ -110,7 +111,7 @@ async def _ever_erased(before: Mark, named: list[bytes]) -> int:
     return count
 
 
-async def _index_orphans(slice_: Slice, files: Findings, doubtful: Doubtful, audit: bool, mark: list[int]) -> int:
+async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: list[int]) -> int:
     if slice_.closed:
         return 0
     catalog = slice_.catalog
@@ -120,9 +121,8 @@ async def _index_orphans(slice_: Slice, files: Findings, doubtful: Doubtful, aud
         head = catalog.heads.get(key)
         return head is not None and key not in catalog.hidden and (not head.purged or key in catalog.recipes)
 
-    died = None if files.full else _in_steps(files.dead)
     found = await slice_.index.inspect(
-        lambda key: catalog.readable(key) is not None, doubtful, audit=audit, mark=mark, has_id=has_id, died=died
+        lambda key: catalog.readable(key) is not None, doubtful, audit=audit, mark=mark, has_id=has_id
     )
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
 
@@ -134,10 +134,19 @@ async def _unindexed(slice_: Slice, living: list[bytes]) -> int:
     return count
 
 
-async def _stale_phrases(slice_: Slice, files: Findings, doubtful: Doubtful, audit: bool) -> int:
+async def _stale_phrases(slice_: Slice, doubtful: Doubtful) -> int:
     phrases = slice_.phrases
-    suspects = await supporters(phrases, doubtful) if files.full else []
-    async for [dead] in paced(_in_steps(files.dead if phrases.by_record and not files.full else []), 1):
-        suspects += filter(phrases.by_record.__contains__, unpack(dead))
-    stale = sum(key in phrases.by_record and not slice_.catalog.readable(key) for key in suspects)
-    return stale + await unbalanced(phrases) + (await miscounted(phrases) if audit else 0)
+    by_record, counts, listed = phrases.by_record.copy(), phrases.counts.copy(), phrases.listed()
+    supported: Counter[str] = Counter()
+    stale = 0
+    async for records in paced(by_record, 4096):
+        stale += sum(
+            key in phrases.by_record and not slice_.catalog.readable(key) for key in doubtful(b"".join(records))
+        )
+    async for lists in paced(by_record.values(), 4096):
+        supported.update(chain.from_iterable(lists))
+    async for counted in paced(counts.items(), 4096):
+        stale += len(counted) - sum(map(supported.items().__contains__, counted))
+    async for some in paced(listed, 4096):
+        stale += len(some) - sum(map(counts.__contains__, some))
+    return stale + max(0, len(supported) - len(counts))

@@ -1,22 +1,12 @@
 """The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
 
 from collections import Counter
-from collections.abc import AsyncIterator
-from functools import partial
-from itertools import compress
 
-from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Item, Kind, Packed
+from efface.base.items import Chunk, Item
 from efface.base.text import caseless
-from efface.engine.heads import keys_in
 from efface.engine.slice import STEP_ITEMS, Slice
-from efface.engine.storage.bodies import read_contents, read_packed
-from efface.engine.storage.frames import Block
-from efface.engine.storage.parcels import Parcel as Parcel
 
 BATCH_BYTES = 1 << 20
-
-Content = Block  # an item's id, label, version and chunks
 
 
 class PeerView:
@@ -31,13 +21,6 @@ class PeerView:
         """The items of as many of the first keys as make a batch, the dead as stubs, and how many keys that used."""
         used = self.batch_length(keys)
         return self._slice.copies(list(filter(self.catalog.heads.__contains__, keys[:used]))), used
-
-    async def parcels(self) -> AsyncIterator[Parcel]:
-        """Most of a slice of wide vectors, far more cheaply than `export`. Each is up to date as it is yielded."""
-        async for parcel in self._slice.segment_store.parcels():
-            if self._slice.closed:
-                return
-            yield parcel
 
     def batch_length(self, keys: list[bytes]) -> int:
         size = used = 0
@@ -60,31 +43,10 @@ class View(PeerView):
     def get(self, key: bytes) -> Item | None:
         return self._slice.stored(key) if self.catalog.readable(key) else None
 
-    def export_packed(self, keys: list[bytes]) -> tuple[list[Packed], int]:
-        """As `export`, in any order. Living records, which are nearly all, take a third of the time."""
-        slice_, table = self._slice, self.catalog.heads
-        rows = table.find(keys_in(b"".join(keys[: 8 * STEP_ITEMS])))
-        sizes = table.places_at(rows)["length"] + DIGEST_BYTES * table.subject_counts(rows)
-        rows = rows[: 1 + sizes.cumsum().searchsorted(BATCH_BYTES)]
-        is_plain = (table.column("kind", rows) == Kind.RECORD) & ~table.dead_at(rows)
-        plain, others = rows[is_plain], table.keys_at(rows[~is_plain & (rows != 0)])
-        heads, places, context = table.heads_at(plain).each(), table.places_at(plain), self.context
-        packed = slice_.read(lambda _: read_packed(context.env.disk, slice_.folder, context.cipher, heads, places), b"")
-        return packed + list(map(Packed.of, slice_.copies(others))), len(rows)
-
-    def contents(self, keys: list[bytes], most_bytes: int) -> list[Content | None]:
-        """Of the first keys, and one at least, far more cheaply than `get`. None for what may not be shown."""
-        catalog, context, table = self.catalog, self.context, self.catalog.heads
-        rows = table.find(keys_in(b"".join(keys)))
-        shown = (table.column("kind", rows) == Kind.RECORD) & ~table.dead_at(rows)
-        for at in (table.column("kind", rows) == Kind.ARTIFACT).nonzero()[0].tolist():
-            shown[at] = catalog.readable(keys[at]) is not None
-        places = table.places_at(rows)
-        shown = shown[: 1 + int((places["length"] * shown).cumsum().searchsorted(most_bytes))]
-        wanted, places = list(compress(keys, flags := shown.tolist())), places[: len(shown)][shown]
-        read = partial(read_contents, context.env.disk, self._slice.folder, context.cipher, wanted, places)
-        found = iter(self._slice.read(lambda _: read(), b""))
-        return [next(found) if is_shown else None for is_shown in flags]
+    def get_chunks(self, key: bytes) -> list[Chunk]:
+        """Cheaper than `get`. There are none for what may not be shown."""
+        slice_ = self._slice
+        return slice_.read(slice_.segment_store.get_chunks, key) if self.catalog.readable(key) else []
 
     def get_id(self, key: bytes) -> str:
         """Of an item that is alive or will be rebuilt."""

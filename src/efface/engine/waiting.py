@@ -6,9 +6,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from efface.base.items import EMBED, Head, Kind
-from efface.engine.heads import distinct, keys_in
-from efface.engine.lineage.encoding import Numbers
-from efface.engine.table import Table
+from efface.engine.native.columns.table import Table
 
 PAGE = 1024  # numbers
 SIZE_CLASSES = 6  # of writes: 1 record, 2 or 3, 4 to 7, and so on
@@ -44,7 +42,7 @@ class Waiting:
         """Those of the keys that wait. Cheaper than asking for each."""
         if not self.records:
             return list(filter(self.by_key.__contains__, keys)) if self.by_key else []
-        pages = (self._heads.numbers_at(self._heads.find(keys_in(b"".join(keys)))) // PAGE).tolist()
+        pages = (np.frombuffer(self._heads.look_up(b"".join(keys)), np.uint64)[1::3] // PAGE).tolist()
         pairs = zip(keys, pages, strict=True)
         return [key for key, page in pairs if key in self.by_key or (page in self.pages and key in self)]
 
@@ -55,16 +53,6 @@ class Waiting:
             page, place = divmod(head.number, PAGE)
             self.pages[page] = self.pages.get(page, 0) | 1 << place
             self.records += 1
-
-    def add_numbers(self, numbers: Numbers) -> None:
-        """Of records to embed."""
-        pages = distinct(numbers // PAGE)
-        bits = np.zeros((len(pages), PAGE), bool)
-        bits[pages.searchsorted(numbers // PAGE), numbers % PAGE] = True
-        for page, packed in zip(pages.tolist(), np.packbits(bits, 1, "little"), strict=True):
-            before = self.pages.get(page, 0)
-            self.pages[page] = before | int.from_bytes(packed.tobytes(), "little")
-            self.records += (self.pages[page] ^ before).bit_count()
 
     def discard(self, key: bytes) -> None:
         """While the table still has the head that it was added with."""

@@ -80,17 +80,17 @@ class NodeCustodian:
                         passes.create_task(self._pass(shares, debts))
         raise AssertionError("unreachable")
 
-    def _may_be_whole(self, number: int) -> bool:
-        shard, me = self._state.shards[number], self._env.node
-        return me in shard.trusted or (me in shard.joining and me in shard.wanted and me in self._env.notices.slow)
-
     def _owed(self) -> tuple[Shares, list[Debt]]:
         ledger, me = self._ledger, self._env.node
         due = []
         for tenant, batches in ledger.tally.open.items():
             for shard in self._state.tenants[tenant].shards:
                 signed = ledger.signed_through(me, shard)
-                if signed < batches[-1].position and shard not in self._busy and self._may_be_whole(shard):
+                if (
+                    signed < batches[-1].position
+                    and shard not in self._busy
+                    and me in self._state.shards[shard].trusted
+                ):
                     due += [(shard, batch) for batch in batches if batch.position > signed]
         owed: dict[int, list[Batch]] = {}
         shares: Shares = {}

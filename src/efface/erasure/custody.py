@@ -16,7 +16,6 @@ from efface.erasure.forgetting import forget_erased_people
 from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
-from efface.shard.jobs.opened import OpenedInputs
 from efface.shard.replica import Replica
 from efface.shard.store import Store
 
@@ -31,12 +30,12 @@ class _Mark(NamedTuple):
 
 
 class ReplicaCustodian:
-    def __init__(self, store: Store, opened: OpenedInputs) -> None:
-        self._store, self._env, self._state, self._opened = store, store.env, store.state, opened
+    def __init__(self, store: Store) -> None:
+        self._store, self._env, self._state = store, store.env, store.state
         self._census = Census(store)
         store.mirror.on_command.append(self._on_command)
         self._stages: dict[str, int] = {}  # how far each is known to have begun
-        self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run(self._discharge(call)))
+        self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run_purge(self._discharge(call)))
         self._preparation = Preparation(store.mirror)
         FormerReplicaCustodian(store)
         ReachedRecords(store)
@@ -61,13 +60,13 @@ class ReplicaCustodian:
             await attempt(self._store.mirror.propose(c.Progress(stage, position)))
 
     def _replica(self, shard: int, term: int | None = None) -> Replica:
-        """Only a whole replica knows every subject of every record, so only it can vouch for an erasure.
+        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure.
 
         And only there is an artifact without its source an orphan. `term` is the one in which a verification began.
         """
         replica = self._store.replicas[shard]
         replica.require_open()
-        if not replica.is_whole:
+        if self._env.node not in replica.shard.trusted:
             raise Unavailable(f"shard {shard} is catching up")
         if term not in (None, replica.shard.term):
             raise Unavailable(f"shard {shard} changed while it was verified")
@@ -87,8 +86,6 @@ class ReplicaCustodian:
             if slice_ := replica.find(tenant, departed=True):
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
             await replica.context.heap.wipe_closed(debt.shard, tenant)
-            if self._opened.count_dead(debt.shard, tenant):  # by a write that was merged after its tombstone
-                self._opened.forget_tenant(tenant)
         return removed
 
     async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
@@ -103,8 +100,6 @@ class ReplicaCustodian:
                     found = await find_leftovers(before, debt.tombstones(tenant))
             else:
                 found = find_remains(replica.context, debt.shard, tenant)
-            if dead_inputs := self._opened.count_dead(debt.shard, tenant):
-                found["cache"] = dead_inputs
             if any(found.values()):
                 await self._repair(self._replica(debt.shard, mark.term), tenant, found)
                 return verdict(debt, found)

@@ -4,18 +4,12 @@ Until then a stub names her, since that is how the snapshots learn which records
 record's id from being used again. Each replica does this for itself: the seqno stays, so they still agree.
 """
 
-from functools import partial
-from itertools import pairwise
-
-import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
 from efface.base.items import Item
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, paced
-from efface.engine.heads import Heads, Rows, keys_in
-from efface.engine.purge import STUBS_A_STEP, put_stubs
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.erasure import calls
 from efface.shard.replica import Replica
@@ -42,31 +36,14 @@ async def forget_erased_people(store: Store) -> None:
 
 async def _forget(replica: Replica, slice_: Slice, position: int, incomplete: set[bytes]) -> None:
     catalog = slice_.catalog
-
-    def take(keys: list[bytes], in_slots: bool) -> tuple[Rows, Heads]:
-        rows = catalog.heads.find(keys_in(b"".join(filter(catalog.naming_stubs.__contains__, keys))))
-        if in_slots:  # a frame that lost its slot here would be taken for a leftover until the next purge
-            rows = rows[catalog.heads.places_at(rows)["length"] == 0]
-        heads = catalog.heads.heads_at(rows)
-        named = heads.subjects.tolist()
-        done = slice_.context.door.logged.among(list(dict.fromkeys(named)), position) - incomplete
-        stubs = heads.stubs(np.array([subject not in done for subject in named], bool))
-        changed = np.flatnonzero(stubs.fields["subjects"] != heads.fields["subjects"])
-        return rows[changed], stubs.take(changed)
-
-    async for keys in paced(list(catalog.naming_stubs), STUBS_A_STEP):
-        async with slice_.upkeep:
-            if replica.open and replica.find(slice_.tenant) is slice_:
-                with slice_.closing_on_failure():
-                    await put_stubs(slice_, partial(take, keys, True))
-        if not any(key in catalog.naming_stubs for key in keys):
-            continue
-        rows, stubs = take(keys, False)
-        ends = stubs.fields["subjects"].cumsum().tolist()
-        items = [
-            Item(replace(catalog.heads[key], subjects=stubs.subjects[start:end].tobytes()), None)
-            for key, (start, end) in zip(catalog.heads.keys_at(rows), pairwise([0, *ends]), strict=True)
+    async for keys in paced(list(catalog.naming_stubs), STEP_ITEMS):
+        heads = [catalog.heads[key] for key in keys if key in catalog.naming_stubs]
+        named = [subject for head in heads for subject in unpack(head.subjects)]
+        done = slice_.context.door.logged.among(named, position) - incomplete
+        stubs = [
+            Item(replace(head, subjects=b"".join(s for s in unpack(head.subjects) if s not in done)), None)
+            for head in heads
+            if not done.isdisjoint(unpack(head.subjects))
         ]
-        async for some in paced(items, STEP_ITEMS):
-            if replica.find(slice_.tenant) is slice_:
-                replica.apply(slice_.tenant, [item for item in some if catalog.heads.holds(item.head)])
+        if stubs and replica.find(slice_.tenant) is slice_:
+            replica.apply(slice_.tenant, stubs)

@@ -15,14 +15,12 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.digests import unpack
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.model import owner_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
-from efface.erasure.ledger_store import BEFORE_RESTORE, STATES, Batch, LedgerStore, Step, advance, distinct_records
+from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Step, advance
 from efface.proof.completion import Custodian
 from efface.proof.custody import Debt
 from efface.proof.receipt import Receipt
@@ -95,14 +93,9 @@ class Ledger:
     def debt(self, shard: int, position: int, batches: Iterable[Batch]) -> Debt:
         """`batches` are all of the shard's open ones through the position that the custodian has not signed for."""
         parts: dict[bytes, list[bytes]] = {}
-        owned: dict[bytes, ranges.Edges] = {}
         for batch in batches:
             parts.setdefault(batch.tenant, []).append(batch.digests)
-            then = batch if batch.owners else self.state.tenants[batch.tenant]
-            if (edges := ranges.edges_of(shard, then.starts, then.owners)) != ranges.ALL:
-                owned |= dict.fromkeys(unpack(batch.digests), edges)
-        debt = debt_of(self.state, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
-        return replace(debt, owned=owned)
+        return debt_of(self.state, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
 
     def custodians_of(self, tenant: bytes) -> Iterator[tuple[str, int]]:
         """Each custodian that must sign for the tenant's erasures, with the shard that it must sign for."""
@@ -123,8 +116,6 @@ class Ledger:
         match command:
             case c.Erase():
                 if batch := self.book.add(entry, command):
-                    tenant = self.state.tenants[command.tenant]
-                    batch.starts, batch.owners = tenant.starts, tenant.owners
                     tally.open.setdefault(command.tenant, []).append(batch)
                     self._complete(entry, [command.tenant])
                 return
@@ -166,24 +157,12 @@ class Ledger:
                     ]
                 tally.receipts = {CUSTODIAN: tally.receipts.get(CUSTODIAN, {})}
                 tally.revoking.clear()
-                self._count_afresh_where_ranges_went_back()
                 self._show(entry.position)
             case _:
                 return
         self._complete(entry, list(tally.open))
         oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
-
-    def _count_afresh_where_ranges_went_back(self) -> None:
-        """A restore puts each record into the shard that it was saved from, and an earlier count may be another's."""
-        records = self.tally.records
-        for key, batches in self.tally.open.items():
-            tenant = self.state.tenants[key]
-            for batch in batches:
-                if (batch.starts, batch.owners) != (tenant.starts, tenant.owners):
-                    batch.starts, batch.owners = tenant.starts, tenant.owners
-                    for erasure in unpack(batch.digests):
-                        records[erasure] = {BEFORE_RESTORE: distinct_records(records.get(erasure, {}))}
 
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):

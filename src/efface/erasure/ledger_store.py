@@ -14,6 +14,7 @@ from msgspec import UNSET, Struct, UnsetType
 from efface.api.schemas import State
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import move_under_checksums
 from efface.cluster.control.model import Tenant
 from efface.erasure.audit import AuditTrail
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
@@ -23,7 +24,6 @@ from efface.shard.calls import REMOVED
 DATABASE = "ledger"
 STATES: tuple[State, ...] = ("blocked", "purging", "verifying", "complete")
 COMPLETE = STATES.index("complete")
-BEFORE_RESTORE = -1  # in place of a shard: the records of all shards, as they were counted under other ranges
 
 CASE = "trim(reference, char(9, 10, 13, 32, 160))"  # earlier releases kept the spaces, and their leaves hold them
 ITS_BATCH = "batches ON id = (SELECT max(id) FROM batches WHERE id <= number)"
@@ -62,8 +62,6 @@ class Batch(Struct, array_like=True):
     blocked_ms: int
     state: int = 0
     latest_ms: int = 0  # clocks differ, and a later step must not be shown before an earlier one
-    starts: tuple[int, ...] = ()  # its tenant's ranges at its entry, which say in which shard a record counts
-    owners: tuple[int, ...] = ()
 
 
 class Step(Struct, array_like=True):
@@ -81,11 +79,6 @@ def advance(batches: Sequence[Batch], state: int, at_ms: int) -> Step:
 
 def counts_by_kind(removed: Sequence[int]) -> dict[str, int]:
     return dict(zip(REMOVED, removed or [0] * len(REMOVED), strict=True))
-
-
-def distinct_records(by_shard: Mapping[int, int]) -> int:
-    before = by_shard.get(BEFORE_RESTORE, 0)
-    return max(before, sum(by_shard.values()) - before)
 
 
 def folding(tenant: Tenant) -> Literal["email"] | UnsetType:
@@ -107,7 +100,9 @@ class LedgerStore:
         return found
 
     def checkpoint(self, state: bytes, tally: bytes) -> None:
-        self.db.execute("REPLACE INTO checkpoint VALUES (1, ?, ?); COMMIT; BEGIN", (state, tally))
+        self.db.execute("REPLACE INTO checkpoint VALUES (1, ?, ?); COMMIT", (state, tally))
+        move_under_checksums(self.db)
+        self.db.execute("BEGIN")
 
     @property
     def size(self) -> int:
@@ -169,7 +164,7 @@ class LedgerStore:
             placed.append((proof, first_leaf + len(leaves), batch.id))
             for at, kind in enumerate(batch.kinds):
                 digest = batch.digests[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]
-                counts, distinct = removed.pop(digest, []), distinct_records(records.pop(digest, {}))
+                counts, distinct = removed.pop(digest, []), sum(records.pop(digest, {}).values())
                 completion = Completion(
                     self.cluster_id, digest, c.TARGET_KINDS[kind], batch.position, batch.blocked_ms, batch.latest_ms,
                     batch.reference, shards, counts_by_kind(counts), custodians,

@@ -170,16 +170,7 @@ class StatusQueries:
                 owed.setdefault(name, []).append(shard)
         if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
             return [s.Waiting(CUSTODIAN, CUSTODIAN, "the receipts have yet to reach the recovery bundle")]
-        away = {name: shards for name, shards in owed.items() if name in self._state.nodes and self._is_away(name)}
-
-        def stands_in(name: str, number: int) -> bool:
-            """Such a spare is filled or emptied once the absent node is dealt with, and is not what holds things up."""
-            shard = self._state.shards[number]
-            is_spare = name in shard.joining and name not in shard.wanted and name not in away
-            return is_spare and any(number in away.get(other, ()) for other in shard.wanted)
-
-        owed = {name: [number for number in shards if not stands_in(name, number)] for name, shards in owed.items()}
-        return [self._explain(name, shards) for name, shards in owed.items() if shards]
+        return [self._explain(name, shards) for name, shards in owed.items()]
 
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:
         node = self._state.nodes.get(name)

@@ -5,7 +5,6 @@ An erased id stays erased. A replica knows that from the record's stub, which a 
 
 import asyncio
 from collections import defaultdict
-from itertools import filterfalse
 
 from efface.base.digests import unpack
 from efface.base.items import Kind
@@ -57,7 +56,8 @@ async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -
         heads, logged, named = slice_.catalog.heads, slice_.context.door.logged, set(unpack(targets))
         async for some in paced(unpack(targets), TARGETS_A_STEP):
             earlier = logged.among(some, done)
-            rows = heads.covering(b"".join(target for target in some if target not in earlier))[1]
-            async for keys in paced(heads.keys_at(rows[heads.column("kind", rows) == Kind.RECORD]), RECORDS_AN_ENTRY):
-                found |= dict.fromkeys(filterfalse(named.__contains__, keys))
+            covered = heads.covered(b"".join(target for target in some if target not in earlier), True)
+            async for keys in paced(covered, RECORDS_AN_ENTRY):
+                records = (k for k in keys if k not in named and (head := heads.get(k)) and head.kind is Kind.RECORD)
+                found |= dict.fromkeys(records)
     return list(found)

@@ -7,11 +7,9 @@ decides whether those bits are new enough to trust. It asks for a read index, so
 from collections.abc import Sequence
 from enum import Enum
 
-from msgspec import Struct
-
 from efface.base.read_index import ReadIndex
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Shard, Tenant
+from efface.cluster.control.model import Tenant
 
 
 class Verdict(Enum):
@@ -21,14 +19,6 @@ class Verdict(Enum):
 
 
 _OPEN = Verdict.OPEN  # looking a member up costs as much as the rest of a check
-
-
-class Basis(Struct, gc=False):
-    """What the gate's verdicts on one tenant rested on, at some moment, on any node that had as new a state."""
-
-    tenant: Tenant
-    position: int  # of the state
-    footing: object
 
 
 def carried(position: int) -> ReadIndex:
@@ -48,8 +38,6 @@ class Gate:
     def __init__(self, mirror: StateFollower) -> None:
         env = mirror.env
         self._state, self._board, self._node, self._stores = mirror.state, env.board, env.node, env.settings.stores
-        self._footing, self._on_board = object(), (b"", 0)
-        self._shards: list[Shard] = []
 
     def check(self, at: ReadIndex, tenant: Tenant, shard: int) -> Verdict:
         # A replica that has left the in-sync set may not know that a subject was added to a record. Leaving is in the
@@ -68,30 +56,6 @@ class Gate:
             if self.check(at, tenant, shard) is not _OPEN:
                 return 0
         return seen
-
-    def footing(self) -> object:
-        """The same object until a shard's members change, or a replica here opens, closes or gives up records."""
-        state = self._state
-        _, flipped_at = on_board = self._board.of_shards(len(state.shards))
-        if on_board != self._on_board or state.shards != self._shards or flipped_at > state.position:
-            self._footing, self._shards = object(), state.shards.copy()
-            self._on_board = on_board if flipped_at <= state.position else (b"", 0)
-        return self._footing
-
-    def standing(self, at: ReadIndex, bases: Sequence[Basis | None]) -> list[bool]:
-        """For each, whether the verdicts that rested on it hold for this read index too."""
-        footing = self.footing() if self._state.position >= at.position else object()
-        return [
-            basis is not None
-            and basis.footing is footing
-            and (tenant := basis.tenant).erased_at <= basis.position >= tenant.shaped_at
-            and tenant.flipped_at <= basis.position
-            for basis in bases
-        ]
-
-    def basis(self, tenant: Tenant) -> tuple[Tenant, int, object]:
-        """The fields of a `Basis`. They must be taken before the verdicts."""
-        return tenant, self._state.position, self.footing()
 
     def stayed(self, shards: Sequence[int], opened: int) -> bool:
         """Whether what was read from the index since `opened` gave this number may be shown, and is whole."""

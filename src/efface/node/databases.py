@@ -1,8 +1,6 @@
 """A node's SQLite files. Every page has a checksum, and a corrupt file is thrown away and made again from the log."""
 
-import asyncio
 import os
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import apsw
@@ -13,15 +11,12 @@ FOLDER = "control"
 _CORRUPT = "corrupt"
 _CHECKSUM_BYTES = 8
 _PAGE_BYTES = 4096
-_MOST_WAL_PAGES = 16_384  # then a commit empties the write-ahead log itself, on its caller's loop
 
 
 class Databases:
     def __init__(self, data: Path) -> None:
         self._folder = data / FOLDER
         self._folder.mkdir(exist_ok=True)
-        self._thread = ThreadPoolExecutor(1, "databases")
-        self._movers: dict[str, apsw.Connection] = {}  # that thread's connections
         apsw.config(apsw.SQLITE_CONFIG_LOG, self._on_error)
         apsw.sqlite_extra.load(apsw.Connection(":memory:"), "cksumvfs")
 
@@ -59,17 +54,4 @@ class Databases:
             raise ValueError(f"{name}.db has format {found}, and this version reads only {FORMAT}")
         db.pragma("synchronous", "normal")
         db.pragma("cache_size", -32_000)
-        db.wal_autocheckpoint(_MOST_WAL_PAGES)
         return db
-
-    async def sync(self, name: str) -> None:
-        """Makes all that has been committed durable, away from the event loop."""
-        await asyncio.get_running_loop().run_in_executor(self._thread, self._sync, name)
-
-    def _sync(self, name: str) -> None:
-        if name not in self._movers:
-            self._movers[name] = self.open(name)
-        with open(self._folder / f"{name}.db-wal", "rb") as wal:  # a checkpoint that readers hold up would not sync it
-            os.fdatasync(wal.fileno())
-        # SQLite reads a page from its write-ahead log unchecked, and on a quiet cluster it would lie there for weeks.
-        self._movers[name].wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_PASSIVE)

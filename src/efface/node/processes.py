@@ -9,8 +9,6 @@ import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-import numpy.ma  # noqa: F401  # `numpy.unique` imports it on first use, which would hold each process's loop for 40 ms
-
 from efface.base.config.pki import expiry, public_context
 from efface.base.counters import SharedCounters
 from efface.base.disk import RealDisk
@@ -24,7 +22,7 @@ from efface.cluster.etcd.notes import read_notes
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.node import enrolment, roles, swap
-from efface.node.busy import CoreMeter, report_busy_share, spin
+from efface.node.busy import report_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
 from efface.server import console
@@ -53,10 +51,7 @@ async def run(context: Context) -> None:
         SharedCounters(mmap.mmap(context.board_fd, BOARD_BYTES), config.settings.workers),
         lambda: time.time_ns() // 1_000_000,
         databases.open,
-        databases.sync,
         time.process_time,
-        CoreMeter().read,
-        spin,
         era=era,
     )
     swap.keep_out(env.notices)
@@ -79,7 +74,7 @@ async def _run_role(context: Context, env: Environment) -> None:
     match context.me.role:
         case "log":
             seed.plant_log(context.config.folder, local_log.LocalLog(env.open_database(local_log.DATABASE)))
-            store = EtcdStore(context.config, lambda: env.notices.slow)
+            store = EtcdStore(context.config)
 
             def follow_control(state: ClusterState) -> None:
                 if state.control and state.era == env.era:  # an earlier era's voters may still run its store

@@ -1,7 +1,7 @@
 """Each kind of process, put together from the rules. Production and the simulation both run these."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 
 import msgspec
@@ -38,8 +38,7 @@ from efface.erasure.queries import StatusQueries
 from efface.erasure.showing import note_bundled
 from efface.erasure.signing import signer_of
 from efface.gate.gate import Gate
-from efface.gate.relay import Relay
-from efface.gate.witness import Announcer, serve_witness
+from efface.gate.witness import serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
 from efface.placement.lost import LostShards
@@ -70,7 +69,6 @@ async def run_log(
     log = Log(env, store, disk_is_current)
     witness = OutsideWitness(env, log, open_store)
     recovery = Recovery(env, log, disk_is_current, open_store)
-    Relay(env)
     kept_its_log = disk_is_current and log.state.position > 0
     env.net.handle(KeptItsLog, lambda _: kept_its_log)
     _report(env, lambda: {"efface_log_position": log.state.position}, witness.gauges)
@@ -78,8 +76,7 @@ async def run_log(
     async def show_state() -> None:
         on_state(log.state)
 
-    following = log.run(witness, Announcer(env, log.state).announce)
-    await together(every(1.0, show_state), following, witness.run(), recovery.run())
+    await together(every(1.0, show_state), log.run(witness), witness.run(), recovery.run())
 
 
 async def run_steward(
@@ -103,10 +100,9 @@ async def run_steward(
 
     async def stats(_: Stats) -> dict[str, float]:
         found = dict(env.metrics) | inquiries.gauges() | {"efface_cluster_healthy": float(overseer.describe().healthy)}
-        found |= health.gauges() | lost.gauges()
+        found |= health.checkups.gauges() | lost.gauges()
         if used := await attempt(env.net.call(supervisor, Usage(), 1.5)):
             found["efface_node_cpu_seconds_total"] = used.cpu_s
-            found |= {f'efface_process_cpu_seconds_total{{kind="{k}"}}': s for k, s in used.cpu_s_by_kind.items()}
             found |= {"efface_memory_bytes": used.memory_bytes, "efface_disk_bytes": used.disk_bytes}
         return found
 
@@ -115,7 +111,6 @@ async def run_steward(
         if checkpointed < mirror.state.position:
             checkpointed = mirror.state.position
             erasures.checkpoint(mirror.state.encode(), msgspec.msgpack.encode(ledger.tally))
-            await env.sync_database(book.DATABASE)
 
     async def hold_key_until_removed() -> None:
         await DataKeyHolder(mirror, vault).run(lambda: health.in_touch)
@@ -152,15 +147,11 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
         return make_cipher(replica_key), folder
 
     store = Store(mirror, heap, sealing)
-    jobs = JobService(store)
-    custody = ReplicaCustodian(store, jobs.opened)
+    custody = ReplicaCustodian(store)
+    jobs = JobService(store, env.pace.would_slow_a_purge)
     SnapshotService(store)
     Mover(store)
-
-    async def stats(_: Stats) -> dict[str, float]:
-        return dict(env.metrics) | await upkeep.gauges(store) | jobs.gauges()
-
-    env.net.handle(Stats, stats)
+    _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     chores = upkeep.build_indexes(store), upkeep.sweep(store)
     await together(mirror.run(), store.run(), custody.run(), lease.hold(mirror), *chores)
 
@@ -177,14 +168,14 @@ class _ChunksOnceKeyed:
     async def fetch_keys(self) -> None:
         self._key = await _data_key(self._env)
 
-    def read_all(self, folder: str, locators: Sequence[int], may_wait: bool) -> list[StoredChunk | None]:
+    def read(self, folder: str, locator: int) -> StoredChunk | None:
         if (reader := self._by_folder.get(folder)) is None:
             if self._key is None:
-                return [None] * len(locators)
+                return None
             if (shard := int(folder.split("/")[-2])) not in self._by_shard:
                 self._by_shard[shard] = ChunkReader(self._env.disk, Cipher(self._key.of(shard)[0]))
             reader = self._by_folder[folder] = self._by_shard[shard]
-        return reader.read_all(folder, locators, may_wait)
+        return reader.read(folder, locator)
 
 
 async def run_serve(

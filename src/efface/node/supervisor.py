@@ -25,7 +25,6 @@ from efface.base import memory, prctl
 from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import RealDisk
-from efface.base.memory import use_one_heap
 from efface.base.net.rpc import Address
 from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, warden
@@ -77,7 +76,6 @@ def _prepare_process() -> None:
     with contextlib.suppress(OSError):
         Path("/proc/self/coredump_filter").write_text("0")
     sys.setswitchinterval(0.001)
-    use_one_heap()
     prctl.adopt_orphans()
 
 

@@ -32,7 +32,7 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
     async def tend() -> None:
         await member.check_disk(trust=trust_disk)
         asyncio.get_running_loop().add_reader(parent.fileno(), answer)
-        await together(member.run(), Vigil(config, notices, lambda: member.pid, member.voters).run())
+        await together(member.run(), Vigil(config, notices, lambda: member.pid).run())
 
     try:
         member = EtcdMember(config, network)

@@ -1,8 +1,7 @@
 """Evens out the nodes, a few replicas at a time. Pure functions of the state and of a survey.
 
-Nodes that fall into cells pass on whole shards (cells.py). Otherwise a replica moves only to a zone that suits its
-shard at least as well, and only if that clearly narrows the gap between the two nodes. Each move thus lowers the zones'
-overlap or the sum of the squared loads, so moving comes to an end.
+A replica moves only to a zone that suits its shard at least as well, and only if that clearly narrows the gap between
+the two nodes. Each move thus lowers the zones' overlap or the sum of the squared loads, so moving comes to an end.
 """
 
 import math
@@ -11,11 +10,9 @@ from collections.abc import Collection, Sequence
 
 from efface.base.config.settings import Settings
 from efface.cluster.control import commands as c
-from efface.cluster.control.cells import further_shards
 from efface.cluster.control.model import Shard
 from efface.cluster.control.placement import REPLICAS, Pool
 from efface.cluster.control.state import ClusterState
-from efface.placement import cells
 from efface.placement.load import Survey
 
 # Below these, for each shard on average, size and searches count for less: there is nothing yet to even out.
@@ -62,16 +59,9 @@ def is_repairing(state: ClusterState, present: Collection[str]) -> bool:
 
 
 def move_replicas(
-    state: ClusterState,
-    present: Sequence[str],
-    weight: Sequence[float],
-    spared: Collection[int] = (),
-    spread: Collection[Collection[int]] = (),
+    state: ClusterState, present: Sequence[str], weight: Sequence[float], spared: Collection[int] = ()
 ) -> list[c.Want]:
-    """`present` are the nodes that are up and staying. The shards in `spared` stay where they are.
-
-    `spread` has the shards of each large tenant, which had best stay together.
-    """
+    """`present` are the nodes that are up and staying. The shards in `spared` stay where they are."""
     members = {name: state.nodes[name].member for name in present}
     movable: defaultdict[str, list[int]] = defaultdict(list)
     copies: Counter[str] = Counter()
@@ -87,19 +77,6 @@ def move_replicas(
     tolerance = TOLERANCE * REPLICAS * sum(weight) / max(len(present), 1)
     budget = max(COPIES_A_NODE, len(present) // NODES_A_COPY) - copies.total() // 2
     wants: dict[int, c.Want] = {}
-    margins = [max(tolerance, NOISE * its_weight) for its_weight in weight]
-    # A node that is only away keeps its place in its cell.
-    if whole := cells.partition(state, list(dict.fromkeys([*present, *load]))):
-        settled = {number for numbers in movable.values() for number in numbers}
-        for want in cells.moves(state, whole, weight, margins, settled, spread):
-            shard = state.shards[want.shard]
-            takers = [name for name in want.nodes if name not in shard.wanted]
-            if budget > 0 and all(
-                name in members and copies[name] < COPIES_A_NODE for name in (*takers, shard.primary)
-            ):
-                wants[want.shard], budget = want, budget - len(takers)
-                copies.update([*takers, *[shard.primary] * len(takers)])
-        return list(wants.values())
 
     def offer(donor: str, number: int) -> tuple[int, float, int, str] | None:
         """The shards of a zone that the move would part, and what it would take off the sum of squares."""
@@ -110,7 +87,7 @@ def move_replicas(
         zones = [member.zone for member in beside]
         parted = zones.count(members[donor].zone) - zones.count(taker.zone)
         narrowed = load[donor] - load[taker.name] - its_weight
-        worth_it = parted > 0 or (parted == 0 and narrowed > margins[number])
+        worth_it = parted > 0 or (parted == 0 and narrowed > max(tolerance, NOISE * its_weight))
         return (parted, its_weight * narrowed, number, taker.name) if worth_it else None
 
     for donor in sorted(movable, key=lambda name: -load[name]):
@@ -164,7 +141,7 @@ def spread_tenants(state: ClusterState, survey: Survey, settings: Settings) -> l
         hot = shard_rate > REPLICAS * settings.workers * HOT_SEARCHES_PER_S and 2 * load.searches_per_s > shard_rate
         if not (full or hot) or tenant.gone or key in state.spreading or key in spreads:
             continue
-        others = further_shards(state.shards, tenant.shards, weight, shards_to_avoid(weight))
+        others = sorted(set(range(len(weight))).difference(tenant.shards), key=weight.__getitem__)
         if full:
             needed = load.chunks * len(tenant.shards) / (FILL_AFTER_SPREAD * settings.spread_at_chunks)
             added = others[: math.ceil(needed) - len(tenant.shards)]

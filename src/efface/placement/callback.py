@@ -48,14 +48,14 @@ class CallBacks:
     async def run(self) -> None:
         await every(PAUSE_S, self._ask)
 
-    def peers(self) -> list[str]:
+    def _peers(self) -> list[str]:
         """The next few in a ring, so that every node is asked by as few."""
         me, unfit = self._env.node, self._unfit()
         names = [n for n, node in self._state.nodes.items() if node.state == "active" and node.started and n != me]
         return sorted((name for name in names if name not in unfit), key=lambda name: (name < me, name))[:PEERS]
 
     async def _ask(self) -> None:
-        env, peers = self._env, self.peers()
+        env, peers = self._env, self._peers()
         ports = [process for process in env.processes if process.role != "serve"]
         call = CallBack([*ports, Address(env.node, "serve", ANY), Address(env.node, "supervisor")])
         timeout_s = (STUCK_TICKS + 2) * TICK_S

@@ -4,6 +4,7 @@ A sick node half works: a process is stuck, it cannot be dialled, or it gets no 
 show that, so it says so in them, and the others then treat it as if it were away.
 """
 
+import asyncio
 from collections.abc import Callable, Iterable
 
 from efface.base.environment import Environment
@@ -11,10 +12,9 @@ from efface.base.net.rpc import Address
 from efface.base.notices import SICK, Checkup, Notice
 from efface.base.probation import Probation
 from efface.base.room import room_on
-from efface.base.tasks import Signal, attempt, every, to_tick_s, together
+from efface.base.tasks import attempt, every, together
 from efface.cluster.control.state import ClusterState
 from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
-from efface.placement.slowness import Slowness
 
 CHECKUP_S = 1.0
 ANSWER_S = 30.0
@@ -22,24 +22,19 @@ STARTING = Notice("starting", "it is starting", True)
 
 
 class Checkups:
-    def __init__(
-        self, env: Environment, state: ClusterState, news: Callable[[], Checkup], on_slowness: Callable[[], None]
-    ) -> None:
-        """`news` is what the processes are to be told."""
-        self._env, self._state, self._news = env, state, news
-        self.has_news = Signal()
+    def __init__(self, env: Environment, state: ClusterState, unfit: Callable[[], tuple[str, ...]]) -> None:
+        self._env, self._state, self._unfit = env, state, unfit
         processes = [Address(env.node, "supervisor"), *env.processes]
         self._told = {process: [STARTING] for process in processes}
         self._unanswered = dict.fromkeys(processes, 0)  # ticks; counting them keeps our own pause from blaming it
-        self._call_backs = CallBacks(env, state, lambda: news().unfit)
-        self._slowness = Slowness(env, self._call_backs.peers, on_slowness)
+        self._call_backs = CallBacks(env, state, unfit)
         self._probation = Probation()
         self._sickness = ""
         self._room = room_on(env.disk)
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
-        await together(*asking, every(TICK_S, self._judge), self._call_backs.run(), self._slowness.run())
+        await together(*asking, every(TICK_S, self._judge), self._call_backs.run())
 
     @property
     def notices(self) -> tuple[Notice, ...]:
@@ -49,8 +44,6 @@ class Checkups:
             found[STARTING.name] = STARTING  # its state may be of any age
         if self._probation.is_running:
             found[SICK] = Notice(SICK, self._sickness, True)
-        if slow := self._slowness.notice:
-            found[slow.name] = slow
         if self._room.spare_bytes <= 0:
             found["disk_full"] = Notice("disk_full", "its disk is nearly full, so its shards take no writes", True)
         if closed := self._closed_shards():
@@ -58,7 +51,7 @@ class Checkups:
         return tuple(sorted(found.values()))
 
     def gauges(self) -> dict[str, float]:
-        return self._slowness.vitals.gauges() | {
+        return {
             f'{"efface_problems" if notice.is_problem else "efface_warnings"}{{name="{notice.name}"}}': 1.0
             for notice in self.notices
         }
@@ -71,12 +64,11 @@ class Checkups:
     async def _keep_asking(self, process: Address) -> None:
         while True:
             self._unanswered[process] = self._unanswered[process] or 1
-            told = await attempt(self._env.net.call(process, news := self._news(), ANSWER_S))
+            told = await attempt(self._env.net.call(process, Checkup(self._unfit()), ANSWER_S))
             if told is not None:
                 self._told[process], self._unanswered[process] = told, 0
             is_unsettled = any(notice.is_problem for notice in self._told[process])
-            if told is None or news == self._news():
-                await self.has_news.wait(to_tick_s(CHECKUP_S / 4 if is_unsettled else CHECKUP_S))
+            await asyncio.sleep(CHECKUP_S / 4 if is_unsettled else CHECKUP_S)
 
     async def _judge(self) -> None:
         self._unanswered = {process: ticks and ticks + 1 for process, ticks in self._unanswered.items()}

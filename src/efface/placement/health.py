@@ -1,30 +1,24 @@
-"""Who is away, sick or slow. Every node reports to the control nodes, and hears back what each of them sees."""
+"""Who is away or sick. Every node reports to the control nodes, and hears back what each of them sees."""
 
-import asyncio
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
 
-from efface.base.config.voters import in_turn, turns_for
 from efface.base.net.rpc import Address, Call
-from efface.base.notices import SICK, Checkup, Knock, Notice
+from efface.base.notices import SICK, Knock, Notice
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
-from efface.placement import slowness
 from efface.placement.checkup import STARTING, Checkups
 
 BEAT_S = 0.5
-HEARTBEAT_S = 2 * BEAT_S  # how long an answer is waited for
 AWAY_S = 3.0
 UNFIT_S = 6.0  # a busy node may be away for a moment, which is not worth a failover
 KNOCK_S = 2.0
-STILL_SLOW_S = 10.0  # without a word from it, as when its link is down again
 NODES_AT_FULL_PACE = 125
 MUTE = Notice("mute", "it is up, but its steward process is stuck or cannot dial out", True)
 UNHEARD = Notice("unheard", "it has yet to report", True)
@@ -68,11 +62,8 @@ class Health:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
-        self._ticks, self._turn = 0, zlib.crc32(mirror.env.node.encode())
-        self._views: dict[str, View | None] = {}  # each voter's latest answer
-        self.checkups = Checkups(mirror.env, mirror.state, lambda: Checkup(self.unfit, self.slow), self._spread)
-        self._slow: dict[str, Notice] = {}
-        self._spreading: asyncio.Task[list[View | None]] | None = None
+        self._ticks = 0
+        self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit)
         self._mute: list[str] = []
         self._sick_s: dict[str, float] = {}
         self._said: dict[str, set[Notice]] = {}  # by or of each node, as of the last beat
@@ -92,17 +83,11 @@ class Health:
     def notices(self, *, problems: bool) -> list[str]:
         """All nodes' problems, or their warnings, each once and after the names of the nodes that have it."""
         nodes = defaultdict[str, set[str]](set)
-        for node, some in (
-            dict.fromkeys(self._slow, frozenset[Notice]()) | self._said | {self._env.node: set(self.checkups.notices)}
-        ).items():
-            for notice in {*some, self._slow[node]} if node in self._slow else some:
-                if notice.is_problem == problems and not self._follows_from_slowness(node, notice):
+        for node, some in (self._said | {self._env.node: set(self.checkups.notices)}).items():
+            for notice in some:
+                if notice.is_problem == problems:
                     nodes[notice.text].add(node)
         return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items())
-
-    def _follows_from_slowness(self, node: str, notice: Notice) -> bool:
-        """Every node's look at etcd's members waits for the slow one."""
-        return bool(self._slow) if notice.name == "etcd_members" else notice.name == "no_rounds" and node in self._slow
 
     @property
     def unfit(self) -> tuple[str, ...]:
@@ -110,18 +95,8 @@ class Health:
         found = (node for node, s in self.away_s.items() if node in self._sick_s or s >= UNFIT_S)
         return tuple(found) if self.in_touch else ()
 
-    @property
-    def slow(self) -> tuple[str, ...]:
-        """The nodes that nothing should wait for. They are not away, so nothing is revoked or copied for them."""
-        return tuple(self._slow) if len(self._slow) < majority(self._state.size) else ()
-
-    def gauges(self) -> dict[str, float]:
-        """Every node names the slow ones, whose own metrics may be out of reach."""
-        slow = {f'efface_node_slow{{node="{node}",reason="{why.name}"}}': 1.0 for node, why in self._slow.items()}
-        return self.checkups.gauges() | slow
-
     def is_sick(self, node: str) -> bool:
-        return node in self._slow or any(notice.name in (SICK, MUTE.name) for notice in self._said.get(node, ()))
+        return any(notice.name in (SICK, MUTE.name) for notice in self._said.get(node, ()))
 
     def is_away(self, node: str) -> bool:
         return node in self.away_s
@@ -135,8 +110,11 @@ class Health:
 
     @property
     def leader(self) -> str | None:
-        present = (name for name in self._state.usable_voters if name not in self.away_s)
-        return min(present, key=self.slow.__contains__, default=None) if self.in_touch else None
+        return (
+            next((name for name in self._state.usable_voters if name not in self.away_s), None)
+            if self.in_touch
+            else None
+        )
 
     @property
     def leads(self) -> bool:
@@ -152,19 +130,14 @@ class Health:
     def _heard(self, call: Heartbeat) -> View:
         self._unheard_s[call.node] = 0
         self._silent_s.pop(call.node, None)
-        if call.notices != self._notices.get(call.node):
-            self._notices[call.node] = call.notices
-            self._find_slow()
+        self._notices[call.node] = call.notices
         news = None if call.bulletin == self._bulletin.checksum else self._bulletin
         return View(self._silent_s, news, self.balanced_at)
 
     async def _count(self) -> None:
-        state = self._state
-        # A node calls the voters in turns, and each turn may wait for one that is silent.
-        limit_s = (AWAY_S + (BEAT_S + HEARTBEAT_S) * (turns_for(len(state.control)) - 1)) * slowdown(state)
+        state, limit_s = self._state, AWAY_S * slowdown(self._state)
         watched = [name for name, node in state.nodes.items() if node.state != "removed"] if self._controls else []
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
-        self._sick_s = {node: s + BEAT_S for node, s in self._sick_s.items()}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
         notices = {node: some for node in watched if (some := self._notices_of(node))}
         if self._mirror.booted and notices != self._bulletin.notices:
@@ -173,8 +146,6 @@ class Health:
     def _notices_of(self, node: str) -> tuple[Notice, ...]:
         """Silence vouches for nothing: after a power cut, no node is taken to be well before it has said so."""
         if node in self._silent_s:
-            if self._silent_s[node] < STILL_SLOW_S and (slow := _slow_among(self._notices.get(node, ()))):
-                return slow
             return (MUTE,) if node in self._mute else ()
         is_expected = self._state.nodes[node].started and self._state.usable(node)
         return self._notices.get(node, (UNHEARD,) if is_expected else ())
@@ -194,14 +165,10 @@ class Health:
             return
         env, control, own = self._env, self._state.control, self.checkups.notices
         known = {node: self._bulletins.get(node, Bulletin()) for node in control}
-        self._turn += 1
-        called = in_turn(control, self._turn) if self.in_touch else control
-        heard = await attempt_all(
-            env.net.call(Address(node, "steward"), Heartbeat(env.node, own, known[node].checksum), HEARTBEAT_S)
-            for node in called
+        answers = await attempt_all(
+            env.net.call(Address(node, "steward"), Heartbeat(env.node, own, known[node].checksum), 2 * BEAT_S)
+            for node in control
         )
-        self._views |= zip(called, heard, strict=True)
-        answers = [self._views.get(node) for node in control]
         views, needed = [view for view in answers if view], majority(len(control))
         self.in_touch = len(views) >= needed
         self._bulletins = {node: v.bulletin or known[node] for node, v in zip(control, answers, strict=True) if v}
@@ -227,27 +194,6 @@ class Health:
         sick = [node for node, some in sorted(self._said.items()) if any(notice.name == SICK for notice in some)]
         if len(sick) >= majority(self._state.size) or not self.in_touch:
             sick = []  # what ails most nodes, such as overload, is not mended by moving anything
-        self._sick_s = {node: self._sick_s.get(node, BEAT_S) for node in sick}
+        beat_s = BEAT_S * (1 if self._controls else slowdown(self._state))
+        self._sick_s = {node: self._sick_s.get(node, 0) + beat_s for node in sick}
         self.away_s = self._sick_s | self.away_s
-        self._find_slow()
-
-    def _find_slow(self) -> None:
-        """A control node need not wait for the bulletins, and writes wait for the slow node until it is known."""
-        watched = self._unheard_s if self._controls else ()
-        heard = ((node, self._notices_of(node)) for node in watched if node in self._state.nodes)
-        everything = [*self._said.items(), *heard, (self._env.node, self.checkups.notices)]
-        slow = dict(sorted((node, notice) for node, some in everything for notice in _slow_among(some)))
-        if slow != self._slow:
-            self._slow = slow
-            self.checkups.has_news.notify()
-
-    def _spread(self) -> None:
-        """Tells of this node's slowness without waiting for the next beat."""
-        env, beat = self._env, Heartbeat(self._env.node, self.checkups.notices)
-        calls = [env.net.call(Address(node, "steward"), beat, KNOCK_S) for node in self._state.control]
-        self._spreading = asyncio.ensure_future(attempt_all(calls))
-        self._find_slow()
-
-
-def _slow_among(notices: Iterable[Notice]) -> tuple[Notice, ...]:
-    return tuple(notice for notice in notices if notice.name in slowness.NAMES)

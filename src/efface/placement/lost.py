@@ -32,7 +32,7 @@ class LostShards:
         self._env.net.handle(GiveUpShard, self._give_up)
 
     def has(self, number: int) -> bool:
-        return self._health.in_touch and is_lost(self._state, number, self._down())
+        return self._health.in_touch and is_lost(self._state, self._state.shards[number], self._down())
 
     def gauges(self) -> dict[str, float]:
         return {"efface_shards_lost": sum(map(self.has, range(len(self._state.shards))))}
@@ -47,7 +47,6 @@ class LostShards:
         if not self._health.in_touch or state.snapshots.restoring:
             raise Unavailable("this node cannot tell now which nodes are up")
         if self.has(number):
-            self._require_no_replica_behind(number)
             command = c.GiveUp(number, state.shards[number].epoch, self._new_homes(), self._newest_snapshot(), call.by)
             position = await self._mirror.propose(command)
             if state.losses.reloaded_at.get(number) != position:
@@ -59,15 +58,6 @@ class LostShards:
             return self._describe(number, refill)
         up = [name for name in state.shards[number].in_sync if name not in self._down()]
         raise Refused(409, "replica_up", f"shard {number} is not lost: it has a replica up, on {', '.join(up)}")
-
-    def _require_no_replica_behind(self, number: int) -> None:
-        """One that had fallen behind may have every write, together with its spare."""
-        shard, emptied = self._state.shards[number], self._state.losses.emptied.get(number, ())
-        up = set(shard.holders).difference(shard.in_sync, emptied, self._down())
-        if (behind := sorted(up.intersection(shard.wanted))) and up.difference(shard.wanted):
-            problem = f"shard {number} has a replica up that is behind, on {', '.join(behind)}"
-            advice = "Start the lost nodes on empty disks to keep its data, or stop that node to give the shard up"
-            raise Refused(409, "replica_up", f"{problem}. {advice}")
 
     def _new_homes(self) -> tuple[str, ...]:
         state = self._state

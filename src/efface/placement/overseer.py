@@ -15,7 +15,7 @@ from efface.cluster.keys import replica_keys
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
-from efface.placement import balance, plan, repair, voters
+from efface.placement import balance, plan, voters
 from efface.placement.health import Health
 from efface.placement.load import Meter
 
@@ -43,8 +43,6 @@ class Overseer:
         self._etcd_in_step = False
         self._meter = Meter(mirror, health)
         self._weights: list[float] = []  # of the shards, at the last survey
-        self._chunks: list[int] = []
-        self._spread: set[tuple[int, ...]] = set()  # the shards of each large tenant then
         self._stirred_at = 0
         self._avoided_s = -AVOID_S
         self._yielded_s = self._rejoin_by_s = 0.0
@@ -66,8 +64,6 @@ class Overseer:
         if isinstance(command, c.Want):
             self._moved_at = entry.position
         if isinstance(command, c.Revoke) and not self._health.is_away(command.node):
-            self._rejoin_by_s = now_s() + REJOIN_S
-        if isinstance(command, c.Restarted) and command.stray_key:  # it may revoke itself before its first heartbeat
             self._rejoin_by_s = now_s() + REJOIN_S
 
     def _awaits_rejoin(self) -> bool:
@@ -95,11 +91,8 @@ class Overseer:
         problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick)
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
-        changes = plan.changes(state, health.slow)
-        changes = changes or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
-        return s.Cluster(
-            nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False), health.in_touch
-        )
+        changes = plan.changes(state) or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
+        return s.Cluster(nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False))
 
     async def left_etcd(self) -> None:
         """A removed node's member of etcd may be needed for the vote that removes it."""
@@ -125,8 +118,7 @@ class Overseer:
         if self._awaits_rejoin():
             return
         lost = set(filter(self._health.is_lost, away)) | self._overdue()
-        wants, oldest = plan.replace_replicas(state, away, lost, self._weights), self._oldest_open()
-        commands: list[c.Command] = [*repair.in_turn(state, wants, away, self._chunks, oldest, settings.stores)]
+        commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
         for revoke in plan.revocations(state, away, lost, settings.encrypt):
             log.warning("revoking %s", revoke.node)
             commands.append(revoke)
@@ -138,21 +130,17 @@ class Overseer:
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)
-        for some in plan.replica_revocations(state, away, lost, self._chunks, oldest) if settings.encrypt else ():
-            log.warning("revoking the replicas of %s, except those of lost or unrepaired shards", some.node)
+        for some in plan.replica_revocations(state, away, lost) if settings.encrypt else ():
+            log.warning("revoking the replicas of %s, except those of lost shards", some.node)
             await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
             await self._mirror.propose(some)
 
     async def _balance(self) -> None:
         state, health, position = self._state, self._health, self._state.position
         busy = state.snapshots.rebuilding or state.snapshots.restoring or self._awaits_rejoin()
-        if not health.leads or not self._mirror.booted or (survey := self._meter.survey()) is None:
+        if not health.leads or not self._mirror.booted or busy or (survey := self._meter.survey()) is None:
             return
         self._weights = weights = balance.weights(survey)
-        self._chunks = [load.chunks for load in survey.shards]
-        self._spread = {state.tenants[tenant].shards for _, tenant in survey.large}
-        if busy:
-            return
         present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
         wants = self._moves(present, ())
         spreads = balance.spread_tenants(state, survey, self._env.settings)
@@ -169,7 +157,7 @@ class Overseer:
             await self._mirror.propose(*commands)
 
     def _moves(self, present: list[str], spared: Collection[int]) -> list[c.Want]:
-        moves = balance.move_replicas(self._state, present, self._weights, spared, self._spread)
+        moves = balance.move_replicas(self._state, present, self._weights, spared)
         return moves or balance.even_primaries(self._state, set(present), spared)
 
     def _giving_way(self, wants: list[c.Want], present: list[str]) -> list[c.Want]:
@@ -211,8 +199,7 @@ class Overseer:
                 continue
             signed = {name: ledger.signed_through(name, number) for name in shard.holders}
             for name, through in signed.items():
-                is_spare = name in shard.joining and name not in shard.wanted  # it waits for the one it stands in for
-                if through < position <= max(signed.values()) and self._state.usable(name) and not is_spare:
+                if through < position <= max(signed.values()) and self._state.usable(name):
                     is_copying = name not in shard.trusted and bool(shard.joining or shard.suspect)
                     step_s = STEP_S * min(1.0, limit_s / LEAST_CATCH_UP_S) if is_copying else STEP_S
                     owing_s[name, number, through] = self._owing_s.get((name, number, through), 0) + step_s

@@ -2,14 +2,13 @@
 
 from collections.abc import Collection, Sequence
 
+from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
 from efface.cluster.control.refills import is_lost
 from efface.cluster.control.state import ClusterState
-from efface.placement.balance import TOLERANCE, node_loads
-from efface.placement.repair import is_worth_revoking_early
-from efface.placement.voters import wanted_count
+from efface.placement.balance import node_loads
 
 LOST = "lost: no replica in sync is up. Bring one back, or see `efface cluster give-up`"
 
@@ -35,27 +34,14 @@ def replace_replicas(
     if not short:
         return []
     weights = weights or [1.0] * len(state.shards)
-    load = node_loads(state, weights)
-    pool = Pool((member for name, member in stay.items() if name not in away), load)
-    fair = (1 + TOLERANCE) * REPLICAS * sum(weights) / len(stay) if stay else 0.0
-    partners = {  # for two nodes, a third that some of their shards have
-        frozenset(shard.wanted) - {name}: stay[name]
-        for shard in state.shards
-        for name in shard.wanted
-        if name in stay and name not in away
-    }
+    pool = Pool((member for name, member in stay.items() if name not in away), node_loads(state, weights))
     wants = []
-    for number, shard in sorted(short, key=lambda each: sorted(each[1].wanted)):
+    for number, shard in short:
         wanted = [stay[name] for name in shard.wanted if name in stay]
         spares = [stay[name] for name in shard.members if name in stay and name not in away]
         while len(wanted) < enough and (lightest := pool.best(wanted)):
-            beside = frozenset(member.name for member in wanted)
-            partner = [p] if (p := partners.get(beside)) and load[p.name] + weights[number] <= fair else []
-            # The partner keeps the cell whole, and a spare has less to copy.
-            taker = partners[beside] = ranked([*partner, *spares, lightest], wanted, {})[0]
-            wanted.append(taker)
-            pool.burden(taker.name, weights[number])
-            load[taker.name] += weights[number]
+            wanted.append(ranked([*spares, lightest], wanted, {})[0])  # a spare has nothing to copy
+            pool.burden(wanted[-1].name, weights[number])
         if wanted and (names := tuple(member.name for member in wanted)) != shard.wanted:
             wants.append(c.Want(number, names))
     return wants
@@ -79,14 +65,8 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
     return []
 
 
-def replica_revocations(
-    state: ClusterState,
-    away: Collection[str],
-    lost: Collection[str],
-    chunks: Sequence[int] = (),
-    oldest_open: Collection[int] = (),
-) -> list[c.RevokeReplicas]:
-    """A lost node keeps the keys of replicas that are lost or yet to be copied, and holds up no other shard."""
+def replica_revocations(state: ClusterState, away: Collection[str], lost: Collection[str]) -> list[c.RevokeReplicas]:
+    """A lost node that holds a lost shard keeps that replica's key, and holds up no other shard's erasures."""
     for name, node in state.nodes.items():
         if name in away and (name in lost or node.leaving) and state.usable(name) and not node.shed_at:
             held = {number: shard for number, shard in enumerate(state.shards) if name in shard.holders}
@@ -96,10 +76,7 @@ def replica_revocations(
                 if sum(other != name and other not in away for other in shard.trusted) < state.min_disks
             )
             has_own_keys = node.derives_keys or set(kept) <= node.kept.keys()
-            is_due = all(is_lost(state, n, away) for n in kept) or is_worth_revoking_early(
-                held.keys() - kept, kept, chunks, oldest_open
-            )
-            if 0 < len(kept) < len(held) and has_own_keys and is_due:
+            if 0 < len(kept) < len(held) and has_own_keys and all(is_lost(state, held[n], away) for n in kept):
                 return [c.RevokeReplicas(name, node.incarnation, kept)]
     return []
 
@@ -122,7 +99,7 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         whole = sum(name not in away for name in shard.trusted) >= REPLICAS
-        if is_lost(state, number, [name for name in away if name not in sick]):
+        if is_lost(state, shard, [name for name in away if name not in sick]):
             found.setdefault(LOST, []).append(number)
         elif number in state.snapshots.refills:
             found.setdefault("being refilled after it was given up", []).append(number)
@@ -150,22 +127,21 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
 
 def _lack(name: str, shard: Shard) -> str:
     if name not in shard.members:
-        return f"{name} is out of touch with its primary, or must first stay well for a while"
-    return f"{name} is catching up"
+        return f"the primary {shard.primary} has lost touch with {name}, or waits until it stays well"
+    return f"{name} is catching up" + (f" with {shard.primary}" if name != shard.primary else "")
 
 
-def changes(state: ClusterState, slow: Collection[str] = ()) -> list[str]:
+def changes(state: ClusterState) -> list[str]:
     """What is under way, in words."""
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         lacking = [name for name in shard.wanted if name not in shard.trusted]
         for name in lacking:
             doing = "copying to" if name in shard.members else "waiting to copy to"
-            doing = "writes do not wait for" if name in slow else doing
             found.setdefault(f"{doing} {name}", []).append(number)
         for name in (name for name in shard.holders if name not in shard.wanted):
-            if name in shard.joining and lacking:
-                found.setdefault(f"{name} takes new writes for {', '.join(lacking)}", []).append(number)
+            if name in shard.joining:
+                found.setdefault(f"filling the spare {name}", []).append(number)
             elif name in shard.members and lacking:
                 found.setdefault(f"{name} stands in for {', '.join(lacking)}", []).append(number)
             else:
@@ -178,7 +154,7 @@ def changes(state: ClusterState, slow: Collection[str] = ()) -> list[str]:
             told.append(f"removing {name}")
         elif node.is_rotating and not node.leaving:
             told.append(f"rotating the data key of {name}")
-    if state.former_control or len(state.control) != wanted_count(state):
+    if state.former_control or len(state.control) != voter_count(state.size):
         told.append("changing the control nodes")
     if state.spreading:
         told.append(f"spreading tenants over more shards ({len(state.spreading)} left)")

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Mapping
 
-from efface.base.config.voters import FEW_VOTERS, voter_count
+from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import ranked
 from efface.cluster.control.state import ClusterState
@@ -12,13 +12,9 @@ from efface.cluster.control.state import ClusterState
 AWAY_S = 20.0
 
 
-def wanted_count(state: ClusterState) -> int:
-    return voter_count(state.size, int(state.settings.values.get("most_voters", FEW_VOTERS)))
-
-
 def next_change(state: ClusterState, away_s: Mapping[str, float], lost: Collection[str]) -> c.ChangeControl | None:
     """One step towards the right number of voters, all of them staying, and evenly over the zones."""
-    count, control = wanted_count(state), state.control
+    count, control = voter_count(state.size), state.control
     stay = [name for name in state.members if state.usable(name) and name not in lost and away_s.get(name, 0) < AWAY_S]
     going = [name for name in control if name not in stay]
     beside = [state.nodes[name].member for name in control if name in stay]

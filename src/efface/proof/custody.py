@@ -15,7 +15,6 @@ class Debt(Struct, frozen=True, array_like=True):
     erasures: dict[bytes, bytes] = {}  # by tenant: concatenated digests
     struck: dict[bytes, bytes] = {}  # by erasure: the records that it took while they were gaining its subject
     whole: bool = False  # the holder gives the shard up, so nothing of it may be left
-    owned: dict[bytes, tuple[int, ...]] = {}  # by erasure: the shard's ranges of keys at its entry, unless it had all
 
     def taken_by(self, erasure: bytes) -> bytes:
         return erasure + self.struck.get(erasure, b"")

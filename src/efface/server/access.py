@@ -2,11 +2,8 @@
 
 import hashlib
 import secrets
-from collections import Counter
-from functools import lru_cache
 from typing import cast
 
-from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.cluster.control import commands as c
@@ -19,9 +16,6 @@ class Access(Front):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
-        self._texts: dict[str, bytes] = {}  # of those, by id, so that a revocation costs other tokens nothing
-        self._being_made: Counter[bytes | None] = Counter()
-        self._open_name = lru_cache(65536)(self.sealer.open_name)
         self._by_id: dict[str, tuple[bytes, Token]] = {}  # each with its hash
         self._of_tenant: dict[bytes | None, dict[str, Token]] = {}  # so that no tenant's call reads another's tokens
         self.kept_its_log = False
@@ -35,9 +29,9 @@ class Access(Front):
         elif isinstance(command, c.RemoveToken) and command.id in self._by_id:
             if self._by_id[command.id][0] not in tokens:
                 del self._of_tenant[self._by_id.pop(command.id)[1].sealed_tenant][command.id]
-                self._grants.pop(self._texts.pop(command.id, b""), None)
+                self._grants.clear()
         elif isinstance(command, c.Found | c.Restored):
-            self._grants, self._texts, self._by_id, self._of_tenant = {}, {}, {}, {}
+            self._grants, self._by_id, self._of_tenant = {}, {}, {}
             self._index(tokens)
 
     def _index(self, tokens: dict[bytes, Token]) -> None:
@@ -53,27 +47,19 @@ class Access(Front):
         # what it last knew, so that it can still be asked what is wrong.
         if not self.mirror.booted and not (known and self.kept_its_log):
             raise Unavailable("this node is starting")
-        if not known:
-            return None
-        self._texts[known.id] = token
-        return self._grants.setdefault(token, self._describe(known))
+        return self._grants.setdefault(token, self._describe(known)) if known else None
 
     def _describe(self, token: Token) -> s.Grant:
-        tenant = self._open_name(token.sealed_tenant) if token.sealed_tenant else None
+        tenant = self.sealer.open_name(token.sealed_tenant) if token.sealed_tenant else None
         return s.Grant(token.id, cast(s.Role, token.role), tenant)
 
     async def create_token(self, grant: s.Grant, request: s.NewToken) -> s.IssuedToken:
         self.refuse_if_erased(grant)
         issued = s.IssuedToken(f"tok-{secrets.token_hex(6)}", f"efface-{secrets.token_urlsafe(32)}")
         sealed = self.sealer.seal_name(request.tenant) if request.tenant else None
-        if sealed and len(self._of_tenant.get(sealed, ())) + self._being_made[sealed] >= limits.TENANT_TOKENS:
-            raise Refused(409, "too_many_tokens", f"a tenant may have {limits.TENANT_TOKENS} tokens; revoke some first")
-        self._being_made[sealed] += 1
-        try:
-            token_hash = hashlib.sha256(issued.token.encode()).digest()
-            await self.decide(c.AddToken(issued.id, token_hash, request.role, sealed, grant.id))
-        finally:
-            self._being_made[sealed] -= 1
+        await self.decide(
+            c.AddToken(issued.id, hashlib.sha256(issued.token.encode()).digest(), request.role, sealed, grant.id)
+        )
         return issued
 
     def list_tokens(self, grant: s.Grant) -> s.Tokens:

@@ -21,9 +21,7 @@ T = TypeVar("T")
 
 COUNT_S = 2.0
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
-_REEMBED_CURSOR = re.compile(
-    "records:(?P<slot>[0-9a-f]{4})|artifacts:((?P<done>[0-9]{1,5}):)?(?P<after>([0-9a-f]{32})?)"
-)
+_REEMBED_CURSOR = re.compile("records:(?P<slot>[0-9a-f]{4})|artifacts:(?P<after>([0-9a-f]{32})?)")
 
 
 class Backlog(Front):
@@ -91,12 +89,8 @@ class Backlog(Front):
             raise bad_cursor()
         if cursor["slot"] is None:
             fields = key, bytes.fromhex(cursor["after"]), request.rebuild
-            shards = known.shards[1:] + known.shards[:1]  # artifacts move only to the first
-            if (done := int(cursor["done"] or 0)) >= len(shards):
-                raise bad_cursor()
-            count, last = await ask_primary(self.mirror, shards[done], calls.ReembedArtifacts, *fields)
-            done += last is None
-            return s.Reembedding(0, count, f"artifacts:{done}:{(last or b'').hex()}" if done < len(shards) else None)
+            count, last = await ask_primary(self.mirror, known.shards[0], calls.ReembedArtifacts, *fields)
+            return s.Reembedding(0, count, f"artifacts:{last.hex()}" if last else None)
         first = int(cursor["slot"], 16)
         at = bisect_right(known.starts, first)
         span = known.flipped_at, first, (*known.starts, SLOTS)[at]

@@ -16,7 +16,6 @@ GENERATION_BYTES = 8 << 20
 MOST_CREDIT = 4096  # entries that are stored before any is asked for again
 FILLS_A_REPEAT = 64
 SAMPLED_ONE_IN = 31
-LOOKS_ONE_IN = 8  # batches, while no query comes twice
 STALE_S = 0.5  # the longest that an entry hides a write
 
 
@@ -35,12 +34,7 @@ class ResultCache:
         self._writes, self._now_s, self._credit = writes, now_s, MOST_CREDIT
         self._young: dict[bytes, dict[bytes, Entry]] = {}
         self._old: dict[bytes, dict[bytes, Entry]] = {}
-        self._young_bytes = self._batches = 0
-
-    def is_worth_a_look(self) -> bool:
-        """For a whole batch of queries."""
-        self._batches += 1
-        return self._credit > 0 or self._batches % LOOKS_ONE_IN == 0
+        self._young_bytes = 0
 
     def get(self, view: SearchView, query: bytes) -> bytes | None:
         key = view.key

@@ -1,4 +1,4 @@
-"""A serving process as a custodian: of its result cache, its drafts, and the buffers in which it wrote hits.
+"""A serving process as a custodian: of its result cache, and of the buffers in which its searches wrote their hits.
 
 No step waits, so no search runs between the purge and the verification, and the verifier can ask for nothing at all.
 """
@@ -9,12 +9,11 @@ from efface.erasure.calls import DischargeCache
 from efface.erasure.driver import Discharged, Removed, discharge
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.server.cache import ResultCache
-from efface.server.drafts import Drafts
 
 
 class CacheCustodian:
-    def __init__(self, mirror: StateFollower, cache: ResultCache, drafts: Drafts, index: LocalIndex) -> None:
-        self._mirror, self._cache, self._drafts, self._index = mirror, cache, drafts, index
+    def __init__(self, mirror: StateFollower, cache: ResultCache, index: LocalIndex) -> None:
+        self._mirror, self._cache, self._index = mirror, cache, index
         mirror.env.net.handle(DischargeCache, self._discharge)
 
     async def _discharge(self, call: DischargeCache) -> Discharged:
@@ -32,10 +31,9 @@ class CacheCustodian:
         for tenant in self._cache.tenants():
             if self._owes(debt, tenant):
                 self._cache.drop(tenant)
-        self._drafts.drop()
         self._index.wipe()
         return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
         entries = sum(self._owes(debt, tenant) for tenant in self._cache.tenants())
-        return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers() + len(self._drafts.holding)})
+        return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers()})

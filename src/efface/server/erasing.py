@@ -10,7 +10,7 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
 from efface.base.spellings import names_several
-from efface.base.tasks import attempt, now_s, paced
+from efface.base.tasks import attempt, paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
 from efface.proof.report import render
@@ -22,7 +22,6 @@ from efface.shard.calls import Question
 
 # How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
 MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
-MATCHED_BY_S = 0.07  # after it asked, so that a wait for the log and one for a busy store do not add up to the limit
 
 
 class Erasing(Previewing, Noting):
@@ -41,13 +40,10 @@ class Erasing(Previewing, Noting):
         kinds = bytes(c.TARGET_KINDS.index(target.kind) for target in request.targets)
         fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
         matching = asyncio.ensure_future(self.matched(key, digests))
-        by_s = now_s() + MATCHED_BY_S
         try:
             position = await self.decide(c.Erase(*fields, subject_match=self.names.match(key)))
             earlier = await self._earlier(digests, position)
-            if not matching.done():
-                wait_s = min(max(by_s - now_s(), 0), MATCHED_WAIT_S) + MATCHED_WAIT_A_TARGET_S * len(digests)
-                await asyncio.wait([matching], timeout=wait_s)
+            await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
             found = matching.result() if matching.done() else [None] * len(digests)
         finally:
             matching.cancel()

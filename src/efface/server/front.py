@@ -10,7 +10,6 @@ from efface.base.net.rpc import Address, Call
 from efface.base.spellings import SubjectMatch
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
-from efface.cluster.control.calls import Propose
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 from efface.erasure.cursors import bad_cursor
@@ -48,12 +47,8 @@ class Front:
 
         An irrevocable one is in force by then, and the call still fails unless the recovery bundle has it too.
         """
-        is_irrevocable = any(isinstance(command, c.Irrevocable) for command in commands)
-        proposed = await self.mirror.submit(Propose(list(commands), settle=is_irrevocable))
-        position = proposed.position
-        if proposed.is_settled:
-            return position
-        if not is_irrevocable:
+        position = await self.mirror.propose(*commands)
+        if not any(isinstance(command, c.Irrevocable) for command in commands):
             await self._announcer.announce(position)
             return position
         bundling = asyncio.ensure_future(self.mirror.bundled(position))
@@ -66,18 +61,12 @@ class Front:
         return position
 
     async def ensure_tenant(
-        self,
-        key: bytes,
-        sealed_name: bytes,
-        dim: int,
-        shards: int = 1,
-        match: SubjectMatch | None = None,
-        chunks: int = 0,
+        self, key: bytes, sealed_name: bytes, dim: int, shards: int = 1, match: SubjectMatch | None = None
     ) -> Tenant:
         """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
-            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH, True, chunks))
+            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH))
             tenant = self.state.tenants[key]
         await self._announcer.announce(shaped_at := tenant.shaped_at)
         await self.mirror.published(shaped_at)  # or a rebuilt control store might not know where its records are

@@ -6,7 +6,6 @@ from collections.abc import Awaitable
 import msgspec
 
 from efface.api import schemas as s
-from efface.api.service import Directed
 from efface.base.errors import Unavailable
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all_for_client
@@ -18,8 +17,7 @@ RECORDS_A_CALL = 32  # a store reads each whole, in one step
 
 
 async def add_meta(front: Front, at: ReadIndex, tenant: bytes, reply: bytes | asyncio.Future[bytes]) -> bytes:
-    reply = reply if isinstance(reply, bytes) else await reply
-    found = msgspec.json.decode(reply, type=s.Hits)
+    found = msgspec.json.decode(reply if isinstance(reply, bytes) else await reply, type=s.Hits)
     keys = {hit.record: front.names.digest(tenant, "record", hit.record) for hit in found.hits if hit.record}
     known, records = front.state.tenants[tenant], list(keys.values())
     metas: dict[bytes, bytes | None] = {}  # None for a record that has been erased since the search
@@ -42,5 +40,4 @@ async def add_meta(front: Front, at: ReadIndex, tenant: bytes, reply: bytes | as
             hit.meta = msgspec.json.decode(meta)
         if hit.record is None or hit.meta is not None:
             hits.append(hit)
-    with_meta = msgspec.json.encode(s.Hits(hits, found.partial or len(metas) < len(records), found.cached))
-    return Directed.of(with_meta, reply.header) if isinstance(reply, Directed) else with_meta
+    return msgspec.json.encode(s.Hits(hits, found.partial or len(metas) < len(records), found.cached))

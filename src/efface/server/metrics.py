@@ -10,7 +10,6 @@ STATS_S = 2.0
 
 HELP = {
     "efface_node_cpu_seconds_total": "CPU time of all the node's processes, etcd included.",
-    "efface_process_cpu_seconds_total": "The same by kind of process: serve, store, log, steward, etcd or other.",
     "efface_memory_bytes": "Resident memory of the node, with shared memory counted once.",
     "efface_disk_bytes": "Size of the node's data folder.",
     "efface_tls_expiry_timestamp_seconds": "When the node's TLS certificate expires. etcd needs it even with tls off.",
@@ -67,10 +66,6 @@ HELP = {
     "efface_shards_lost": "Shards with no replica in sync that is up.",
     "efface_problems": "This node's problems, by name. Each makes the cluster unhealthy.",
     "efface_warnings": "This node's warnings, by name.",
-    "efface_node_slow": "1 for each node of the cluster that is far slower than the others, with the reason.",
-    "efface_disk_sync_seconds": "Mean time of a small write and sync on this node's disk, over 4 s.",
-    "efface_round_trip_seconds": "Mean time of a call to each of up to three peers, over 4 s.",
-    "efface_core_wait_ratio": "Seconds that this node's processes waited for a core for each that they ran, over 4 s.",
 }
 _HIGHEST = {
     "efface_tls_expiry_timestamp_seconds",

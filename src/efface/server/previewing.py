@@ -18,7 +18,6 @@ from efface.erasure.calls import ListWithRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
 from efface.server.front import Front
 from efface.shard import calls
-from efface.shard.reach import OtherSubjects
 from efface.shard.routing import across_moves
 
 T = TypeVar("T")
@@ -58,12 +57,10 @@ class Previewing(Front):
         by_shard = await self._ask_all(at, known, calls.Preview, key, questions, LEFT_LISTED * lists) if known else []
         targets = [question.target for question in questions]
         erased = set(targets) if tenant and tenant.gone else self.tombstones.among(targets, self.state.position)
-        results, others = [], OtherSubjects(by_shard)
-        for place, target in enumerate(targets):
-            if not place % TARGETS_A_STEP or others.were_many:
-                await self.env.strides.take()
-            results.append(_sum([part.each[place] for part in by_shard], others, target in erased, lists))
-        whole = _sum([part.together for part in by_shard], others, False, False)
+        results = []
+        async for some in paced(list(enumerate(targets)), TARGETS_A_STEP):
+            results += [_sum([part.each[n] for part in by_shard], target in erased, lists) for n, target in some]
+        whole = _sum([part.together for part in by_shard], False, False)
         total = s.ReachTotals(
             len(set(targets)), whole.records, whole.chunks, whole.artifacts, whole.other_subjects, whole.mentions_count
         )
@@ -136,7 +133,7 @@ class Previewing(Front):
         return [answer for answer in answers if answer is not None]
 
 
-def _sum(parts: Sequence[calls.Reached], others: OtherSubjects, erased: bool, lists: bool) -> s.Reach:
+def _sum(parts: Sequence[calls.Reached], erased: bool, lists: bool) -> s.Reach:
     def listed(ids: Iterable[str]) -> list[str] | None:
         return sorted(ids)[:LEFT_LISTED] if lists else None
 
@@ -145,7 +142,7 @@ def _sum(parts: Sequence[calls.Reached], others: OtherSubjects, erased: bool, li
         records=sum(part.records for part in parts),
         chunks=sum(part.chunks for part in parts),
         artifacts=sum(part.artifacts for part in parts),
-        other_subjects=others.count(parts),
+        other_subjects=len(set().union(*(part.subjects for part in parts))),
         erased=erased,
         near=listed(near),
         near_count=len(near),

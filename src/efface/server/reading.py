@@ -8,7 +8,7 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
-from efface.base.items import Kind, record_detail
+from efface.base.items import record_detail
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all_for_client
 from efface.base.text import caseless
@@ -40,7 +40,7 @@ class Reading(Front):
     async def get_artifact(self, tenant: str, artifact: str, at: ReadIndex) -> s.StoredArtifact:
         key = self.tenant_key(tenant)
         known, digest = self.living(key), self.names.digest(key, "artifact", artifact)
-        found = await self._read_artifact(at, known.shards[0], key, digest) if known else None
+        found = await self.readers.read(at, known.shards[0], calls.GetArtifact, key, digest) if known else None
         if not found:
             raise not_found("artifact")
         body = body_of(found.item)
@@ -50,15 +50,6 @@ class Reading(Front):
         return s.StoredArtifact(
             body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector)
         )
-
-    async def _read_artifact(self, at: ReadIndex, shard: int, tenant: bytes, key: bytes) -> calls.ReadArtifact | None:
-        """The first shard may point to its home, and that back again if it has just been gathered."""
-        for _ in range(3):
-            found = await self.readers.read(at, shard, calls.GetArtifact, tenant, key)
-            if not found or found.item.head.kind is not Kind.POINTER:
-                return found
-            shard = found.item.head.chunks
-        raise Unavailable("the artifact is being moved between its tenant's shards")
 
     async def suggest(self, tenant: str, request: s.Suggest, at: ReadIndex) -> s.Suggestions:
         key = self.tenant_key(tenant)

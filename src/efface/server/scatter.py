@@ -1,4 +1,4 @@
-"""Searching the shards that this node cannot answer for: the fewest nodes, and another replica when one is slow.
+"""Searching the shards that this node cannot answer for: one call for each node, and another replica when one is slow.
 
 Each shard counts once in the result, however many replicas answer. Every call carries the caller's position, so the
 callee's gate is at least as fresh. It runs on callbacks, since a Task for each call would cost more than the search.
@@ -6,25 +6,18 @@ callee's gate is at least as fresh. It runs on callbacks, since a Task for each 
 
 import asyncio
 from collections.abc import Callable, Sequence
-from functools import partial
 
 from msgspec import Struct
 
 from efface.base.errors import Internal, Overloaded, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
-from efface.base.tasks import now_s
 from efface.engine.query import Gathered, Query
 from efface.server.front import Front
+from efface.shard.routing import HEDGE_S
 
 GATHER_S = 2.0
 HELD_BYTES = 128 << 20
 NO_ROOM = "the searches that wait for other nodes hold too many hits"
-
-
-def while_caller_waits() -> Callable[[], bool]:
-    """For a call that has just come from another node, which does not say when it gives up."""
-    until_s = now_s() + GATHER_S
-    return lambda: now_s() < until_s
 
 
 class Share(Struct, array_like=True):
@@ -32,12 +25,12 @@ class Share(Struct, array_like=True):
 
     shards: list[int]
     found: Gathered | None = None
-    reply: bytes = b""  # in place of `found`, if these are all of the tenant's shards: the finished JSON
+    hits: bytes = b""  # in place of `found`, if these are all of the tenant's shards: the finished JSON array
     flipped_at: int = 0  # in place of all else: records moved at this position, which the caller had not reached
 
     def size(self) -> int:
         if self.found is None:
-            return len(self.reply)
+            return len(self.hits)
         matches = sum([sum(map(len, each.hits)) for each in self.found.matches])
         return matches + sum([len(hit) for _, hit in self.found.nearest])
 
@@ -68,31 +61,23 @@ class Scatter:
         tenant: bytes,
         shards: Sequence[int],
         query: Query,
-        own: tuple[Sequence[int], asyncio.Future[Share]] | None,
+        own: Share,
         holding: Holding,
-        is_wanted: Callable[[], bool],
         done: Callable[[list[Share] | Unavailable], object],
     ) -> None:
-        """Calls `done` once, when every shard has been answered for or has no replica left to ask, or nobody waits.
+        """Calls `done` once, when every shard has been answered for or has no replica left to ask.
 
-        `own` are the shards that this process searches itself. `done` gets the shares, or the failure: no room for
-        them, or a refusal or a bug that left a shard out.
+        `done` gets the shares, `own` first, or the failure: no room for them, or a bug that left a shard out.
         """
         self._front, self._tenant, self._query, self._done = front, tenant, query, done
-        self._whole_count = 0 if own else len(shards)
-        self._holding, self._held_bytes, self._is_wanted = holding, 0, is_wanted
+        self._whole_count = 0 if own.shards else len(shards)
+        self._holding, self._held_bytes = holding, 0
         self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
         self._open: dict[asyncio.Future[Share], tuple[str, list[int]]] = {}
         self._shares: list[Share] = []
         self._timer: asyncio.TimerHandle | None = None
-        self._failure: Internal | Overloaded | None = None
-        if own:
-            here, share = own
-            share.add_done_callback(self._answered)
-            self._open[share] = front.env.node, list(here)
-            for shard in here:
-                self._untried[shard] = [node for node in self._untried[shard] if node != front.env.node]
-            shards = [shard for shard in shards if shard not in here]
+        self._bug: Internal | None = None
+        self._hold(own)
         self._ask(shards)
 
     def _hold(self, share: Share) -> None:
@@ -101,55 +86,28 @@ class Scatter:
         self._holding.size += size
 
     def _ask(self, shards: Sequence[int]) -> None:
-        if not self._is_wanted():
-            self._finish(Unavailable("its client has gone"))
-            return
-        groups = self._cover(shards)
+        groups: dict[str, list[int]] = {}
+        for shard in shards:
+            if untried := self._untried.get(shard):
+                node = next((node for node in untried if node in groups), untried[0])
+                untried.remove(node)
+                groups.setdefault(node, []).append(shard)
         net, position = self._front.env.net, self._front.state.position
         for node, group in groups.items():
             call = Gather(position, self._tenant, group, self._query, len(group) == self._whole_count)
             reply = asyncio.ensure_future(net.call(Address(node, "serve", ANY), call, GATHER_S))
-            reply.add_done_callback(partial(self._timed, node, now_s()))
+            reply.add_done_callback(self._answered)
             self._open[reply] = node, group
         if not self._untried or not self._open:
-            self._finish(self._failure if self._failure and self._untried else self._shares)
+            self._finish(self._bug if self._bug and self._untried else self._shares)
         elif groups and not self._timer:
-            self._hedge_after(max(map(self._front.readers.hedge_s, groups)))
+            self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._hedge)
 
-    def _hedge_after(self, wait_s: float) -> None:
-        self._timer = asyncio.get_running_loop().call_later(wait_s, self._hedge, wait_s)
-
-    def _cover(self, shards: Sequence[int]) -> dict[str, list[int]]:
-        """Greedily, the fewest nodes that have these shards. One that is slow or shunned is a shard's last resort."""
-        readers, slow, now = self._front.readers, self._front.env.notices.slow, now_s()
-        options: dict[str, list[int]] = {}
-        for shard in shards:
-            if untried := self._untried.get(shard):
-                sound = [node for node in untried if node not in slow and not readers.is_shunned(node, now)]
-                for node in sound or untried[:1]:
-                    options.setdefault(node, []).append(shard)
-        groups = {}
-        while options and (group := options[node := max(options, key=lambda node: len(options[node]))]):
-            groups[node] = group
-            for shard in group:
-                self._untried[shard].remove(node)
-            options = {other: [shard for shard in some if shard not in group] for other, some in options.items()}
-        return groups
-
-    def _hedge(self, waited_s: float) -> None:
+    def _hedge(self) -> None:
         self._timer = None
         for node, _ in self._open.values():
-            if node != self._front.env.node:
-                self._front.readers.overdue(node)
-        if self._front.readers.may_hedge():
-            self._ask(list(self._untried))
-        else:
-            self._hedge_after(2 * waited_s)
-
-    def _timed(self, node: str, began_s: float, reply: asyncio.Future[Share]) -> None:
-        if not reply.cancelled() and not reply.exception():
-            self._front.readers.answered(node, now_s() - began_s)
-        self._answered(reply)
+            self._front.readers.shun(node)
+        self._ask(list(self._untried))
 
     def _answered(self, reply: asyncio.Future[Share]) -> None:
         share = None if reply.cancelled() or reply.exception() else reply.result()
@@ -157,11 +115,9 @@ class Scatter:
             return
         node, group = self._open.pop(reply)
         if share is None:
-            failure = None if reply.cancelled() else reply.exception()
-            if isinstance(failure, Internal | Overloaded) and not isinstance(self._failure, Internal):
-                self._failure = failure
-            if not isinstance(failure, Overloaded) and node != self._front.env.node:
-                self._front.readers.shun(node)
+            if not reply.cancelled() and isinstance(failure := reply.exception(), Internal):
+                self._bug = failure
+            self._front.readers.shun(node)
         elif share.flipped_at:
             self._shares.append(share)
             self._untried.clear()

@@ -1,9 +1,10 @@
 """Search. Shards that are here and open are searched in shared memory, and the rest on other nodes.
 
-Plain searches go in batches, which only ever say yes. What a batch hands back is searched singly, after its round.
+A batch passes the gate once for each tenant, and enters the index in one call. What it leaves is searched singly.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any
@@ -11,32 +12,34 @@ from typing import Any
 import msgspec
 
 from efface.api import schemas as s
-from efface.api.service import Asker, Deliver, Directed
 from efface.base.errors import Overloaded, Refused, Unavailable
-from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
-from efface.engine.query import Query
+from efface.engine.query import Gathered, Query
 from efface.engine.search import LocalIndex, SearchView, merged
-from efface.gate.rounds import Rounds
+from efface.gate.gate import Verdict, carried
+from efface.placement.load import CountSearches, SliceId
+from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
-from efface.server.directions import header_for
-from efface.server.drafts import Batch, Drafts
-from efface.server.forwarding import Forwarded, Forwarder
 from efface.server.front import Front
-from efface.server.gathering import LAG_POLL_S, Gatherer
 from efface.server.hit_meta import add_meta
-from efface.server.routes import Routes
-from efface.server.scanning import REPLY, Scan, Scanner
-from efface.server.scatter import NO_ROOM, Holding, Scatter, Share
+from efface.server.scatter import NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
 
-LAG_POLLS = 12  # then another replica is asked
-MOVE_POLLS = 2000
+LAG_POLL_S = 0.001
+LAG_POLLS = 25  # then another replica is asked
+GATHER_LAG_POLLS = 250
+MOVE_POLLS = 4000
+TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the HTTP layer has sent or refused these
 
+_REPLY = b'{"hits":%b,"partial":false,"cached":false}'
 _PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
-_NOTHING = REPLY % b"[]"
+_CACHED = b'{"hits":%b,"partial":false,"cached":true}'
+_NOTHING = _REPLY % b"[]"
+_encode = msgspec.msgpack.Encoder().encode
+
+_Gated = Sequence[tuple[SearchView, Query]]
 
 
 class _Search(msgspec.Struct, gc=False):
@@ -51,65 +54,39 @@ class _Search(msgspec.Struct, gc=False):
     shards: tuple[int, ...] = ()
     flipped_at: int = 0
 
-    def is_wanted(self) -> bool:
-        return not self.reply.done()
-
 
 class Searcher:
-    def __init__(self, front: Front, index: LocalIndex, rounds: Rounds) -> None:
-        self._front, self._index, self._rounds, self._state = front, index, rounds, front.state
-        self._metrics, self._loop = front.env.metrics, asyncio.get_running_loop()
-        self._scanner = scanner = Scanner(front.env, index)
-        self._routes, self._drafts = Routes(front, index), Drafts(index.gate)
-        self._forwarder, self._gatherer = Forwarder(front, self._routes, scanner), Gatherer(front, index, scanner)
+    def __init__(self, front: Front, index: LocalIndex) -> None:
+        self._front, self._index, self._env, self._state = front, index, front.env, front.state
+        self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
         self._lagging: list[_Search] = []
         self._holding = Holding()
-        self.cache = scanner.cache
+        self._searches: defaultdict[SliceId, int] = defaultdict(int)
+        self.cache = ResultCache(index.writes, self._loop.time)
         front.mirror.on_command.append(self._on_command)
-        CacheCustodian(front.mirror, self.cache, self._drafts, index)
+        self._env.net.handle(Gather, self._gather)
+        self._env.net.handle(CountSearches, self._count_searches)
+        CacheCustodian(front.mirror, self.cache, index)
 
-    def search_many(
-        self, tenants: Sequence[str], requests: Sequence[s.Search], askers: Sequence[Asker], deliver: Deliver
-    ) -> None:
-        batch = Batch(self._drafts, deliver, self._state.position)
-        self._rounds.when_fresh(batch.round_ended)
-        self._rounds.hurry()
-        try:
-            scans, elsewhere, unusual = self._sort(batch, tenants, requests, askers)
-        except Exception as error:  # one of them will meet it again, and answer for it
-            failure_of(error, "a batch of searches")
-            scans, elsewhere, unusual = [], [], list(askers)
-        if elsewhere:
-            self._forwarder.send(batch, elsewhere)
-        if scans:
-            self._scanner.add(scans, at_once=True)
-        if unusual:
-            batch.hand_back(unusual)
-
-    def _sort(
-        self, batch: Batch, tenants: Sequence[str], requests: Sequence[s.Search], askers: Sequence[Asker]
-    ) -> tuple[list[Scan], list[Forwarded], list[Asker]]:
-        latest = self._drafts.latest
-        routes = self._routes.of(latest, tenants) if latest else [None] * len(tenants)
-        scans, unusual = [], []
-        elsewhere: list[Forwarded] = []
-        for route, request, asker in zip(routes, requests, askers, strict=True):
-            if route is None or request.kinds is not None or request.filter or request.with_meta:
-                unusual.append(asker)
-                continue
-            vector = request.vector
-            if vector is not None and (type(vector) is not bytes or not 0 < len(vector) == 4 * route.tenant.dim):
-                try:  # packed ones of the right size are scaled by the index
-                    vector = unit(vector, route.tenant.dim)
-                except Refused:
-                    unusual.append(asker)
+    def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
+        front, passed = self._front, {}
+        for name in dict.fromkeys(tenants):
+            tenant = front.living(key := front.tenant_key(name))
+            if tenant and (view := self._index.view(at, key, tenant, tenant.shards)):
+                passed[name] = tenant, view
+        places, searches = [], []
+        for place, request in enumerate(requests):
+            if (gated := passed.get(tenants[place])) and not request.with_meta:
+                tenant, view = gated
+                try:
+                    searches.append((view, self._query(view.key, tenant, request)))
+                except (Refused, Unavailable):
                     continue
-            query = Query(vector, request.text, request.k, request.candidates)
-            if type(route) is SearchView:
-                scans.append(Scan(route.key, route, query, batch, asker))
-            else:
-                elsewhere.append(Forwarded(asker, route, query))  # type: ignore[arg-type]  # there are only the two kinds
-        return scans, elsewhere, unusual
+                places.append(place)
+        replies = [b""] * len(requests)
+        for place, reply in zip(places, self._replies(searches, self._index.search_plain), strict=True):
+            replies[place] = reply
+        return replies
 
     def search(
         self, tenant: str, request: s.Search, at: ReadIndex
@@ -134,6 +111,33 @@ class Searcher:
             query.meta = narrowing.meta or None
         return query
 
+    def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]]) -> list[bytes]:
+        """From the cache, or else by `find`. Empty where that gives nothing."""
+        cache, replies, missed = self.cache, [], []
+        fills = {}  # by place, for the results that the cache wants: the query, and the writes before the search
+        for place, (view, query) in enumerate(searches):
+            if hits := cache.get(view, asked := _encode(query)):
+                self._metrics["efface_cache_hits_total"] += 1
+                replies.append(_CACHED % hits)
+                continue
+            replies.append(b"")
+            missed.append(place)
+            if cache.has_appetite():
+                fills[place] = asked, self._index.writes(view)
+        if not missed:
+            return replies
+        for place, hits in zip(missed, find([searches[place] for place in missed]), strict=True):
+            if hits:
+                view, replies[place] = searches[place][0], _REPLY % hits
+                for shard in view.shards:
+                    self._searches[shard, view.key] += 1
+                if place in fills:
+                    cache.put(view, *fills[place], hits)
+        return replies
+
+    def _search_singly(self, searches: _Gated) -> list[bytes]:
+        return [self._index.search(view, query) for view, query in searches]
+
     def _begin(self, search: _Search) -> bytes | None:
         """The reply, if it is known at once."""
         tenant = search.tenant
@@ -146,22 +150,18 @@ class Searcher:
             self._front.mirror.chase(search.awaited)
             self._retry_soon(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
-            scanned = self._scanner.search(view, search.query, search.is_wanted)
-            scanned.add_done_callback(partial(_settle, search, self._scanned))
-        elif search.polls < LAG_POLLS and self._gatherer.lags(search.at, tenant, tenant.shards):
+            if reply := self._replies([(view, search.query)], self._search_singly)[0]:
+                return reply
+            self._search_widely(search)
+        elif search.polls < LAG_POLLS and self._lags(search.at, tenant, tenant.shards):
             self._metrics["efface_gate_waits_total"] += not search.polls
             self._retry_soon(search)
         else:
             self._search_widely(search)
         return None
 
-    def _scanned(self, search: _Search, scanned: asyncio.Future[bytes]) -> bytes | None:
-        reply = scanned.result()
-        if search.tenant.flipped_at > search.flipped_at:  # while it waited for its turn
-            return self._begin(search)
-        if not reply:
-            self._search_widely(search)
-        return reply
+    def _lags(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> bool:
+        return any(self._gate.check(at, tenant, shard) is Verdict.LAGGING for shard in shards)
 
     def _retry_soon(self, search: _Search) -> None:
         search.polls += 1
@@ -171,46 +171,93 @@ class Searcher:
 
     def _retry_lagging(self) -> None:
         searches, self._lagging = self._lagging, []
+        made = 0
         for search in searches:
-            _settle(search, self._begin)
+            if made < TURN_BYTES:
+                made += _settle(search, self._begin)
+            else:
+                self._retry_soon(search)
+
+    def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
+        counted, self._searches = self._searches, defaultdict(int)
+        return list(counted.items())
 
     # Shards on several nodes
 
     def _search_widely(self, search: _Search) -> None:
         if self._holding.is_full():
             raise Overloaded(NO_ROOM)
-        own = None
-        if view := self._gatherer.open_view(search.at, search.key, search.tenant, search.shards):
-            if (found := self._scanner.gather(view, search.query, search.is_wanted, is_begun=False)).done():
-                found.result()  # it has been refused, so no other node should begin
-            own = view.shards, self._gatherer.share(view, found)
+        own = self._share(search.at, search.key, search.tenant, search.shards, search.query, whole=False)
+        elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
-        Scatter(self._front, search.key, search.shards, search.query, own, self._holding, search.is_wanted, done)
+        Scatter(self._front, search.key, elsewhere, search.query, own, self._holding, done)
 
     def _merge(self, search: _Search, shares: list[Share] | Unavailable) -> bytes | None:
         if isinstance(shares, Unavailable):
             raise shares
-        search.awaited = max([search.tenant.flipped_at] + [share.flipped_at for share in shares])
+        search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
             return self._begin(search)
         omitted = len(search.shards) - sum([len(share.shards) for share in shares])
         self._metrics["efface_omitted_shards_total"] += omitted
         if omitted == len(search.shards):
             raise Unavailable("no replica of this tenant may answer now")
-        found = [share.found for share in shares if share.found]
-        reply = shares[-1].reply or (_PARTIAL if omitted else REPLY) % merged(found, search.query)
-        return Directed.of(reply, header_for(self._front, search.tenant))
+        hits = shares[-1].hits or merged([share.found for share in shares if share.found], search.query)
+        return (_PARTIAL if omitted else _REPLY) % hits
+
+    def _share(
+        self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
+    ) -> Share:
+        here = [shard for shard in shards if self._gate.check(at, tenant, shard) is Verdict.OPEN]
+        if not (view := self._index.view(at, key, tenant, here)):
+            return Share([])
+        for shard in here:
+            self._searches[shard, key] += 1
+        if whole and len(here) == len(shards):
+            return Share(here, hits=hits) if (hits := self._index.search(view, query)) else Share([])
+        return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
+
+    def _gather(self, call: Gather) -> Share | Coroutine[Any, Any, Share]:
+        needed = max(call.position, *map(self._env.board.flipped, call.shards))
+        if self._state.position < needed or self._lags(
+            carried(call.position), self._state.tenants[call.tenant], call.shards
+        ):
+            return self._gather_later(call, needed)
+        return self._gather_now(call)
+
+    async def _gather_later(self, call: Gather, position: int) -> Share:
+        await self._front.mirror.reach(position)
+        for polls in range(GATHER_LAG_POLLS):
+            if not self._lags(carried(call.position), self._state.tenants[call.tenant], call.shards):
+                break
+            self._metrics["efface_gate_waits_total"] += not polls
+            await asyncio.sleep(LAG_POLL_S)
+        return self._gather_now(call)
+
+    def _gather_now(self, call: Gather) -> Share:
+        tenant = self._state.tenants[call.tenant]
+        if tenant.gone:
+            return Share(call.shards, Gathered([], [], False))
+        if tenant.flipped_at > call.position:
+            return Share([], flipped_at=tenant.flipped_at)
+        share = self._share(carried(call.position), call.tenant, tenant, call.shards, call.query, call.whole)
+        if not share.shards:
+            raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
+        return share
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
             self.cache.drop(command.tenant)
 
 
-def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> None:
-    """Takes a search one step on. Its failure holds up no other search."""
+def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> int:
+    """Takes a search one step on, and returns the size of its reply. Its failure holds up no other search."""
+    if search.reply.done():
+        return 0
     try:
-        if (reply := step(search, *arguments)) and not search.reply.done():
+        if reply := step(search, *arguments):
             search.reply.set_result(reply)
+            return len(reply)
     except Exception as error:
-        if not search.reply.done():
-            search.reply.set_exception(error)
+        search.reply.set_exception(error)
+    return 0

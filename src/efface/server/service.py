@@ -29,8 +29,7 @@ HAND_OVER_S = 2.0
 class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating, Configuring, Snapshotting):
     def __init__(self, mirror: StateFollower, index: LocalIndex) -> None:
         super().__init__(mirror)
-        self.rounds = Rounds(mirror)
-        self.searcher = Searcher(self, index, self.rounds)
+        self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search
         self.search_many = self.searcher.search_many
         self._caught_up = self._stopping = False
@@ -53,7 +52,7 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
             if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
                 await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
 
-        await together(every(0.2, probe), self.keep_noting())
+        await together(every(0.25, probe), self.keep_noting())
 
     async def hand_over(self) -> None:
         """Before a stop: other nodes take over this node's shards, and no longer ask it. Not worth a long wait."""
@@ -77,12 +76,9 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
         return self.rounds.succeeded_s is not None and now_s() - self.rounds.succeeded_s < age_s
 
     def ready(self) -> bool:
-        """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted.
-
-        One that is far slower than the others is not. Load alone makes no node unready, or all would be at once.
-        """
+        """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted."""
         me, board = self.env.node, self.env.board
-        if self._stopping or not self._caught_up or not self.state.usable(me) or me in self.env.notices.slow:
+        if self._stopping or not self._caught_up or not self.state.usable(me):
             return False
         loaded = all(board.serving(n) & 1 for n, shard in enumerate(self.state.shards) if me in shard.trusted)
         return loaded and not self.state.snapshots.restoring and self._round_succeeded_within(3 * READY_ROUND_S)

@@ -44,11 +44,7 @@ def units(vectors: Sequence[Vector], dim: int | None = None) -> list[bytes]:
     size = 4 * dim
     packed = [vector for vector in vectors if isinstance(vector, bytes) and len(vector) == size]
     if len(packed) == len(vectors):
-        given = np.frombuffer(b"".join(packed), _FLOAT32).reshape(-1, dim)
-        with np.errstate(all="ignore"):
-            if np.abs(np.einsum("ij,ij->i", given, given) - 1).max() < _UNIT_TOLERANCE / 4:  # whatever that has rounded
-                return packed
-        rows = given.astype(np.float64)
+        rows = np.frombuffer(b"".join(packed), _FLOAT32).reshape(-1, dim).astype(np.float64)
     else:
         rows = np.empty((len(vectors), dim))
         for at, vector in enumerate(vectors):

@@ -2,16 +2,13 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from typing import Any, TypeVar
-
-import msgspec
-import numpy as np
+from typing import TypeVar
 
 from efface.api import schemas as s
 from efface.base.errors import Internal, Refused, Unavailable
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt_for_client, now_s, paced
+from efface.base.tasks import attempt_for_client, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
 from efface.server.reading import numbers
@@ -23,8 +20,6 @@ T = TypeVar("T")
 
 LEASE_CALL_S = 10.0
 SLOW_S = 0.1
-LARGE_VECTOR_BYTES = 4 << 20  # of one job
-INPUTS_A_STEP = 32
 
 
 class Working(Front):
@@ -48,14 +43,7 @@ class Working(Front):
             if not self.readers.is_shunned(store.node, now_s()):
                 count = request.max - len(leased)
                 call = calls.LeaseJobs(
-                    state.position,
-                    key,
-                    request.recipes,
-                    count,
-                    request.lease_s,
-                    grant.id,
-                    request.worker or "",
-                    not leased,
+                    state.position, key, request.recipes, count, request.lease_s, grant.id, not leased
                 )
                 try:
                     leased += await env.net.call(store, call, LEASE_CALL_S)
@@ -65,15 +53,11 @@ class Working(Front):
                     self.readers.shun(store.node)
         if bug and not leased:  # jobs that are leased must reach their worker, or they would count as failed
             raise bug
-        return s.Jobs([await self._job(one, request.base64) for one in leased])
+        return s.Jobs([self._job(one) for one in leased])
 
-    async def _job(self, leased: calls.Leased, base64: bool) -> s.Job:
+    def _job(self, leased: calls.Leased) -> s.Job:
         tenant = self.sealer.open_name(self.state.tenants[leased.ticket.tenant].sealed_name)
-        is_large = sum(len(given.vector or b"") for given in leased.inputs) > LARGE_VECTOR_BYTES
-        form = bytes if base64 else written_out if is_large else numbers
-        inputs: list[s.JobInput] = []
-        async for some in paced(leased.inputs, INPUTS_A_STEP if is_large else len(leased.inputs)):
-            inputs += [_job_input(given, given.vector and form(given.vector)) for given in some]
+        inputs = list(map(_job_input, leased.inputs))
         return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated)
 
     async def extend_leases(self, grant: s.Grant, request: s.ExtendLeases) -> s.LeaseOutcomes:
@@ -138,15 +122,8 @@ def _check_outputs(at: int, ticket: calls.Ticket, result: s.JobResult) -> None:
         raise Refused(400, "bad_outputs", f"each output of result {at} needs a `vector`, since its recipe is embed")
 
 
-def written_out(vector: bytes) -> msgspec.Raw:
-    """As JSON, in the nine digits that give each float32 back. As lists of floats they would take thrice the memory."""
-    values = np.frombuffer(vector, "<f4").astype(np.float64)
-    scales = 10.0 ** (8 - np.floor(np.log10(np.abs(values) + (values == 0))))
-    return msgspec.Raw(msgspec.json.encode((np.rint(values * scales) / scales).tolist()))
-
-
-def _job_input(given: calls.Input, vector: Any) -> s.JobInput:
-    made = s.JobInput(given.text, vector, given.label)
+def _job_input(given: calls.Input) -> s.JobInput:
+    made = s.JobInput(given.text, numbers(given.vector), given.label)
     if given.label == "chunk":
         made.record, made.version, made.chunk = given.id, given.version, given.chunk
         made.kind = "record" if given.chunk is None else "chunk"

@@ -1,32 +1,31 @@
 """Tenants, records and artifacts on their way in: ids become digests, vectors are checked, and shards are chosen."""
 
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import msgspec
 
 from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
-from efface.base.items import Chunk
+from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.net.rpc import Call
 from efface.base.spellings import names_several
-from efface.base.tasks import attempt_all, attempt_all_for_client, attempt_for_client, now_s, paced
+from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Tenant
-from efface.engine.steps import STEP_US, cut
-from efface.server.directions import best_nodes, urls_of
 from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
 from efface.server.naming import DEFAULT_MATCH, several_people
-from efface.server.record_drafts import Piece, RecordDrafts, drafting_us
-from efface.server.vectors import dimensions, units
+from efface.server.vectors import units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
 from efface.shard.routing import MOVED_S, ask_primary
-from efface.shard.spread import homes
 
-NUMBERS_A_STEP = 1 << 18  # of vectors
+DRAFTS_A_STEP = 128
+
+_encode_meta = msgspec.json.Encoder(order="sorted").encode
 
 
 class Writing(Erasing):
@@ -41,18 +40,12 @@ class Writing(Erasing):
         self._check_settings(key, request)
         try:
             known = await self.ensure_tenant(
-                key,
-                self.sealer.seal_name(tenant),
-                request.dim or 0,
-                request.shards or 1,
-                request.subject_match,
-                request.expected_chunks or 0,
+                key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1, request.subject_match
             )
         finally:
             self._check_settings(key, request)  # another caller may have come first
         if request.shards and request.shards > len(known.shards):
-            preferred = self.state.further_shards(known.shards)[: request.shards]
-            await self.decide(c.Spread(key, request.shards, tuple(preferred)))
+            await self.decide(c.Spread(key, request.shards, ()))
         if request.subject_match not in (None, DEFAULT_MATCH):  # or after a restore, its next write would choose
             await self.mirror.bundled(known.shaped_at)
         return self.get_tenant(tenant)
@@ -73,17 +66,19 @@ class Writing(Erasing):
         key = self.tenant_key(tenant)
         if (known := self.living(key)) is None:
             raise not_found("tenant")
-        urls = urls_of(self, best_nodes(self, known))
+        held = group([node for shard in known.shards for node in self.state.shards[shard].trusted])
+        most = max(map(len, held.values()), default=0)
+        # A tenant on many shards is served by all of their nodes, so that no few of them do all its merging.
+        best = [node for node, shards in held.items() if len(shards) == most or most < len(known.shards)]
+        urls = [self.state.nodes[node].member.url(self.env.settings.tls) for node in best]
         return s.TenantInfo(
             len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
         )
 
     async def _prepare(self, tenant: str, vectors: Sequence[s.Vector]) -> tuple[bytes, Iterator[bytes]]:
-        key, checked = self.tenant_key(tenant), list[bytes]()
+        key = self.tenant_key(tenant)
         known = self.state.tenants.get(key)
-        dim = (known and known.dim) or (dimensions(vectors[0]) if vectors else 1)
-        async for some in paced(vectors, NUMBERS_A_STEP // max(dim, 1)):
-            checked += units(some, dim)
+        checked = units(vectors, known.dim if known else None)
         sealed_name = known.sealed_name if known else self.sealer.seal_name(tenant)
         await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
         return key, iter(checked)
@@ -93,12 +88,9 @@ class Writing(Erasing):
         seen = self._seen_by(tenant, request.seen)
         if not records:
             return s.WriteResults([], request.seen or "")
-        efforts = list(map(drafting_us, records))
-        steps = [(step, sum(efforts[step])) for step in cut(efforts, STEP_US)]
-        for step, effort in steps:
-            await self.env.strides.take(effort)
-            for at, record in enumerate(records[step], step.start):
-                if any(map(names_several, record.subjects)):
+        async for places in paced(range(len(records)), DRAFTS_A_STEP):
+            for at in places:
+                if any(map(names_several, records[at].subjects)):
                     raise several_people(f"a subject of `records[{at}]`")
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, vectors = await self._prepare(tenant, given)
@@ -106,19 +98,18 @@ class Writing(Erasing):
         if known.gone:
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
-        drafts = RecordDrafts(self.env, self.state, key)
-        for step, effort in steps:
-            await self.env.strides.take(effort)
-            drafts.add(records[step], vectors)
-        keys = [draft.head.key for draft in drafts.items]
+        drafts: list[Item] = []
+        async for some in paced(records, DRAFTS_A_STEP):
+            drafts += [self._draft(key, record, vectors) for record in some]
+        terms = [calls.Terms(record.if_version, record.merge) for record in records]
         outcomes = await self._send(
             key,
             seen,
             request.seen is None,
             calls.WriteRecords,
-            partial(_writers, known, keys),
-            len(keys),
-            drafts.pieces,
+            lambda at: known.writer_of(drafts[at].head.key),
+            drafts,
+            terms,
         )
         results = list(map(_result, (record.id for record in records), outcomes))
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
@@ -140,16 +131,15 @@ class Writing(Erasing):
         seen: Seqnos,
         retries_fenced: bool,
         kind: Callable[..., Call[calls.Written]],
-        shards_of: Callable[[list[int]], list[int | None]],
-        count: int,
-        pieces: Callable[[list[int]], AsyncIterator[Piece]],
+        shard_of: Callable[[int], int | None],
+        *columns: Sequence[Any],
     ) -> list[calls.Outcome]:
-        """Gives each item to its shard's primary, and brings `seen` up to date. One that is moving has no shard.
+        """Gives each item to its shard's primary, and brings `seen` up to date. A column has a value for each item.
 
         A client that sends `seen` must do its own retries: this request may be one that it has long given up.
         """
         known = self.state.tenants[key]
-        outcomes: list[calls.Outcome] = [("unavailable", None)] * count
+        outcomes: list[calls.Outcome] = [("unavailable", None)] * len(columns[0])
         failures: list[Unavailable] = []
         moving: list[int] = []
         fenced: list[int] = []
@@ -157,19 +147,12 @@ class Writing(Erasing):
         sent = seen if retries_fenced else dict(seen)
 
         async def write(shard: int, places: list[int]) -> None:
-            seen_there = sent.get(shard, 0)
+            fields = key, sent.get(shard, 0), *([column[at] for at in places] for column in columns)
             try:
-                async for some, fields in pieces(places):
-                    note = partial(retried.update, some)
-                    take(
-                        shard,
-                        some,
-                        await ask_primary(self.mirror, shard, kind, key, seen_there, *fields, on_retry=note),
-                    )
+                reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.update(places))
             except Unavailable as failure:
                 failures.append(failure)
-
-        def take(shard: int, places: list[int], reply: calls.Written) -> None:
+                return
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
             for at, outcome in zip(places, reply.outcomes, strict=True):
                 if outcome is None:
@@ -181,7 +164,7 @@ class Writing(Erasing):
 
         left, deadline_s = list(range(len(outcomes))), now_s() + MOVED_S
         while left and now_s() < deadline_s:
-            shaped_at, by_shard = known.shaped_at, group(shards_of(left))
+            shaped_at, by_shard = known.shaped_at, group(list(map(shard_of, left)))
             moving[:], fenced[:] = [left[n] for n in by_shard.pop(None, ())], ()
             await attempt_all(write(shard, [left[n] for n in some]) for shard, some in by_shard.items())
             left = sorted(moving + fenced)
@@ -193,6 +176,20 @@ class Writing(Erasing):
         if failures and all(status == "unavailable" for status, _ in outcomes):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
         return outcomes
+
+    def _draft(self, tenant: bytes, record: s.Record, vectors: Iterator[bytes]) -> Item:
+        digest = self.names.digest
+        names = list({self.names.spelling(tenant, subject): None for subject in record.subjects})
+        chunks = [Chunk(chunk.text, None if chunk.vector is None else next(vectors)) for chunk in record.chunks]
+        detail = RecordDetail(names, record.suggest, _encode_meta(record.meta))
+        head = Head(
+            digest(tenant, "record", record.id),
+            Kind.RECORD,
+            subjects=b"".join([digest(tenant, "subject", name) for name in names]),
+            chunks=len(chunks),
+            job=EMBED if any(chunk.vector is None for chunk in chunks) else "",
+        )
+        return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail)))
 
     async def write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         artifacts = request.artifacts
@@ -206,19 +203,8 @@ class Writing(Erasing):
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
         drafts = [self._artifact_draft(key, artifact, vectors) async for [artifact] in paced(artifacts, 1)]
-
-        async def whole(places: list[int]) -> AsyncIterator[Piece]:
-            yield places, ([drafts[at] for at in places],)
-
-        placed = await homes.place(self.mirror, key, drafts)
         outcomes = await self._send(
-            key,
-            seen,
-            request.seen is None,
-            calls.WriteArtifacts,
-            lambda places: [placed[at] for at in places],
-            len(drafts),
-            whole,
+            key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], drafts
         )
         return s.WriteResults(list(map(_result, (a.id for a in artifacts), outcomes)), encode_seen(key, seen))
 
@@ -254,16 +240,10 @@ class Writing(Erasing):
         key = self.tenant_key(tenant)
         known = self.living(key)
         shards = known.shards if known else ()
-        counts = await attempt_all_for_client(ask_primary(self.mirror, shard, Condense, key) for shard in shards)
+        counts = [await attempt_for_client(ask_primary(self.mirror, shard, Condense, key)) for shard in shards]
         if None in counts:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
         return s.Queued(sum(filter(None, counts)))
-
-
-def _writers(tenant: Tenant, records: list[bytes], places: list[int]) -> list[int | None]:
-    if len(tenant.shards) == 1:
-        return [tenant.shards[0]] * len(places)
-    return [tenant.writer_of(records[at]) for at in places]
 
 
 def _result(name: str, outcome: calls.Outcome) -> s.WriteResult:

@@ -12,7 +12,6 @@ from typing import NoReturn
 from zlib import crc32
 
 from efface.base.disk import Disk
-from efface.base.tasks import to_tick_s
 
 TICK_S = 1.0
 _COUNT = struct.Struct("<Q")
@@ -36,7 +35,7 @@ class FolderAge:
             self._count += 1
             with suppress(OSError):  # the replicas report a failing disk
                 await self._disk.run(self._raise)
-            await asyncio.sleep(to_tick_s(TICK_S))
+            await asyncio.sleep(TICK_S)
 
     def _read(self, path: str) -> int:
         """0 if it is missing, damaged, or of an earlier incarnation."""

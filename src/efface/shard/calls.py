@@ -9,8 +9,6 @@ from efface.base.items import Chunk, Item
 from efface.base.net.rpc import Call, Reply
 from efface.base.room import Room
 from efface.cluster.control.model import Move
-from efface.engine.shipments import Shipment
-from efface.engine.view import Parcel
 
 
 class ToShard(Call[Reply], Generic[Reply]):
@@ -30,9 +28,6 @@ class Change(Struct, array_like=True, gc=False):
     tenant: bytes
     items: list[Item]
     drops: list[bytes]
-    parcel: Parcel | None = None  # in place of both. It is synced only by the next `Fingerprints`
-    chunks_in_all: int = 0  # of the slice that the parcel is from
-    shipment: Shipment | None = None  # in place of items
 
 
 class Replicate(FromPrimary[Room]):
@@ -65,12 +60,6 @@ class Fetch(FromPrimary[list[Item]]):
 
     tenant: bytes
     keys: list[bytes]
-
-
-class Level(FromPrimary[None]):
-    """The member has been compared, and has synced all that the primary held."""
-
-    epoch: int
 
 
 class Probe(ToShard[None]):
@@ -117,7 +106,6 @@ class WriteRecords(ToPrimary[Written]):
     seen: int
     drafts: list[Item]
     terms: list[Terms]
-    shipment: Shipment | None = None  # in place of the drafts
 
 
 class TakeRecords(ToPrimary[None]):
@@ -228,8 +216,7 @@ class Reached(Struct, array_like=True):
     records: int = 0
     chunks: int = 0
     artifacts: int = 0
-    subjects: list[bytes] = []  # the other ones of its records, as arrays of halves of their digests
-    crowds: list[int] = []  # and for each record that has many, its place in the answer's
+    subjects: set[bytes] = set()
     near: list[str] = []
     mentions: list[str] = []
     mentions_count: int = 0
@@ -240,7 +227,6 @@ class Reached(Struct, array_like=True):
 class Previewed(Struct, array_like=True):
     each: list[Reached]
     together: Reached
-    crowds: list[bytes] = []  # the subjects of those records
 
 
 class Preview(ReadRanges[Previewed]):

@@ -2,9 +2,7 @@
 
 import asyncio
 import heapq
-from collections.abc import Iterable
-
-import numpy as np
+from collections.abc import Container, Iterable
 
 from efface.base.digests import unpack
 from efface.base.items import Head, Kind, record_detail
@@ -13,13 +11,11 @@ from efface.base.tasks import paced
 from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag, texts_of
 from efface.engine.view import View
 from efface.shard import calls
-from efface.shard.reach import TARGETS_A_SCAN, Tally, first_keys, own_records, parts_reached
 from efface.shard.writes.updates import body_of
 
 TARGETS_A_STEP = 8
 HEADS_A_STEP = 1024
 READS_A_STEP = 32
-IDS_A_STEP = 256
 
 
 def _own_record(view: View, key: bytes) -> Head | None:
@@ -28,26 +24,29 @@ def _own_record(view: View, key: bytes) -> Head | None:
     return head if head and head.kind is Kind.RECORD and tenant.shard_of(key) == view.shard else None
 
 
-async def list_reached(view: View, call: calls.ListReached) -> list[tuple[bytes, bool, str]]:
-    """An erasure may come meanwhile, and a short page would pass for the last."""
-    catalog, rows, after = view.catalog, list[tuple[bytes, bool, str]](), call.after
-    while wanted := call.limit - len(rows):
-        keys = await first_keys(view, call.target, after, wanted)
-        async for some in paced(keys, IDS_A_STEP):
-            living = (key for key in some if (head := catalog.heads.get(key)) and not catalog.is_dead(head))
-            rows += [(key, key in catalog.artifact_keys, view.get_id(key)) for key in living]
-        if len(keys) < wanted:
-            break
-        after = keys[-1]
-    return rows
+def _reach(view: View, target: bytes) -> tuple[list[Head], list[bytes]]:
+    """The living records and artifacts that a subject's, a record's or an artifact's digest reaches."""
+    catalog = view.catalog
+    heads = [head for head in catalog.covered_by(target) if not catalog.is_dead(head)]
+    if heads and heads[0].kind is Kind.ARTIFACT:
+        reached = list(catalog.descendants(target))
+    else:
+        reached = list(catalog.ancestry.reached([head.number for head in heads])) if heads else []
+    tenant = view.context.state.tenants[view.tenant]
+    records = [head for head in heads if head.kind is Kind.RECORD and tenant.shard_of(head.key) == view.shard]
+    return records, [key for key in reached if not catalog.is_dead(catalog.heads[key])]
+
+
+def list_reached(view: View, call: calls.ListReached) -> list[tuple[bytes, bool, str]]:
+    records, artifacts = _reach(view, call.target)
+    keys = heapq.nsmallest(call.limit, (key for key in [head.key for head in records] + artifacts if key > call.after))
+    return [(key, key in view.catalog.artifact_keys, view.get_id(key)) for key in keys]
 
 
 async def matched(view: View, call: calls.Matched) -> list[bool]:
-    found: list[bool] = []
-    async for targets in paced(call.targets, TARGETS_A_SCAN):
-        found += (
-            np.bincount(view.catalog.heads.covering(b"".join(targets))[0], minlength=len(targets)).astype(bool).tolist()
-        )
+    heads, found = view.catalog.heads, []
+    async for targets in paced(call.targets, HEADS_A_STEP):
+        found += [bool(heads.covered(target, True)) for target in targets]
     return found
 
 
@@ -56,17 +55,24 @@ def nothing_previewed(call: calls.Preview) -> calls.Previewed:
 
 
 async def preview(view: View, call: calls.Preview) -> calls.Previewed:
-    targets = [question.target for question in call.questions]
-    tally = Tally(view.catalog.heads, targets)
-    async for part in parts_reached(view, targets):
-        tally.add(part)
-    answer = tally.answer
+    answer, targets = nothing_previewed(call), {question.target for question in call.questions}
+    records: dict[bytes, int] = {}  # the chunks of each
+    artifacts: set[bytes] = set()
+    async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):
+        for question, reached in some:
+            heads, made = _reach(view, question.target)
+            reached.records, reached.chunks, reached.artifacts = len(heads), sum(h.chunks for h in heads), len(made)
+            reached.subjects = {subject for head in heads for subject in unpack(head.subjects)} - targets
+            records |= {head.key: head.chunks for head in heads}
+            artifacts.update(made)
+            answer.together.subjects |= reached.subjects
     if (everything := view.context.env.digests.of(view.tenant, "everything")) in targets:
         whole = _whole(view)
         each = zip(call.questions, answer.each, strict=True)
-        reached = [whole if question.target == everything else its for question, its in each]
-        return calls.Previewed(reached, whole, answer.crowds)
-    answer.together.mentions_count = await _add_what_stays(view, call, tally)
+        return calls.Previewed([whole if question.target == everything else its for question, its in each], whole)
+    together = answer.together
+    together.records, together.chunks, together.artifacts = len(records), sum(records.values()), len(artifacts)
+    together.mentions_count = await _add_what_stays(view, call, answer.each, records)
     return answer
 
 
@@ -76,11 +82,11 @@ def _whole(view: View) -> calls.Reached:
     return calls.Reached(catalog.records - len(guests), catalog.chunks - sum(guests), catalog.artifacts)
 
 
-async def _add_what_stays(view: View, call: calls.Preview, tally: Tally) -> int:
+async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], taken: Container[bytes]) -> int:
     """Returns how many distinct records mention any of the targets."""
     unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
     mentioning: set[bytes] = set()
-    async for some in paced(list(zip(call.questions, tally.answer.each, strict=True)), TARGETS_A_STEP):
+    async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
             reached.near = await _near(view, question)
             if not question.address:
@@ -88,7 +94,7 @@ async def _add_what_stays(view: View, call: calls.Preview, tally: Tally) -> int:
             staying = []
             candidates = view.tagged(mention_tag(question.address)) + unparsed.get(question.address, [])
             async for keys in paced(candidates, HEADS_A_STEP):
-                staying += [key for key in tally.others_of(keys) if _own_record(view, key)]
+                staying += [key for key in keys if key not in taken and _own_record(view, key)]
             named = view.tagged(name_tag(question.address))
             mentioning.update(staying)
             reached.mentions_count, reached.named_count = len(staying), len(named)
@@ -111,18 +117,15 @@ async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list
     return found
 
 
-def _has_own_record(view: View, subject: bytes) -> bool:
-    rows = view.catalog.heads.covering(subject)[1]
-    return bool(len(rows) and own_records(view, rows).any())
-
-
 async def _near(view: View, question: calls.Question) -> list[str]:
     def digest(subject: str) -> bytes:
         return view.context.env.digests.of(view.tenant, "subject", subject)
 
     near, seen = [], {question.target}
     for form in question.forms:
-        if digest(form) not in seen and _has_own_record(view, digest(form)):
+        if digest(form) not in seen and any(
+            _own_record(view, key) for key in view.catalog.heads.covered(digest(form), False)
+        ):
             near.append(form)
         async for keys in paced(view.tagged(near_tag(form)), 4 * READS_A_STEP):
             for key in keys:  # a record is read only if it has a subject that no earlier one had

@@ -3,7 +3,7 @@
 from efface.base.items import Item, Kind, record_detail
 from efface.engine.view import View
 from efface.shard import calls
-from efface.shard.writes.deriving import parents_of
+from efface.shard.writes.artifacts import parents_of
 from efface.shard.writes.updates import body_of
 
 
@@ -17,8 +17,6 @@ def get_record(view: View, call: calls.GetRecord) -> Item | None:
 
 
 def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | None:
-    if view.catalog.kept_by(call.key) not in (None, view.shard):
-        return calls.ReadArtifact(Item(view.catalog.heads[call.key], None), [], [])
     if (item := view.get(call.key)) is None:
         return None
     records, artifacts = parents_of(view.catalog, item, body_of(item))

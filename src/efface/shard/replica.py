@@ -6,24 +6,20 @@ whatever it holds. It answers once they are synced.
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from collections.abc import Sequence
 from typing import Any
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind
+from efface.base.items import Item
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import Signal, attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Shard, without
+from efface.cluster.control.model import Shard
 from efface.engine.catalog import BUCKETS
-from efface.engine.parsing import in_strides
 from efface.engine.purge import destroy, destroy_files, purge
-from efface.engine.remains import load_for_counting
-from efface.engine.shipments import Shipment
-from efface.engine.slice import EngineContext, Slice
-from efface.engine.view import Parcel, PeerView, View
+from efface.engine.slice import EngineContext, Slice, steps
+from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
 from efface.shard.replication.comparison import differing_cells, states_in
@@ -36,12 +32,10 @@ FAILED_DISK_PAUSE_S = 2.0
 class Replica:
     """While it is open, it holds nothing that a tombstone which its process has applied covers, except as dead.
 
-    - Content comes in only by `apply` or a parcel, and leaves only by a view.
-    - A `View` needs a read index and an open gate.
+    - Content comes in only by `apply`, and leaves only by a view. A `View` needs a read index and an open gate.
     - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
       loaded afresh from its files, and after the log has been told that it may have lost items.
-    - It answers readers only while it is open, trusted by the log and vouched for (replication/vouching.py).
-    - It signs only while it is open and whole.
+    - It answers readers and signs only while it is open and the log calls it trusted.
     """
 
     def __init__(self, mirror: StateFollower, context: EngineContext, number: int) -> None:
@@ -51,16 +45,10 @@ class Replica:
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
-        self.has_loaded = False  # once, whatever came of it
-        self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its folder to be old
-        self.on_departed: Callable[[Slice, list[bytes]], None] | None = None  # see `_load_departed`
-        self.loading: Slice | None = None  # it holds only a part of its items
         self.changed = Signal()  # its members, or whether it is open
         self.heard = 0  # calls from its primary
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
         self._seen = (0, 0, 0)
-        self._parcel_sync: asyncio.Future[None] | None = None
-        self._level_term: int | None = None  # in which it was compared, if it has been a member ever since
         self._gate = Gate(mirror)
 
     @property
@@ -68,31 +56,13 @@ class Replica:
         return self.state.shards[self.number]
 
     @property
-    def is_vouched(self) -> bool:
-        return not self.uncompared
-
-    @property
     def needs_reload(self) -> bool:
         return bool(self._broken)
 
-    @property
-    def is_whole(self) -> bool:
-        """Whether it holds all that the primary does, once that has flushed. A slow one may, outside the commit."""
-        return self.env.node in self.shard.trusted or self._level_term == self.shard.term
-
     def publish(self) -> None:
         """Tells the node's other processes whether this replica may answer."""
-        if self.env.node not in self.shard.members or not self.open:
-            self._level_term = None
-        is_trusted = self.env.node in self.shard.trusted
-        if not is_trusted:  # then the log has it compared
-            self.uncompared = ()
-        self.env.board.set_serving(self.number, self.open and is_trusted and self.is_vouched)
+        self.env.board.set_serving(self.number, self.open and self.env.node in self.shard.trusted)
         self.changed.notify()
-
-    def vouch(self) -> None:
-        self.uncompared = ()
-        self.publish()
 
     def require_open(self) -> None:
         if not self.open:
@@ -113,18 +83,6 @@ class Replica:
         if drops:
             slice_.drop(drops)
         return slice_.admit(items) if items else []
-
-    def _apply_parcel(self, tenant: bytes, parcel: Parcel, chunks_in_all: int) -> None:
-        """It is synced while the next one comes, so that the disk is never far behind."""
-        slice_ = self.slice(tenant)
-        began_s = self.env.cpu_s()
-        slice_.admit_parcel(parcel, chunks_in_all)
-        self.env.pace.charge(self.env.cpu_s() - began_s)  # other background work rests for it: writes share its stream
-        self._parcel_sync = asyncio.ensure_future(attempt(self.sync({slice_: False})))
-
-    def apply_shipment(self, tenant: bytes, shipment: Shipment) -> bool:
-        """A short cut for `apply` of its items. False if nothing was stored, and they must go that way."""
-        return self.slice(tenant).admit_shipment(shipment)
 
     def find(self, tenant: bytes, departed: bool = False) -> Slice | None:
         """With `departed`, also the closed slice of an erased tenant whose files are still here."""
@@ -173,7 +131,7 @@ class Replica:
         if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
             await self._declare_suspect(synced=True)
-        self.open, self.has_loaded = not self._broken, True
+        self.open = not self._broken
         self.publish()
 
     async def _load_slice(self, tenant: bytes) -> None:
@@ -183,41 +141,16 @@ class Replica:
                 old.close()
                 await old.wait_closed()
         if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-            await self._load_departed(tenant)
+            await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
             return
-        self.context.door.has_old_files |= self.env.node in self.shard.suspect
         self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
         async with slice_.upkeep:
-            self.loading = slice_
-            try:
-                await slice_.load(is_doubted=old is not None)
-            finally:
-                self.loading = None
-            if slice_.closed:  # the tenant was erased meanwhile, and only a part has been read
-                self._departed.pop(tenant, None)
-                await slice_.wait_closed()
-                await self._load_departed(tenant)
-                return
+            await slice_.load()
             # A power cut may keep an unsynced artifact and lose its unsynced source. A replica that is not whole
             # may yet be given the source, and may hold the artifact's last copy.
             if not slice_.is_damaged and self.env.node in self.shard.trusted:
                 await slice_.hide_orphans()
             await slice_.sync()  # what a killed process left in the page cache now counts as held
-
-    async def _load_departed(self, tenant: bytes) -> None:
-        """A trusted replica has yet to sign for an erased tenant whose files it has, and its receipt counts them."""
-        folder = f"{self.folder}/{tenant.hex()}"
-        if tenant in self.state.tenants and self.env.node in self.shard.trusted and self.env.disk.is_folder(folder):
-            slice_ = Slice(self.context, self.number, tenant)
-            try:
-                earlier = await load_for_counting(slice_)
-            finally:
-                slice_.close()
-                self._departed[tenant] = slice_
-            if self.on_departed:
-                self.on_departed(slice_, earlier)
-        else:
-            await destroy_files(self.context, folder)
 
     async def _declare_suspect(self, synced: bool) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
@@ -277,51 +210,27 @@ class Replica:
             raise Unavailable(f"shard {self.number} has a newer primary")
 
     async def replicate(self, call: calls.Replicate) -> None:
-        has_records = any(change.items and change.items[0].head.kind is Kind.RECORD for change in call.changes)
-        with self.env.pace.giving_way() if has_records else nullcontext():
-            await self._take_changes(call)
-
-    async def _take_changes(self, call: calls.Replicate) -> None:
         await self.follow(call, call.batch)
         order = (call.term, call.link, call.batch)
         touched: dict[Slice, bool] = {}
-
-        def is_wanted(change: calls.Change) -> bool:
-            """A copy of this batch that comes late must not write over a later one."""
-            self._check_link(call)
-            if order < self._seen:
-                raise Unavailable("a later batch has come")
-            return not self.state.tenants[change.tenant].gone
-
         for change in call.changes:
-            if touched:
-                await asyncio.sleep(0)
-            if change.parcel:
-                if self._parcel_sync:
-                    await asyncio.wait([self._parcel_sync])
-                if is_wanted(change):
-                    self._apply_parcel(change.tenant, change.parcel, change.chunks_in_all)
-                continue
-            if shipment := change.shipment:
-                await self.env.strides.take()
-                if is_wanted(change) and self.apply_shipment(change.tenant, shipment):
-                    touched.setdefault(self.slice(change.tenant), False)
-                    continue
-            drops = change.drops
-            async for items in in_strides(self.env, change.tenant, shipment.items() if shipment else change.items):
-                if is_wanted(change):
+            for step in steps(change.items):
+                if touched:
+                    await asyncio.sleep(0)
+                # A copy of this batch that comes late must not write over a later one.
+                self._check_link(call)
+                if order < self._seen:
+                    raise Unavailable("a later batch has come")
+                if not self.state.tenants[change.tenant].gone:
                     slice_ = self.slice(change.tenant)
-                    self._overwrite(slice_, items, drops)
-                    drops = []
+                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops)
                     touched[slice_] = touched.get(slice_, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 
     def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes]) -> None:
         latest = {item.head.key: item for item in items}
-        table = slice_.catalog.heads
-        known = zip(latest.values(), table.has_each(list(latest)), strict=True)
-        fresh = [item for item, is_known in known if not (is_known and table.holds(item.head))]
+        fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
         self.apply(slice_.tenant, fresh, drops)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
@@ -353,13 +262,6 @@ class Replica:
         found = await states_in(self._slices.get(call.tenant), call.buckets, cells)
         self._check_link(call)
         return cells, found
-
-    async def level(self, call: calls.Level) -> None:
-        await self.follow(call)
-        if call.epoch != self.shard.epoch:
-            raise Unavailable(f"the members of shard {self.number} have changed")
-        self._level_term = call.term
-        self.vouch()
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)

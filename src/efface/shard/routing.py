@@ -9,10 +9,9 @@ import numpy as np
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
-from efface.base.latency import Budget, Latencies
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt, now_s
+from efface.base.tasks import now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 from efface.gate.witness import Witness
@@ -22,9 +21,7 @@ T = TypeVar("T")
 
 PRIMARY_S = 12.0
 NEW_PRIMARY_S = 5.0
-READ_S = 3.0
-SAVED_HEDGES = 500
-WATCH_S = 0.15
+HEDGE_S = 0.15
 SHUN_S = 3.0
 PROBE_S = 1.0
 MOVED = "moved"
@@ -127,45 +124,18 @@ async def learn_of_move(mirror: StateFollower, tenant: Tenant, flipped_at: int) 
 
 
 class Readers:
-    """Asks any replica that may answer: this node's own first, or one that has been quick, and another if it is late.
-
-    Serving processes and stores are timed apart, since a store that is busy with a purge slows no search.
-    """
+    """Asks any replica that may answer: this node's own first, and another when one fails or is slow."""
 
     def __init__(self, mirror: StateFollower) -> None:
         self._env, self._state = mirror.env, mirror.state
         self._shunned: dict[str, float] = {}
         self._turn = mirror.env.me.slot
-        self._servers, self._stores = Latencies[str](now_s), Latencies[str](now_s)
-        self._budget = Budget(SAVED_HEDGES)
-        self.hedge_s, self.may_hedge = self._servers.hedge_s, self._budget.spend
 
     def candidates(self, shard: int) -> list[str]:
-        """For a search, the best first."""
-        return self._in_order(shard, self._servers)
-
-    def _in_order(self, shard: int, latencies: Latencies[str]) -> list[str]:
         trusted, me, now = self._state.shards[shard].trusted, self._env.node, now_s()
-        self._budget.earn()
         self._turn += 1
         turn = self._turn % max(len(trusted), 1)
-        sound = in_turn = [*trusted[turn:], *trusted[:turn]]
-        if (slow := self._env.notices.slow) or self._shunned:
-            sound = [node for node in in_turn if node not in slow and not self.is_shunned(node, now)]
-        for first in [me, *sound] if me in sound else sound:
-            if latencies.takes_turn(first, sound) or latencies.is_due_a_trial(first):
-                break
-        else:
-            first = ""
-        return sorted(in_turn, key=lambda node: (node != first, node not in sound, latencies.rank(node)))
-
-    def answered(self, node: str, took_s: float) -> None:
-        """For each answer to a search, a late one too."""
-        _note_answer(self._servers, node, took_s)
-
-    def overdue(self, node: str) -> None:
-        """A search has waited for `hedge_s`."""
-        self._servers.set_overdue(node, True)
+        return sorted(trusted[turn:] + trusted[:turn], key=lambda node: (self.is_shunned(node, now), node != me))
 
     def is_shunned(self, node: str, now: float) -> bool:
         """A shun ends only when the node answers a probe, so that no read pays for finding it still silent."""
@@ -173,74 +143,44 @@ class Readers:
             return False
         if self._shunned[node] <= now:
             self._shunned[node] = until_s = now + PROBE_S
-            reply = asyncio.ensure_future(self._probe(node))
+            reply = asyncio.ensure_future(self._env.net.call(Address(node, "serve", ANY), Witness(0), PROBE_S))
             reply.add_done_callback(partial(self._probed, node, until_s))
         return True
 
     def _probed(self, node: str, until_s: float, reply: asyncio.Future[int]) -> None:
         if not reply.cancelled() and not reply.exception() and self._shunned.get(node) == until_s:
             del self._shunned[node]
-            self._servers.set_overdue(node, False)
-            self._stores.set_overdue(node, False)
 
     def shun(self, node: str) -> None:
         self._shunned[node] = now_s() + SHUN_S
 
-    async def read(
-        self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
-    ) -> T:
-        """A read that is given more than the usual time is heavy. It would keep any other replica just as busy, so it
-        goes to a second only if the first's node is silent or sick."""
-        env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
-        asked: list[asyncio.Future[T]] = []
-        untried, is_heavy = self._in_order(shard, self._stores), timeout_s > READ_S
+    async def ask(self, shard: int, send: Callable[[str], Awaitable[T]]) -> T:
+        asked: dict[asyncio.Future[T], str] = {}
+        untried = self.candidates(shard)
         failure = Unavailable(f"no replica of shard {shard} may answer now")
-        while untried or asked:
-            patience: list[asyncio.Future[Any]] = []
-            if untried:
-                node = untried.pop(0)
-                asked.append(asyncio.ensure_future(env.net.call(env.store_of(node, shard), call, timeout_s)))
-                asked[-1].add_done_callback(partial(self._store_answered, node, None if is_heavy else now_s()))
+        try:
+            while untried or asked:
                 if untried:
-                    patience.append(asyncio.create_task((self._until_sick if is_heavy else self._until_late)(node)))
-            try:
-                await asyncio.wait([*asked, *patience], return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                for task in patience:
-                    task.cancel()
-            for reply in [reply for reply in asked if reply.done()]:
-                asked.remove(reply)
-                try:
-                    return reply.result()
-                except Unavailable as refusal:
-                    failure = failure if isinstance(failure, Internal) else refusal
-        raise failure
+                    node = untried.pop(0)
+                    asked[asyncio.ensure_future(send(node))] = node
+                await asyncio.wait(asked, timeout=HEDGE_S if untried else None, return_when=asyncio.FIRST_COMPLETED)
+                for reply in [reply for reply in asked if reply.done()]:
+                    node = asked.pop(reply)
+                    try:
+                        return reply.result()
+                    except Unavailable as refusal:
+                        failure = failure if isinstance(failure, Internal) else refusal
+                        self.shun(node)
+                for node in asked.values():
+                    self.shun(node)
+            raise failure
+        finally:
+            for reply in asked:
+                if not reply.cancel() and not reply.cancelled():
+                    reply.exception()
 
-    def _store_answered(self, node: str, began_s: float | None, reply: asyncio.Future[Any]) -> None:
-        if reply.cancelled() or isinstance(reply.exception(), Unavailable):
-            self.shun(node)
-        elif began_s is None:
-            self._stores.set_overdue(node, False)
-        else:
-            _note_answer(self._stores, node, now_s() - began_s)
-
-    async def _until_late(self, node: str) -> None:
-        await asyncio.sleep(wait_s := self._stores.hedge_s(node))
-        self._stores.set_overdue(node, True)
-        while not self._budget.spend():
-            await asyncio.sleep(wait_s := 2 * wait_s)
-
-    async def _until_sick(self, node: str) -> None:
-        notices = self._env.notices
-        while True:
-            await asyncio.sleep(WATCH_S)
-            if node in notices.unfit + notices.slow or await attempt(self._probe(node)) is None:
-                return self._stores.set_overdue(node, True)
-
-    def _probe(self, node: str) -> Awaitable[int]:
-        return self._env.net.call(Address(node, "serve", ANY), Witness(0), PROBE_S)
-
-
-def _note_answer(latencies: Latencies[str], node: str, took_s: float) -> None:
-    latencies.note(node, took_s)
-    latencies.set_overdue(node, False)
+    async def read(
+        self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0
+    ) -> T:
+        env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
+        return await self.ask(shard, lambda node: env.net.call(env.store_of(node, shard), call, timeout_s))

@@ -6,8 +6,8 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
-from weakref import WeakKeyDictionary
 
+from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room, room_on
@@ -18,10 +18,9 @@ from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
 from efface.cluster.keys.replica_keys import FOLDER
-from efface.engine.caching import RowCache
 from efface.engine.door import Door
 from efface.engine.index.writer import IndexHeap
-from efface.engine.slice import EngineContext, Reach, Slice
+from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
 from efface.engine.view import View
 from efface.gate.gate import carried
@@ -29,7 +28,7 @@ from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads
 from efface.shard.age import FolderAge
 from efface.shard.replica import Replica
-from efface.shard.replication import succession, vouching
+from efface.shard.replication import succession
 from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
@@ -61,10 +60,7 @@ class Store:
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
         self.duties.append(linking.settle_leftovers)
         self.index_due: dict[Slice, None] = {}
-        self.just_reached: dict[int, Reach | None] = {}  # by the erasure that is being applied, in each shard
         self.index_stirred = Signal()
-        self.lineage_bytes = WeakKeyDictionary[Slice, tuple[int, int]]()  # in memory and on disk, until it changes
-        self._row_cache = RowCache(heap, lambda: [slice_ for _, slice_ in self.slices()])
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
         self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
@@ -83,8 +79,6 @@ class Store:
         net.handle(calls.Buckets, lambda call: self.replicas[call.shard].buckets(call))
         net.handle(calls.States, lambda call: self.replicas[call.shard].states(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
-        net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
-        net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
         net.handle(calls.Probe, self._probe)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
@@ -105,13 +99,7 @@ class Store:
         age = FolderAge(self.env.disk, f"{FOLDER}/{self.state.nodes[self.env.node].incarnation}", self.env.me.slot)
         if await age.is_old():
             await self._distrust_folder()
-        replicas = self.replicas.values()
-        await together(
-            age.run(),
-            *map(self._live, replicas),
-            *map(vouching.vouch_if_alone, replicas),
-            self._row_cache.run(self.env.pace),
-        )
+        await together(age.run(), *map(self._live, self.replicas.values()))
 
     async def _distrust_folder(self) -> None:
         """Before any replica opens. Each then answers and signs only once it has been compared with the others."""
@@ -129,14 +117,14 @@ class Store:
 
     def _apply(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
-            tenant, self.just_reached = self.state.tenants[command.tenant], {}
+            tenant = self.state.tenants[command.tenant]
             for replica in filter(None, map(self.replicas.get, tenant.shards)):
                 if tenant.gone:
                     replica.depart(command.tenant)
                 elif slice_ := replica.find(command.tenant):
                     debt = debt_of(self.state, replica.number, self.state.position, {command.tenant: command.digests})
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
-                        self.just_reached[replica.number] = slice_.erase(debt.tombstones(command.tenant))
+                        slice_.erase(unpack(debt.tombstones(command.tenant)))
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
             self.env.board.set_flipped(command.move.source, self.state.position)
 
@@ -149,7 +137,6 @@ class Store:
         self.env.board.set_applied(self.env.me.slot, self.state.position)
 
     def _slice_changed(self, slice_: Slice) -> None:
-        self.lineage_bytes.pop(slice_, None)
         if slice_ not in self.index_due and slice_.index_is_due:
             self.index_due[slice_] = None
             self.index_stirred.notify()

@@ -4,7 +4,7 @@ from typing import Generic
 
 from msgspec import Struct
 
-from efface.base.items import Head, Item, Packed
+from efface.base.items import Head, Item
 from efface.base.net.rpc import Call, Reply
 from efface.cluster.control.commands import Loss
 from efface.shard.calls import Read, ToShard
@@ -146,7 +146,7 @@ class ListSeqnos(Read[SeqnoPage]):
     first_bucket: int
 
 
-class Export(Read[tuple[list[Packed], int]]):
+class Export(Read[tuple[list[Item], int]]):
     """The items of the first of these keys, the dead in their purged form, and how many keys that used."""
 
     keys: list[bytes]

@@ -120,22 +120,13 @@ class ArchiveCustodian:
         return dict(await for_each(debt.erasures, of))
 
     async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
-        """The first shard's too, since it may have gathered one of this shard's since a snapshot."""
-        pages = []
-        for shard in dict.fromkeys([debt.shard, *self._state.tenants[tenant].shards[:1]]):
-            through = debt.position if shard == debt.shard else self._owed_through(debt, tenant)
-            replica, bucket = self._env.store_of(self._signed_replica(shard, through), shard), None
-            while bucket != 0:
-                call = calls.ListGoneArtifacts(shard, self._state.position, tenant, bucket or 0)
-                page = await self._env.net.call(replica, call, ASK_S)
-                pages.append(page.keys)
-                bucket = page.next_bucket
+        replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
+        pages, bucket = list[bytes](), 0
+        while not pages or bucket:
+            call = calls.ListGoneArtifacts(debt.shard, self._state.position, tenant, bucket)
+            page = await self._env.net.call(replica, call, ASK_S)
+            pages, bucket = [*pages, page.keys], page.next_bucket
         return b"".join(pages)
-
-    def _owed_through(self, debt: Debt, tenant: bytes) -> int:
-        """The position of the tenant's last open erasure in the debt, for which its other shards sign too."""
-        batches = self._ledger.tally.open.get(tenant, ())
-        return max((batch.position for batch in batches if batch.position <= debt.position), default=0)
 
     def _signed_replica(self, shard: int, through: int) -> str:
         """One of the replicas that have signed. Taking them in turn spreads the work, and passes a dead one by."""
@@ -146,7 +137,9 @@ class ArchiveCustodian:
 
     async def _erased_elsewhere(self, debt: Debt, tenant: bytes, tombstones: bytes) -> list[Head]:
         """A record that has moved since the snapshot may have gained the erased subject on its new shard."""
-        known, through = self._state.tenants[tenant], self._owed_through(debt, tenant)
+        known, ledger = self._state.tenants[tenant], self._ledger
+        owed = (batch.position for batch in ledger.tally.open.get(tenant, ()) if batch.position <= debt.position)
+        through = max(owed, default=0)
         flipped_at = known.flipped_at
 
         async def ask(shard: int) -> list[Head]:

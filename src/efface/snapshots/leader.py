@@ -11,7 +11,6 @@ from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
 from efface.base.ages import Age
-from efface.base.config.voters import turns_for
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import every, now_s, together
@@ -61,7 +60,7 @@ class SnapshotLeader:
         self._leadership: Leadership | None = None
         self._progress_s = now_s()
         self._failed: tuple[str, object] = "", None  # why its own use of the stores fails, and in which situation
-        self._failing_s, self._ticks = 0.0, 0
+        self._failing_s = 0.0
         self._reported_s = self._searched_s = float("-inf")
 
     async def run(self) -> None:
@@ -88,9 +87,7 @@ class SnapshotLeader:
         if env.node not in self._state.usable_voters or not (due or self._has_duties or snapshots.abandoned):
             election.leads = False
             return
-        led, self._ticks = election.leads, self._ticks + 1
-        if not led and self._ticks % turns_for(len(self._state.control)):  # an election calls every voter
-            return
+        led = election.leads
         await election.hold()
         if election.leads and due:
             try:

@@ -36,7 +36,6 @@ from efface.snapshots.taking import Taking, fail_snapshot
 log = logging.getLogger(__name__)
 
 A = TypeVar("A", bound=calls.Answer)
-Retention = tuple[list[int], str | None, int]
 
 IDLE_S = 0.5
 TICK_S = 0.05
@@ -46,7 +45,6 @@ STUCK_S = 8.0  # of purges that fail, before it is a trouble whatever the cause
 UNFINISHED_S = 30.0  # from a snapshot's last step until it fails for want of the bundle
 SCRUB_REST_S = 20.0  # at least, between two steps of one shard
 SCRUB_BYTES_S = 256 << 10  # of each shard, so 22 GB a day
-SCRUB_YIELDS_S = 600.0  # at most, to erasures that are open
 
 
 class Leadership:
@@ -56,9 +54,8 @@ class Leadership:
         self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
         self.archive, self._dispatcher = archive, Dispatcher(mirror, archive, self._report_losses)
         self._custodian, self._election = ArchiveCustodian(mirror, ledger, signer, self._dispatcher), election
-        self._ledger = ledger
         self._tending: dict[int, asyncio.Task[None]] = {}
-        self._thinned: dict[int, Retention] = {}  # what each shard was last thinned for
+        self._thinned: dict[int, tuple[list[int], str | None]] = {}  # what each shard was last thinned for
         self._scrubs = dict.fromkeys(range(len(self._state.shards)), (now_s() + SCRUB_REST_S, calls.Cursor()))
         self._taking: Taking | None = None
         self._troubles: dict[tuple[int, str], str] = {}  # by shard and kind of work
@@ -106,9 +103,9 @@ class Leadership:
             self._troubles = {where: trouble for where, trouble in self._troubles.items() if where[1] != "save"}
         return self._taking
 
-    def _retention(self) -> Retention:
-        """A snapshot that ends may have made an earlier view useless, and one that came and went may have left one."""
-        return self._snapshots.kept, self._snapshots.taking, self._snapshots.taken
+    def _retention(self) -> tuple[list[int], str | None]:
+        """A snapshot that ends may have made an earlier view useless."""
+        return self._snapshots.kept, self._snapshots.taking
 
     async def _tend(self, shard: int, debt: Debt | None) -> None:
         async with self.archive.turns[shard]:
@@ -156,8 +153,7 @@ class Leadership:
         self._thinned[shard] = wanted
 
     def _is_scrub_due(self, shard: int) -> bool:
-        due_s = self._scrubs[shard][0] + SCRUB_YIELDS_S * bool(self._ledger.tally.open and not self._troubles)
-        is_due = now_s() >= due_s and not self._snapshots.restoring
+        is_due = now_s() >= self._scrubs[shard][0] and not self._snapshots.restoring
         return is_due and (shard in self.archive.catalog.manifests or (shard, "scrub") in self._troubles)
 
     async def _scrub(self, shard: int) -> None:
@@ -243,17 +239,11 @@ class Leadership:
         await archive.commit()
         await self._election.require_agreement(await archive.beat(self._snapshots.marker))
 
-    def _is_emptied(self) -> bool:
-        """Until a shard has been thinned, a step of a deleted snapshot may still be under way there."""
-        wanted, shards = self._retention(), range(len(self._state.shards))
-        is_thinned = all(self._thinned.get(shard) == wanted for shard in shards)
-        return is_thinned and not self._snapshots.kept and not self.archive.catalog.manifests
-
     async def _sweep(self) -> NoReturn:
         shards, swept_s = range(len(self._state.shards)), float("-inf")
         while True:
             position, taken = self._state.position, self._snapshots.taken
-            if self._is_emptied():
+            if not self._snapshots.kept and not self.archive.catalog.manifests:
                 if not await self._try(-1, "sweep", self._custodian.close(position, taken)):
                     await asyncio.sleep(RETRY_S)
             elif self.archive.has_litter and now_s() >= swept_s + SWEEP_S:

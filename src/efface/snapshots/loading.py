@@ -1,4 +1,4 @@
-"""Has replicas filled from a snapshot: all at once in a restore, and in a rebuild one in each store process at a time.
+"""Has replicas filled from a snapshot: all at once in a restore, and in a rebuild one on each node at a time.
 
 A replica is rebuilt in place and never leaves its shard, so a rebuild may stop at any point and costs no copy.
 """
@@ -6,7 +6,6 @@ A replica is rebuilt in place and never leaves its shard, so a rebuild may stop 
 import asyncio
 
 from efface.base.errors import Unavailable
-from efface.base.net.rpc import Address
 from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
@@ -25,8 +24,9 @@ class Loader:
         self._dispatcher, self._number = dispatcher, number
         self._cursors: dict[tuple[int, str], calls.Cursor | None] = {}  # by shard and node; None once it is filled
         self._troubled_s: dict[tuple[int, str], float] = {}
-        self._busy: set[Address] = set()
+        self._busy: set[str] = set()
         self._progress_s, self._has_losses = now_s(), False
+        self._repairing: tuple[int, set[str]] = 0, set()  # as of a position
 
     async def restore(self) -> None:
         """No replica takes a role, answers or signs until this has ended."""
@@ -67,30 +67,32 @@ class Loader:
             left = [node for node in shard.trusted if not self._is_filled(number, node)]
             if not left and len(shard.trusted) >= len(shard.wanted):
                 return
-            if shard.joining or shard.suspect:
+            if self._in_repair():
                 self._progress_s = now_s()
             elif not self._busy and now_s() > self._progress_s + STUCK_S:
                 raise ArchiveError(f"shard {number} does not have all its replicas in sync")
-            free = (node for node in left if self._env.store_of(node, number) not in self._busy)
-            if node := next((node for node in free if not self._sends(number, node)), None):
+            if node := next((node for node in left if node not in self._busy and node not in self._in_repair()), None):
                 await self._take_turn(number, node)
             else:
                 await asyncio.sleep(PAUSE_S)
 
     async def _take_turn(self, shard: int, node: str) -> None:
-        self._busy.add(store := self._env.store_of(node, shard))
+        self._busy.add(node)
         try:
             while await self._step(shard, node):
-                if self._is_filled(shard, node) or self._sends(shard, node):
+                if self._is_filled(shard, node) or node in self._in_repair():
                     return
         finally:
-            self._busy.remove(store)
+            self._busy.remove(node)
         await asyncio.sleep(PAUSE_S)
 
-    def _sends(self, number: int, node: str) -> bool:
-        """Whether a lost replica is being made again from this one, which comes before its rebuild."""
-        shard = self._state.shards[number]
-        return node == shard.primary and any(name in shard.wanted for name in (*shard.joining, *shard.suspect))
+    def _in_repair(self) -> set[str]:
+        """The nodes that send or receive a replica that is being made again, which comes before a rebuild."""
+        if self._repairing[0] != self._state.position:
+            short = (shard for shard in self._state.shards if shard.joining or shard.suspect)
+            nodes = {node for shard in short for node in (shard.primary, *shard.joining, *shard.suspect)}
+            self._repairing = self._state.position, nodes
+        return self._repairing[1]
 
     def _is_filled(self, shard: int, node: str) -> bool:
         return self._cursors.get((shard, node), calls.Cursor()) is None

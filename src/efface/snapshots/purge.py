@@ -1,8 +1,7 @@
 """Takes the keys of erased items out of every snapshot of a slice. Content is rewritten only when it is plain.
 
 A row goes when a tombstone names its key or one of its subjects; when the live replicas have purged its key, which
-covers a subject added after the snapshot; or when it is a version of an artifact with an ancestor that is erased, or
-that the archive cannot trace.
+covers a subject added after the snapshot; or when it is a version of an artifact with an erased source.
 
 Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
 it. Until then its keys may open the last copies of its rows, in some copy of the snapshots.
@@ -23,7 +22,6 @@ from efface.base.items import Head
 from efface.bundle.stores.objects import fetch
 from efface.engine import coverage
 from efface.engine.lineage.encoding import decode
-from efface.engine.lineage.sources import Lineage, Ref
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content, directory
@@ -49,7 +47,6 @@ async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0)
     """Stages the purge, given the newest whole snapshot. Returns how many stored items each tombstone took."""
     site, before = section.site, await section.key_file(tenant)
     files, search = {file.name: file for file in before.files}, _Search(erased)
-    of_artifacts: list[tuple[ContentFile, Index]] = []
     for file in await directory.files_to_open(site, before, erased.of_records):
         try:
             index = await content.read_index(site.content, file)
@@ -59,14 +56,8 @@ async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0)
                 raise
             del files[file.name]
             continue
-        if file.artifacts:
-            of_artifacts.append((file, index))
-        else:
-            files[file.name] = await _purge_file(site, file, index, search)
-    if of_artifacts:  # one may cite another in any file
-        known = await _numbers_in(site, files.values()) if len(files) < len(before.files) else None
-        await site.offload(lambda: search.follow_lineages([index for _, index in of_artifacts], known))
-    for file, index in of_artifacts:
+        if file.artifacts and len(files) < len(before.files) and search.traceable is None:
+            search.traceable = await _numbers_in(site, files.values())
         files[file.name] = await _purge_file(site, file, index, search)
     views = [_only(view, files) for view in before.views]
     if (after := KeyFile(list(files.values()), views, before.directory)) != before:
@@ -110,7 +101,7 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
-        self._lineages: dict[tuple[bytes, Lineage], frozenset[bytes]] = {}  # the dead ones, with their causes
+        self.traceable: NDArray[np.uint64] | None = None  # once a file is dropped: the records that are left
         self._tombstones = erased.tombstones
         self._by_key = {digest: frozenset([digest]) for digest in erased.tombstones}
         self._by_number: dict[int, frozenset[bytes]] = {}
@@ -126,7 +117,7 @@ class _Search:
         open_rows = file.tree.held() & (ends > starts)
         causes = self._named(index)
         if file.artifacts:
-            self._add_derived(index, causes)
+            self._add_derived(index, open_rows, causes)
         else:
             numbers = content.column(index.numbers)[list(causes)].tolist()
             for number, tombstones in zip(numbers, causes.values(), strict=True):
@@ -147,24 +138,16 @@ class _Search:
                 causes[row] = causes.get(row, frozenset()) | {subject}
         return causes
 
-    def follow_lineages(self, indexes: list[Index], known: NDArray[np.uint64] | None) -> None:
-        """After the records' files. `known` has the records that are left, if a file has been dropped."""
+    def _add_derived(self, index: Index, open_rows: NDArray[np.bool_], causes: dict[int, frozenset[bytes]]) -> None:
         erased = _Sieve(np.fromiter(self._by_number, np.uint64))
-        every = {(key, each): None for index in indexes for _, key, some in index.lineages() for each in some}
-        sound, dead = set[Ref](), dict[Ref, frozenset[bytes]]()
-        for key, lineage in sorted(every, key=lambda pair: pair[1].name):
-            records = decode(lineage.records)
-            found = [self._by_number[n] for n in records[erased.sift(records)].tolist() if n in self._by_number]
-            found += [dead.get(ref, frozenset()) for ref in lineage.cited() if ref not in sound]
-            if found or (known is not None and not content.all_among(records, known)):
-                dead[lineage.ref(key)] = self._lineages[key, lineage] = frozenset[bytes]().union(*found)
-            else:
-                sound.add(lineage.ref(key))
-
-    def _add_derived(self, index: Index, causes: dict[int, frozenset[bytes]]) -> None:
-        for row, key, lineages in index.lineages() if self._lineages else ():
-            if row in index.sources and (found := self._lineages.get((key, lineages[0]))) is not None:
-                causes[row] = causes.get(row, frozenset()) | found
+        for row, encoded in index.sources.items():
+            if open_rows[row]:
+                sources = decode(encoded)
+                suspects = sources[erased.sift(sources)].tolist()
+                if found := [self._by_number[number] for number in suspects if number in self._by_number]:
+                    causes[row] = causes.get(row, frozenset()).union(*found)
+                elif self.traceable is not None and not content.all_among(sources, self.traceable):
+                    causes.setdefault(row, frozenset())
 
 
 class _Sieve:

@@ -1,16 +1,13 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
-import asyncio
-
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
-from efface.base.items import Body, Head, Item, Kind, Packed
+from efface.base.items import Body, Head, Item, Kind
 from efface.base.tasks import paced
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import BUCKETS, bucket_of, seqno_in
-from efface.engine.slice import Slice
-from efface.engine.steps import steps
+from efface.engine.slice import Slice, steps
 from efface.engine.view import View
 from efface.shard.store import Store
 from efface.snapshots import calls
@@ -26,13 +23,12 @@ class SnapshotService:
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
         store.as_reader(calls.ListErased, _list_erased, lambda _: [])
         store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
-        self._env.net.handle(calls.Load, lambda call: self._env.pace.run(self._load(call)))
+        self._env.net.handle(calls.Load, self._load)
 
-    async def _export(self, view: View, call: calls.Export) -> tuple[list[Packed], int]:
-        async def export() -> tuple[list[Packed], int]:
-            return view.export_packed(call.keys)
-
-        return await self._env.pace.run(export())
+    async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
+        batch = view.export(call.keys)
+        await self._env.pace.rest()
+        return batch
 
     async def _load(self, call: calls.Load) -> None:
         await self._store.mirror.reach(call.position)
@@ -48,7 +44,7 @@ class SnapshotService:
                     items = _as_owned(self._state.tenants[call.tenant], call.shard, items)
                 replica.apply(call.tenant, items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
-            await asyncio.sleep(0)
+            await self._env.pace.rest()
         await replica.sync(touched)
 
 
@@ -94,26 +90,7 @@ async def _list_erased(view: View, call: calls.ListErased) -> list[Head]:
     found: dict[bytes, Head] = {}
     async for targets in paced(unpack(call.tombstones), 64):
         found |= {head.key: head for target in targets for head in view.catalog.covered_by(target)}
-    return [*found.values(), *(head for head in await _lost_records(view, call.tombstones) if head.key not in found)]
-
-
-async def _lost_records(view: View, tombstones: bytes) -> list[Head]:
-    """Those that had one of these subjects before the shard was loaded from a snapshot, and did not come back alive.
-
-    No head names their subjects any more, and a snapshot may still hold them from before they gained these.
-    """
-    catalog, subjects = view.catalog, dict[bytes, bytes]()
-    if reloaded_at := view.context.state.losses.reloaded_at.get(view.shard):
-        async for targets in paced(unpack(tombstones), 64):
-            async for rows in paced(view.context.door.logged.records(targets, reloaded_at), SCAN_HEADS):
-                for key, subject, _ in rows:
-                    if (head := catalog.heads.get(key)) is None or catalog.is_dead(head):
-                        subjects[key] = subjects.get(key, b"") + subject
-    shard_of = view.context.state.tenants[view.tenant].shard_of  # another shard's record may be alive there
-    return [
-        Head(key, Kind.RECORD if shard_of(key) == view.shard else Kind.REMOTE_RECORD, subjects=packed, purged=True)
-        for key, packed in subjects.items()
-    ]
+    return list(found.values())
 
 
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:

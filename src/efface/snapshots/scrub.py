@@ -17,9 +17,9 @@ OBJECT_BYTES = 16 << 10  # what a request counts as, beside what it reads
 
 
 async def scrub(
-    section: Section, manifest: ManifestRef | None, start: Cursor, goes_on: Callable[[int], bool]
+    section: Section, manifest: ManifestRef | None, start: Cursor, has_time: Callable[[], bool]
 ) -> tuple[Cursor | None, int]:
-    """Returns where to go on, or None after the last file, and about how many bytes it read. `goes_on` gets those."""
+    """Returns where to go on, or None after the last file, and about how many bytes it read."""
     site, read = section.site, 0
     if manifest and not await has_both_copies(site.bundle, manifest):
         section.renews_manifest = True
@@ -34,7 +34,7 @@ async def scrub(
             if (found := await slices.inspect(section, tenant, keys, file)) and found.mended:
                 await _mend(site, file)
             read += file.size + OBJECT_BYTES
-            if not goes_on(read):
+            if not has_time():
                 return Cursor(tenant, at + 1), read
     return None, read
 

@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind, Packed, artifact_detail
+from efface.base.items import Item, Kind, artifact_detail
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.commands import Loss
 from efface.engine.lineage.encoding import decode
-from efface.engine.lineage.sources import unpack
+from efface.engine.slice import size_of
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content, directory
 from efface.snapshots.format.content import ContentFile, Index, Inspection
@@ -27,12 +27,11 @@ from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
 
 FILE_BYTES = 16 << 20
-HEAD_BYTES = 64  # about, without its subjects and sources
 SMALL_FILES_MAX = 16
 TREE_NODES_A_ROW_MAX = 1 / 8  # past this the file is written anew, which keeps the bundle small
 READ_BATCH = 512
 
-Fetch = Callable[[list[bytes]], AsyncIterator[list[Packed]]]
+Fetch = Callable[[list[bytes]], AsyncIterator[list[Item]]]
 
 
 async def save(
@@ -44,7 +43,7 @@ async def save(
     earlier = before.rows_in(number)
     rows = {} if afresh else await _reuse(section, tenant, before, number, missing)
 
-    async def write(items: list[Packed]) -> None:
+    async def write(items: list[Item]) -> None:
         file_name = section.turn.new_name(section.folder_of(tenant))
         file, data = await section.site.offload(lambda: content.pack(file_name, items, section.site.plain))
         await section.site.content.put(file.name, data)
@@ -89,7 +88,7 @@ async def read(
     """The file's part of a snapshot. What is damaged is left out, and noted among the section's losses.
 
     Unless the slice's records were `whole`, an artifact made from a lost one comes without content, since no erasure
-    could find it any more. What descends from it is then dead at the door.
+    could find it any more.
     """
     site, wanted, lost = section.site, _unpack_rows(keys.rows_in(number)[file.name], file), 0
     whole = whole and not keys.view_of(number).is_partial
@@ -147,23 +146,23 @@ async def _readable_numbers(site: Site, keys: KeyFile, number: int) -> NDArray[n
 
 
 def _if_traceable(item: Item, known: NDArray[np.uint64]) -> Item | None:
-    if not (item.body and item.body.chunks) or content.all_among(decode(unpack(item.head.sources)[0].records), known):
+    if not (item.body and item.body.chunks) or content.all_among(decode(item.head.sources), known):
         return item
     return content.to_rebuild(item.head, item.body) if artifact_detail(item.body.detail).recipe else None
 
 
 class _Draft:
     def __init__(self) -> None:
-        self.items: list[Packed] = []
+        self.items: list[Item] = []
         self._bytes = 0
 
-    def add(self, item: Packed) -> int:
+    def add(self, item: Item) -> int:
         """Returns about how large the file has become."""
         self.items.append(item)
-        self._bytes += HEAD_BYTES + len(item.head.subjects) + len(item.head.sources) + len(item.body)
+        self._bytes += size_of(item)
         return self._bytes
 
-    def take(self) -> list[Packed]:
+    def take(self) -> list[Item]:
         items, self.items, self._bytes = self.items, [], 0
         return items
 
@@ -186,19 +185,15 @@ async def _reuse(
             continue
         if not found or found.mended or found.damaged.any():
             continue
-        if current := await site.offload(partial(_claim_current, file, found.index, missing)):
+        if current := await site.offload(partial(_claim_current, found.index, missing)):
             rows[file.name] = current
     return rows
 
 
-def _claim_current(file: ContentFile, index: Index, missing: dict[bytes, int]) -> bytes | None:
+def _claim_current(index: Index, missing: dict[bytes, int]) -> bytes | None:
     keys = content.digests(index.keys)
     seqnos = content.column(index.seqnos).tolist()
     current = np.array([missing.get(key) == seqno for key, seqno in zip(keys, seqnos, strict=True)], np.bool_)
-    if file.artifacts:  # one that a purge could not trace has lost its key, and may be alive
-        held = file.tree.held()
-        current &= held
-        current[index.outlines] &= held[[row - 1 for row in index.outlines]]
     if 2 * current.sum() < len(current):
         return None
     for row in np.flatnonzero(current).tolist():

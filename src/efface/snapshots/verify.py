@@ -6,12 +6,9 @@ that the directory names, which was made from their indexes and is as authentic 
 
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterable
-from functools import partial
 
 from efface.bundle.stores.objects import ArchiveError, fetch
-from efface.engine.lineage.encoding import Numbers, decode
-from efface.engine.lineage.sources import Lineage
-from efface.engine.lineage.tracing import Tracing
+from efface.engine.lineage.encoding import decode
 from efface.snapshots.bundle import (
     Catalog,
     KeyFile,
@@ -71,22 +68,14 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
         return found + len(keys.files)
     banned = erased.of_records | set(content.digests(erased.gone_artifacts))
     numbers = {head.number for head in erased.purged}
-    of_artifacts: list[tuple[ContentFile, Index]] = []
     for file in await directory.files_to_open(site, keys, erased.of_records):
-        index = await content.read_index(site.content, file)
-        if file.artifacts:
-            of_artifacts.append((file, index))
-        else:
-            rows = await site.offload(partial(_named_rows, index, banned))
-            numbers.update(content.column(index.numbers)[list(rows)].tolist())
-            found += await _still_held(site, file, index, rows)
-    derived = await site.offload(partial(_derived_rows, [index for _, index in of_artifacts], numbers))
-    for (file, index), rows in zip(of_artifacts, derived, strict=True):
-        found += await _still_held(site, file, index, rows | await site.offload(partial(_named_rows, index, banned)))
+        found += await _in_file(site, file, banned, numbers)
     return found
 
 
-async def _still_held(site: Site, file: ContentFile, index: Index, rows: set[int]) -> int:
+async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], numbers: set[int]) -> int:
+    index = await content.read_index(site.content, file)
+    rows = await site.offload(lambda: _erased_rows(file, index, banned, numbers))
     if not rows:
         return 0
     held, (starts, ends) = file.tree.held(), index.frames()
@@ -95,7 +84,8 @@ async def _still_held(site: Site, file: ContentFile, index: Index, rows: set[int
     return sum(start < end and bool(held[row] or data[start:end].strip(b"\0")) for row, start, end in frames)
 
 
-def _named_rows(index: Index, banned: frozenset[bytes]) -> set[int]:
+def _erased_rows(file: ContentFile, index: Index, banned: frozenset[bytes], numbers: set[int]) -> set[int]:
+    """Adds the numbers of the erased records among them to `numbers`."""
     subject_ends = content.column(index.subject_ends).tolist()
     rows = {row for row, key in enumerate(content.digests(index.keys)) if key in banned}
     rows.update(
@@ -103,26 +93,6 @@ def _named_rows(index: Index, banned: frozenset[bytes]) -> set[int]:
         for at, subject in enumerate(content.digests(index.subjects))
         if subject in banned
     )
-    return rows
-
-
-def _derived_rows(indexes: list[Index], erased: set[int]) -> list[set[int]]:
-    """For each file, the artifacts with content that do not lead back to other records alone."""
-
-    def may_use(numbers: Numbers) -> bool:
-        return erased.isdisjoint(numbers.tolist())
-
-    tracing = Tracing()
-    for index in indexes:
-        for _, key, lineages in index.lineages():
-            tracing.add(key, [lineage for lineage in lineages if lineage.name], may_use)
-    traceable = tracing.traceable()
-
-    def is_sound(key: bytes, lineage: Lineage) -> bool:
-        """An earlier release gave no names, so its versions of an artifact are told apart only by their rows."""
-        return lineage.ref(key) in traceable if lineage.name else may_use(decode(lineage.records))
-
-    return [
-        {row for row, key, lineages in index.lineages() if row in index.sources and not is_sound(key, lineages[0])}
-        for index in indexes
-    ]
+    if not file.artifacts:
+        numbers.update(content.column(index.numbers)[list(rows)].tolist())
+    return rows | {row for row, sources in index.sources.items() if not numbers.isdisjoint(decode(sources).tolist())}

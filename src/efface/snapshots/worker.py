@@ -7,13 +7,13 @@ one that is late, repeated or given up does no harm.
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 from typing import Any, TypeVar
 
 from efface.base.digests import unpack
 from efface.base.errors import Refused, Unavailable
-from efface.base.items import Item, Packed
+from efface.base.items import Item
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
 from efface.bundle.stores.objects import ArchiveError, TakenOver
@@ -36,7 +36,6 @@ LOAD_S = 60.0
 AWAIT_S = 5.0
 PULSE_READ_S = 5.0
 EXPORT_KEYS = 512
-SCRUB_STEP_BYTES = 4 << 20  # the leader rests by the bytes, so a longer step would only bunch the work
 
 
 class SnapshotWorker:
@@ -53,14 +52,14 @@ class SnapshotWorker:
         self._env.net.handle(calls.IsRunning, lambda call: call.turn in self._running)
         self._env.net.handle(calls.AwaitTasks, self._await_tasks)
 
-    def _take(self, kind: type[E], run: Callable[[E], Coroutine[Any, Any, object]]) -> None:
+    def _take(self, kind: type[E], run: Callable[[E], Awaitable[object]]) -> None:
         async def handle(call: E) -> object:
             ticket = call.brief.ticket
             self._running[ticket.turn] = ticket.shard
             try:
                 await self._mirror.reach(call.brief.position)
                 await self._require_pulse(call.brief)
-                answer = await self._env.pace.run(run(call))
+                answer = await run(call)
                 await self._require_pulse(call.brief)  # what it found absent, it did not miss on an empty mount point
                 return answer
             except TakenOver:
@@ -139,7 +138,7 @@ class SnapshotWorker:
             seqnos |= page.seqnos
         return seqnos
 
-    async def _items(self, brief: calls.Brief, tenant: bytes, keys: list[bytes]) -> AsyncIterator[list[Packed]]:
+    async def _items(self, brief: calls.Brief, tenant: bytes, keys: list[bytes]) -> AsyncIterator[list[Item]]:
         at = 0
         while at < len(keys):
             items, used = await self._ask(brief, calls.Export, tenant, keys[at : at + EXPORT_KEYS])
@@ -155,9 +154,7 @@ class SnapshotWorker:
     async def _scrub(self, call: calls.ScrubSlices) -> calls.Scrubbed:
         ticket, deadline_s = call.brief.ticket, now_s() + STEP_S
         section = await Section.claim(self._site(), ticket)
-        cursor, read = await scrub(
-            section, ticket.manifest, call.start, lambda read: read < SCRUB_STEP_BYTES and now_s() < deadline_s
-        )
+        cursor, read = await scrub(section, ticket.manifest, call.start, lambda: now_s() < deadline_s)
         self._env.metrics["efface_snapshot_bytes_scrubbed_total"] += read
         return calls.Scrubbed(section.losses, await section.finish(), cursor, read)
 

@@ -94,7 +94,7 @@ def init_cluster(
         cluster_id=cluster_id,
         me=members[0],
         founders=members,
-        control=[member.name for member in across_zones(members, voter_count(len(members), chosen.most_voters))],
+        control=[member.name for member in across_zones(members, voter_count(len(members)))],
         shards=shards,
         settings=chosen,
         folder=root,

@@ -58,10 +58,6 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     stores: Annotated[int, Meta(ge=1, le=MAX_STORES)] = 1  # the same on every node, and fixed at init
     index_memory_mb: Annotated[int, Meta(ge=0)] = 0  # 0: a share of the machine's memory
     spread_at_chunks: Annotated[int, Meta(ge=1)] = 8_000_000
-    # With 51, a cluster of up to 51 goes on with any majority of its nodes, not only of nine voters. It is off because
-    # on 45 machines it took half as much CPU again, and a burst of erasures waited for seconds. Raise it where five
-    # voters may fail together and the machines have cores to spare (journal/relays.md).
-    most_voters: Annotated[int, Meta(ge=9, le=51)] = 9
     audit_pause_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
     listen: str = ""  # the address to listen on; empty: the node's own
     encrypt: bool = True

@@ -14,7 +14,6 @@ CHANGEABLE = (
     "audit_pause_s",
     "builtin_workers",
     "evict_after_s",
-    "most_voters",
     "nightly_at",
     "purge_interval_s",
     "refresh_after_s",

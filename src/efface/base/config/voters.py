@@ -1,31 +1,16 @@
 """How many nodes vote, and which."""
 
-import math
 from collections import Counter
 from collections.abc import Sequence
-from typing import TypeVar
 
 from efface.base.config.settings import Member
 
-T = TypeVar("T")
-
-FEW_VOTERS = 9  # so many can each call all the others
+MOST_VOTERS = 9
 
 
-def voter_count(nodes: int, most: int = FEW_VOTERS) -> int:
+def voter_count(nodes: int) -> int:
     """Every node, but one of an even count: that one would raise the quorum, and let no more of them fail."""
-    voters = min(most, nodes)
-    return max(1, voters - 1 + voters % 2)
-
-
-def turns_for(voters: int) -> int:
-    """In how many turns a node gets round to every voter, calling a few in each."""
-    return max(1, math.ceil(voters / FEW_VOTERS))
-
-
-def in_turn(voters: Sequence[T], turn: int) -> Sequence[T]:
-    turns = turns_for(len(voters))
-    return voters[turn % turns :: turns]
+    return max(1, min(MOST_VOTERS, nodes - 1 + nodes % 2))
 
 
 def across_zones(members: Sequence[Member], count: int) -> list[Member]:

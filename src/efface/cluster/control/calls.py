@@ -29,28 +29,17 @@ class Chase(Call[None]):
     position: int
 
 
-class Proposed(Struct, array_like=True):
-    position: int
-    is_settled: bool
-
-
-class Propose(Call[Proposed]):
-    """Appends the commands.
-
-    An entry is *settled* once a majority of witnesses and the recovery bundle have it. With `settle`, the node that
-    appends sees to that, once for all the calls that share the entry. If it does not soon succeed, the caller must.
-    """
+class Propose(Call[int]):
+    """Appends the commands. The reply is their position."""
 
     own_node_only = True
 
     commands: list[Command]
-    settle: bool = False
 
 
 class Appended(Struct, array_like=True):
     position: int
     entries: list[bytes]
-    settled: bytes = b""  # the entry's link, if it is settled
 
 
 class Forward(Call[Appended]):
@@ -58,7 +47,6 @@ class Forward(Call[Appended]):
 
     commands: list[Command]
     after: int
-    settle: bool = False
 
     def may_come_from(self, node: str) -> bool:
         own = Restarted | Stopping | Rejoin

@@ -45,8 +45,6 @@ class PutTenant(Base):
     shards: int  # 0 gives it none yet
     dim: int  # 0 leaves it open
     subject_match: SubjectMatch = "exact"  # as in logs from before spellings were folded
-    by_cell: bool = False  # false in logs from before a tenant's shards were kept in one cell
-    expected_chunks: int = 0  # 0 if the caller has not said
 
 
 class Spread(Base):
@@ -198,8 +196,6 @@ class Restarted(Base):
     stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
     speaks: int = 1  # the newest version that it runs
     unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
-    is_blank: bool = False  # it has no folder of replicas at all
-    lacks: tuple[int, ...] = ()  # the shards of which it has no file
 
 
 class Stopping(Base):
@@ -431,19 +427,6 @@ class LogReached(Base):
     records: bytes
 
 
-class Uncompared(Base):
-    """A replica goes on after its start without these peers, which may have writes that its folder has lost."""
-
-    shard: int
-    peers: tuple[str, ...]
-
-
-class Salvage(Base):
-    """No replica of the shard is trusted. They are merged, and all of them may be old."""
-
-    shard: int
-
-
 class Merged(Base):
     """The shard's members have synced all that this node's replica had and they lacked."""
 
@@ -644,8 +627,6 @@ Command = (
     | LogSubjects
     | RetractSubjects
     | LogReached
-    | Uncompared
-    | Salvage
     | Merged
     | Restored
 )
@@ -671,6 +652,10 @@ def decode(raw: bytes) -> Entry:
     if not 1 <= entry.format <= FORMAT:
         raise ValueError(f"the control log has format {entry.format}, and this version reads 1 to {FORMAT}")
     return entry
+
+
+def irrevocable(entry: Entry) -> list[Command]:
+    return [command for command in entry.commands if isinstance(command, Irrevocable)]
 
 
 def link_of(raw: bytes) -> bytes:

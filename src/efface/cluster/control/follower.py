@@ -108,11 +108,6 @@ class StateFollower:
 
     async def propose(self, *commands: c.Command) -> int:
         """Appends the commands and applies them here. Whether they took effect shows in the state."""
-        return (await self.submit(calls.Propose(list(commands)))).position
-
-    async def submit(self, call: calls.Propose) -> calls.Proposed:
-        done = await self.env.net.call(self._log, call, PROPOSE_S)
-        await self.changed.until(
-            lambda: self.state.position >= done.position, REACH_S, "this node lags the control log"
-        )
-        return done
+        position = await self.env.net.call(self._log, calls.Propose(list(commands)), PROPOSE_S)
+        await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
+        return position

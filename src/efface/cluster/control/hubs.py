@@ -14,28 +14,20 @@ from efface.cluster.control import calls
 from efface.cluster.control.state import ClusterState
 
 FORWARD_S = 0.4
-SLOW_FORWARD_S = 2.5
 LOOK_S = 0.5
 LOOKS_PER_S = 250  # from all nodes together
-LONGEST_YIELD_S = 1.0
 
 
 class Hubs:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state = env, state
         self._shunned: set[str] = set()
-        self._silent: set[str] = set()  # of those. The rest answer, and may only be losing a race
 
     def _before_me(self) -> tuple[list[str], bool]:
         """The control nodes that rank before this node, and whether it is one itself."""
         hubs, me = list(self._state.usable_voters or self._env.config.control), self._env.node
-        hubs.sort(key=lambda hub: (hub in self._env.notices.unfit, hub in self._env.notices.slow))
+        hubs.sort(key=self._env.notices.unfit.__contains__)
         return (hubs[: hubs.index(me)], True) if me in hubs else (hubs, False)
-
-    @property
-    def _patience_s(self) -> float:
-        """A slow node must not blame the hub for its own lateness: it would race it for the tip, and always lose."""
-        return SLOW_FORWARD_S if self._env.node in self._env.notices.slow else FORWARD_S
 
     def in_order(self) -> list[str]:
         """The control nodes, the hub in use first."""
@@ -50,7 +42,7 @@ class Hubs:
         hubs, controls = self._before_me()
         for hub in hubs:
             if hub not in self._shunned:
-                if appended := await attempt(self._env.net.call(Address(hub, "log"), call, self._patience_s)):
+                if appended := await attempt(self._env.net.call(Address(hub, "log"), call, FORWARD_S)):
                     return appended
                 self._shunned.add(hub)
                 # Several may have gone together, and finding that out in turn would cost a time-out for each.
@@ -58,16 +50,6 @@ class Hubs:
                 if controls:
                     break
         return None
-
-    async def give_way(self, took_s: float) -> bool:
-        """After a lost race for the tip, waits a turn for each node that ranks first. Says whether one is a hub again.
-
-        A lost swap costs etcd as much as a won one. Racers that tried again at once would keep every hub from
-        appending, and so keep each other from finding one (journal/relays.md).
-        """
-        if ahead := sum(hub not in self._silent for hub in self._before_me()[0]):
-            await asyncio.sleep(min(ahead * took_s, LONGEST_YIELD_S))
-        return not self._shunned.issuperset(self._before_me()[0])
 
     async def watch(self) -> NoReturn:
         """Looks at the hub in use, and at the shunned ones that rank before it."""
@@ -78,9 +60,7 @@ class Hubs:
             await attempt_all(map(self._look, hubs[: in_use + 1]))
 
     async def _look(self, hub: str) -> None:
-        can = await attempt(self._env.net.call(Address(hub, "log"), calls.CanAppend(), self._patience_s))
-        self._silent = self._silent | {hub} if can is None else self._silent - {hub}
-        if can:
+        if await attempt(self._env.net.call(Address(hub, "log"), calls.CanAppend(), FORWARD_S)):
             self._shunned.discard(hub)
         else:
             self._shunned.add(hub)

@@ -8,18 +8,15 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 import apsw
-import numpy as np
 
-from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import Tip
 
 DATABASE = "log"
 PAGE_BYTES = 1 << 20
-ROW_BYTES = 4096  # of the ids that wait to be indexed
-ROWS_SORTED_TOGETHER = 512
-RECORDS_A_STEP = 1024
+INDEX_STEP_BYTES = 4096
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
@@ -27,7 +24,6 @@ CREATE TABLE IF NOT EXISTS tombstones (digest BLOB PRIMARY KEY, position INTEGER
 CREATE TABLE IF NOT EXISTS subjects (
     record BLOB, subject BLOB, position INTEGER NOT NULL, latest INTEGER NOT NULL, PRIMARY KEY (record, subject)
 ) WITHOUT ROWID;
-CREATE INDEX IF NOT EXISTS subjects_by_subject ON subjects (subject);
 CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
@@ -61,37 +57,28 @@ class LocalLog:
                 for command in entry.commands:
                     match command:
                         case c.Erase():
-                            self._add_tombstones(command.digests, entry.position)
+                            self._insert("tombstones", command.digests, entry.position)
                         case c.LogReached():
-                            starts = range(0, len(command.records), ROW_BYTES)
-                            steps = [(entry.position, command.records[at : at + ROW_BYTES]) for at in starts]
+                            starts = range(0, len(command.records), INDEX_STEP_BYTES)
+                            steps = [(entry.position, command.records[at : at + INDEX_STEP_BYTES]) for at in starts]
                             self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", steps)
                         case c.LogSubjects():
                             self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, entry.position))
                         case c.RetractSubjects():
                             self._db.executemany(_RETRACT_SUBJECT, _rows(command.subjects, command.seen))
 
-    def index_reached(self) -> Iterator[None]:
-        """Yields before each step. A burst reaches so many that erasures would wait if they went in at once.
+    def index_reached(self, steps: int) -> bool:
+        """Returns whether there were any. A burst reaches so many that erasures would wait if they went in at once."""
+        with self._db:
+            rows: list[Any] = self._db.execute("SELECT * FROM unindexed ORDER BY id LIMIT ?", (steps,)).fetchall()
+            for number, position, digests in rows:
+                self._insert("reached", digests, position)
+                self._db.execute("DELETE FROM unindexed WHERE id = ?", (number,))
+        return bool(rows)
 
-        They go in in the table's order, so that a step writes a few pages, and not one for each record.
-        """
-        query = "SELECT * FROM unindexed ORDER BY id LIMIT ?"
-        while rows := list[Any](self._db.execute(query, (ROWS_SORTED_TOGETHER,))):
-            digests = np.frombuffer(b"".join([packed for _, _, packed in rows]), f"V{DIGEST_BYTES}")
-            positions = np.repeat([row[1] for row in rows], [len(row[2]) // DIGEST_BYTES for row in rows])
-            order = digests.view(">u2")[:: DIGEST_BYTES // 2].argsort(kind="stable")  # the first position counts
-            for some in np.array_split(order, 1 + len(order) // RECORDS_A_STEP):
-                yield
-                with self._db:
-                    pairs = zip(digests[some].tolist(), positions[some].tolist(), strict=True)
-                    self._db.executemany("INSERT OR IGNORE INTO reached VALUES (?, ?)", pairs)
-            with self._db:  # by content too: another caller may have emptied the table, and ids are then used again
-                self._db.executemany("DELETE FROM unindexed WHERE id = ? AND position = ? AND digests = ?", rows)
-
-    def _add_tombstones(self, digests: bytes, position: int) -> None:
+    def _insert(self, table: str, digests: bytes, position: int) -> None:
         self._db.execute(
-            "INSERT OR IGNORE INTO tombstones SELECT value, ? FROM carray(?)",
+            f"INSERT OR IGNORE INTO {table} SELECT value, ? FROM carray(?)",
             (position, apsw.carray(tuple(sorted(unpack(digests))))),
         )
 
@@ -108,13 +95,11 @@ class LocalLog:
         rows.close()
         return page
 
-    def entries(self, after: int) -> Iterator[c.Entry]:
-        while page := self.read(after):
-            after += len(page)
-            yield from map(c.decode, page)
-
     def checkpoint(self, state: ClusterState) -> None:
-        self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
+        """Saves the state, and syncs every entry before it."""
+        with self._synced():
+            self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
+        move_under_checksums(self._db)
 
     def last_checkpoint(self) -> ClusterState:
         raw = self._db.execute("SELECT state FROM checkpoint").get
@@ -127,6 +112,11 @@ class LocalLog:
             yield
         finally:
             self._db.pragma("synchronous", "normal")
+
+
+def move_under_checksums(db: apsw.Connection) -> None:
+    """SQLite reads a page from its write-ahead log unchecked, and on a quiet cluster it would lie there for weeks."""
+    db.pragma("wal_checkpoint", "passive")
 
 
 class Tombstones:
@@ -151,19 +141,12 @@ class Tombstones:
 
         A subject that was erased first is left out: the write that named it was refused.
         """
-        return self._logged("record", records, through)
-
-    def records(self, subjects: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
-        """As `subjects`, by subject."""
-        return self._logged("subject", subjects, through)
-
-    def _logged(self, column: str, digests: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
-        if not digests:
+        if not records:
             return []
         rows = self._db.execute(
-            f"SELECT record, subject, position FROM carray(?) JOIN subjects ON {column} = value WHERE position <= ?"
+            "SELECT record, subject, position FROM carray(?) JOIN subjects ON record = value WHERE position <= ?"
             " AND NOT EXISTS (SELECT 1 FROM tombstones WHERE digest = subject AND position <= subjects.position)",
-            (apsw.carray(tuple(digests)), through),
+            (apsw.carray(tuple(records)), through),
         )
         return list(rows)
 

@@ -8,10 +8,9 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from collections.abc import Iterable
 from functools import partial
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from efface.base.config import ownership, shared
 from efface.base.environment import Environment, Reboot
@@ -21,23 +20,20 @@ from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s
 from efface.cluster.control import calls, local_log
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
-from efface.cluster.control.feed import Feed
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
-from efface.cluster.control.rescue import rescued
-from efface.cluster.control.spacing import BURST_CALLS, Spacing
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.etcd.calls import BootWitnessed, GetStanding
-from efface.cluster.keys import replica_keys
 
 log = logging.getLogger(__name__)
 
 ENTRY_BYTES = 768 << 10
 QUEUED_PROPOSALS = 20_000
 PROPOSAL_S = 5.0
-SETTLE_S = 0.06  # then the callers go on by themselves: a hub that kept them waiting would be taken for sick
+BURST_CALLS, BURST_S = 16, 0.25  # so many erasure calls in this time are a burst
+BURST_GAP_S = 0.025
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
 PEER_S = 0.5
 INDEX_PAUSE_S = 0.01
@@ -54,13 +50,6 @@ class Outside(Protocol):
     async def hold(self, position: int) -> int: ...
 
 
-class _Proposal(NamedTuple):
-    commands: list[c.Command]
-    settle: bool
-    done: asyncio.Future[calls.Proposed | None]  # None: it is not in the log, and should go to the hub
-    stays: bool  # this node must append it itself
-
-
 class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
@@ -75,12 +64,11 @@ class Log:
                 self._apply(c.decode(raw))
         self.tip = self.archive.tip()
         self._index_all_reached()
-        self._feed, self.grown = Feed(self.archive), Signal()
+        self.grown = Signal()
         self._known_head = 0
         self._behind = Signal()
-        self._queue: deque[_Proposal] = deque()
-        self._spacing = Spacing()
-        self._settling: set[asyncio.Task[None]] = set()
+        self._queue: deque[tuple[list[c.Command], asyncio.Future[int]]] = deque()
+        self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
         self._erasures_taken_s = deque([-math.inf] * BURST_CALLS, BURST_CALLS)
         self._queued = Signal()
         self.hubs = Hubs(env, self.state)
@@ -93,22 +81,20 @@ class Log:
         learn_members(env, self.state)
         env.adopt(self.state.settings.values)
 
-    async def run(self, outside: Outside, announce: Callable[[int], Awaitable[None]]) -> None:
-        """`announce` tells a majority of the witnesses of a position."""
+    async def run(self, outside: Outside) -> None:
         self._leave_earlier_era()
         net = self._env.net
         net.handle(calls.GetState, lambda _: self.state.encode())
-        net.handle(calls.Follow, self._feed.follow)
+        net.handle(calls.Follow, self._follow)
         net.handle(calls.Chase, lambda call: self._chase(call.position))
-        net.handle(calls.Propose, lambda call: self._submit(call.commands, call.settle))
+        net.handle(calls.Propose, lambda call: self.propose(call.commands))
         net.handle(calls.Forward, self._forwarded)
         net.handle(calls.CanAppend, lambda _: self._admitted and now_s() < self._appending_since_s + FORWARD_S)
         net.handle(calls.Durable, lambda _: self._durable)
         await together(
             self._watch(),
             self._catch_up(),
-            self._feed.run(),
-            self._append_queued(announce, outside.hold),
+            self._append_queued(),
             self.hubs.watch(),
             self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
@@ -155,21 +141,18 @@ class Log:
                     self._purged_s = now_s()
             if self.state.losses.latest_at >= taken[0][0].position:
                 self._index_all_reached()
-            self._feed.extend([raw for _, raw in taken])
             self.grown.notify()
         return bool(taken)
 
     def _index_all_reached(self) -> None:
         """After a loss the doors look every record up, and would have to search whatever is not indexed."""
-        for _ in self.archive.index_reached() if self.state.losses.latest_at else ():
+        while self.state.losses.latest_at and self.archive.index_reached(1000):
             pass
 
     async def _index_reached(self) -> None:
         """Not during a burst: its scattered writes cost each erasure tens of milliseconds."""
-        for _ in self.archive.index_reached():
+        while now_s() > self._erasures_taken_s[0] + 1 and self.archive.index_reached(1):
             await asyncio.sleep(INDEX_PAUSE_S)
-            while (quiet_s := self._erasures_taken_s[0] + 1 - now_s()) > 0:
-                await asyncio.sleep(max(quiet_s, INDEX_PAUSE_S))
 
     async def _watch(self) -> None:
         while True:
@@ -233,6 +216,11 @@ class Log:
             self._helpful = node
         return page
 
+    async def _follow(self, call: calls.Follow) -> list[bytes]:
+        if call.wait_s and call.after >= self.tip.position:
+            await self.grown.wait(call.wait_s)
+        return self.archive.read(call.after)
+
     async def reach(self, position: int) -> None:
         self._chase(position)
         await self.grown.until(lambda: self.tip.position >= position, PROPOSAL_S, "this node lacks part of the log")
@@ -245,35 +233,18 @@ class Log:
 
     async def propose(self, commands: list[c.Command], here: bool = False) -> int:
         """Returns the commands' position. With `here`, this node appends them itself."""
-        return (await self._submit(commands, False, here, stays=here)).position
-
-    async def _submit(
-        self, commands: list[c.Command], settle: bool, here: bool = False, stays: bool = False
-    ) -> calls.Proposed:
         if not self._admitted:  # one entry on top of an old log would begin a second history
             raise Unavailable("this node has yet to compare its log with the recovery bundle")
         if (needed := max((command.since for command in commands), default=0)) > self._version:
             raise Unavailable(f"this needs version {needed}, and some nodes have yet to be upgraded")
-        if here:
-            proposed = await self._take_turn(commands, settle, stays)
-        else:
-            proposed = (
-                await self._forward(commands, settle)
-                or await self._take_turn(commands, settle, stays=False)
-                or await self._forward(commands, settle)
-                or await self._take_turn(commands, settle, stays=True)
-            )
-        if not proposed:
-            raise Unavailable("another node is the hub")
-        return proposed
-
-    async def _take_turn(self, commands: list[c.Command], settle: bool, stays: bool) -> calls.Proposed | None:
+        if not here and (position := await self._forward(commands)):
+            return position
         if len(self._queue) >= QUEUED_PROPOSALS:
             raise Overloaded("too many changes wait for the control log")
-        done: asyncio.Future[calls.Proposed | None] = asyncio.get_running_loop().create_future()
-        self._queue.append(_Proposal(commands, settle, done, stays))
+        done: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self._queue.append((commands, done))
         if commands and isinstance(commands[0], c.Erase):
-            self._spacing.note_erasure()
+            self._erasures_came_s.append(now_s())
         self._queued.notify()
         try:
             async with asyncio.timeout(PROPOSAL_S):
@@ -287,83 +258,58 @@ class Log:
         node = self.state.nodes.get(self._env.node)
         if node is None or node.boot != self._env.boot:  # until then the caller may be a node that has been withdrawn
             raise Unavailable("this node is starting")
-        done = await self._submit(call.commands, call.settle, here=True)
-        settled = self._link(done.position) if done.is_settled else b""
-        return calls.Appended(done.position, self._feed.page(call.after), settled)
+        position = await self.propose(call.commands, here=True)
+        return calls.Appended(position, self.archive.read(call.after))
 
-    def _link(self, position: int) -> bytes:
-        return self.tip.link if position == self.tip.position else self.archive.link(position)
-
-    async def _append_queued(self, *settlers: Callable[[int], Awaitable[object]]) -> None:
+    async def _append_queued(self) -> None:
         """All that waits goes into one entry. Every process of the cluster pays for each, so a burst shares them."""
         began_s = 0.0
         while True:
             if not self._queue:
                 await self._queued.wait(60)
-            if gap_s := self._spacing.gap_s():
-                await asyncio.sleep(began_s + gap_s - now_s())
+            if now_s() - self._erasures_came_s[0] < BURST_S:
+                await asyncio.sleep(began_s + BURST_GAP_S - now_s())
             self._appending_since_s = began_s = now_s()
             batch: list[c.Command] = []
             waiting, size = [], 0
             while self._queue:
-                commands, _, done, _ = proposal = self._queue[0]
+                commands, done = self._queue[0]
                 size += len(c.encode(commands))
                 if batch and size > ENTRY_BYTES:
                     break
                 self._queue.popleft()
                 if not done.done():
                     batch += commands
-                    waiting.append(proposal)
+                    waiting.append(done)
             position = None
-            while position is None and not all(proposal.done.done() for proposal in waiting):
-                position = await attempt(self._append(batch, may_leave=not any(each.stays for each in waiting)))
+            while position is None and not all(done.done() for done in waiting):
+                position = await attempt(self._append(batch))
                 if position is None:
                     await asyncio.sleep(0.05)
             self._appending_since_s = math.inf
-            if not position:
-                _answer(waiting, None)
-            else:
-                _answer([proposal for proposal in waiting if not proposal.settle], calls.Proposed(position, False))
-                if unsettled := [proposal for proposal in waiting if proposal.settle]:
-                    steps = [settle(position) for settle in settlers]
-                    self._settling.add(task := asyncio.create_task(self._settle(unsettled, position, steps, began_s)))
-                    task.add_done_callback(self._settling.discard)
+            for done in waiting:
+                if position and not done.done():
+                    done.set_result(position)
 
-    async def _settle(
-        self, proposals: list[_Proposal], position: int, steps: list[Awaitable[object]], began_s: float
-    ) -> None:
-        is_settled = False
-        try:
-            with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(SETTLE_S):
-                    await asyncio.gather(*steps)
-                is_settled = True
-        finally:
-            self._spacing.note_settled(now_s() - began_s)
-            _answer(proposals, calls.Proposed(position, is_settled))
-
-    async def _forward(self, commands: list[c.Command], settle: bool) -> calls.Proposed | None:
+    async def _forward(self, commands: list[c.Command]) -> int | None:
         before = self.tip.position
-        appended = await self.hubs.forward(calls.Forward(commands, before, settle))
+        appended = await self.hubs.forward(calls.Forward(commands, before))
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None
-        self.take(appended.entries[self.tip.position - before :])
+        self.take(appended.entries)
         self._chase(appended.position)
-        # After a fork, the hub's entry at that position may not be ours.
-        is_settled = bool(appended.settled) and appended.settled == self._link(appended.position)
-        return calls.Proposed(appended.position, is_settled)
+        return appended.position
 
     def next_entry(self, commands: list[c.Command]) -> bytes:
         tip, env = self.tip, self._env
         return c.encode(c.Entry(self._version, tip.position + 1, tip.link, env.wall_ms(), env.boot, commands))
 
-    async def _append(self, commands: list[c.Command], may_leave: bool = False) -> int:
-        """With `may_leave`, returns 0 if it has lost a race and there is a hub to leave the commands to."""
+    async def _append(self, commands: list[c.Command]) -> int:
         while True:
             if self.has_seceded:
                 raise Unavailable("this node waits for a new control store")
-            after, raw, began_s = self.tip, self.next_entry(commands), now_s()
+            after, raw = self.tip, self.next_entry(commands)
             ours = Tip(after.position + 1, c.link_of(raw))
             tip = await self._store.append(after, raw, ours.link)
             if tip == ours:
@@ -378,15 +324,6 @@ class Log:
             # Also true when the store tried again after a time-out, and others have appended since.
             if self.archive.link(ours.position) == ours.link:
                 return ours.position
-            if tip.position > after.position and not self._is_awaited():
-                self._appending_since_s = now_s()  # it can append, and would win if the others came back to it
-                if await self.hubs.give_way(now_s() - began_s) and may_leave:
-                    return 0
-
-    def _is_awaited(self) -> bool:
-        """A starting voter does not give way where most nodes start through it, or they would race for the tip."""
-        voters = self.state.control or self._env.config.control
-        return not self.booted and self._env.node in voters and len(self._env.config.founders) > 2 * len(voters)
 
     async def _announce_boot(self, outside: Outside) -> None:
         """The node's witness and replicas wait for this write: its position bounds all that they have forgotten."""
@@ -402,8 +339,7 @@ class Log:
         replaced = not self._disk_is_current
         old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
         doubted = standing.unvouched or standing.trusted
-        is_blank, lacks = await env.disk.run(lambda: replica_keys.missing_replicas(env.disk, config.shards))
-        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, is_blank, lacks)
+        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted)
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)
@@ -499,7 +435,10 @@ class Log:
         log.critical("the control store has forked from this node's log; adopting it and keeping every tombstone")
         earlier = self._env.disk.read_file(RESCUED)
         erasures = c.decode(earlier).commands if earlier else []
-        erasures += [command for entry in rescued(self.archive.entries(0)) for command in entry.commands]
+        after = 0
+        while page := self.archive.read(after):
+            after += len(page)
+            erasures += [command for raw in page for command in c.irrevocable(c.decode(raw))]
         tenants = self.state.links.items()
         striking = [link for tenant, links in tenants for link in links.striking_again(tenant)]
         pending = [link for tenant, links in tenants for link in links.pending_again(tenant)]
@@ -512,21 +451,18 @@ class Log:
         """Syncs this node's copy through a position."""
         await self.reach(position)
         if self._durable < position:
-            await self._save()
+            self._save()
 
-    async def _save(self) -> None:
-        position, self._unsynced_bytes = self.state.position, 0
+    def _save(self) -> None:
         self.archive.checkpoint(self.state)
-        await self._env.sync_database(local_log.DATABASE)
-        self._durable = max(self._durable, position)
+        self._durable, self._unsynced_bytes = self.state.position, 0
 
     async def _checkpoint(self) -> None:
-        # SQLite syncs a header on this loop at the first append after a checkpoint, and among a purge's that is slow.
+        # An fsync among a purge's can take a second, and a round that waits for the next entry would wait as long.
         purging = now_s() < min(self._purged_s + PURGE_S, self._checkpointed_s + LONGEST_UNSYNCED_S)
         if self._durable < self.state.position and not (purging and self._unsynced_bytes < UNSYNCED_BYTES):
-            await self._save()
-            self._checkpointed_s = now_s()
-        elif self._durable == self.state.position:
+            self._save()
+        if self._durable == self.state.position:
             self._checkpointed_s = now_s()
         control = self.state.control
         if self._env.node in control:
@@ -537,9 +473,3 @@ class Log:
             if through >= self._trimmed + 64:
                 await self._store.trim(through)
                 self._trimmed = through
-
-
-def _answer(proposals: list[_Proposal], proposed: calls.Proposed | None) -> None:
-    for proposal in proposals:
-        if not proposal.done.done():
-            proposal.done.set_result(proposed)

@@ -9,7 +9,6 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from efface.cluster.control.commands import Restarted
 from efface.cluster.control.model import Shard, without
 
 
@@ -17,35 +16,20 @@ class Losses(Struct):
     latest_at: int = 0  # a position
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
-    emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that came back with nothing, and are not whole again
 
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard] = position
             self.unmerged.pop(shard, None)
-            self.emptied.pop(shard, None)
 
     def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
         """The node's disk may be old. So the other holders are merged when they are back, and never overwritten."""
         self.latest_at = position
         for number, shard in enumerate(shards):
             if node in shard.holders:
-                self.owe_merge(number, without(shard.holders, node))
-
-    def owe_merge(self, shard: int, nodes: Iterable[str]) -> None:
-        self.unmerged[shard] = tuple(dict.fromkeys((*self.unmerged.get(shard, ()), *nodes)))
-
-    def note_disk(self, start: Restarted, shards: Sequence[Shard]) -> None:
-        for number, shard in enumerate(shards):
-            if number not in start.lacks:
-                self.filled(number, [start.node])
-            elif start.is_blank and start.node in shard.holders:
-                self.emptied[number] = (*without(self.emptied.get(number, ()), start.node), start.node)
-
-    def filled(self, shard: int, nodes: Sequence[str]) -> None:
-        if left := tuple(node for node in self.emptied.pop(shard, ()) if node not in nodes):
-            self.emptied[shard] = left
+                others = (*self.unmerged.get(number, ()), *without(shard.holders, node))
+                self.unmerged[number] = tuple(dict.fromkeys(others))
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

@@ -67,13 +67,13 @@ def owner_of(secret: str) -> str:
 
 
 class Shard(Struct, frozen=True):
-    """A write is acknowledged once all of `in_sync` have synced it, and `min_disks` members in all."""
+    """A write is acknowledged once every member has synced it."""
 
     epoch: int  # rises with every change of members
     term: int  # rises when the primary changes or a member may have lost something; comparable across shards
     primary: str
     in_sync: tuple[str, ...]  # members that have every acknowledged write, unless suspect
-    joining: tuple[str, ...]  # members that take new writes: while they copy the old ones, are slow, or are spares
+    joining: tuple[str, ...]  # members that take new writes while they copy the old ones
     suspect: tuple[str, ...]  # of `in_sync`: may have lost items, so they neither answer nor vouch for the rest
     holders: tuple[str, ...]  # custodians: the members, and former members that may still hold a copy
     wanted: tuple[str, ...]

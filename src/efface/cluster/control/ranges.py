@@ -2,12 +2,8 @@
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Sequence
 
 from efface.cluster.control.model import SLOTS, Move, Tenant
-
-Edges = tuple[int, ...]  # the first slot and the end of each of some ranges, in order
-ALL: Edges = (0, SLOTS)
 
 
 def even_starts(count: int) -> tuple[int, ...]:
@@ -19,11 +15,6 @@ def slots_owned(tenant: Tenant) -> Counter[int]:
     for first, end, owner in _ranges(tenant):
         owned[owner] += end - first
     return owned
-
-
-def edges_of(shard: int, starts: Sequence[int], owners: Sequence[int]) -> Edges:
-    ends = (*starts[1:], SLOTS)
-    return tuple(edge for at, owner in enumerate(owners) if owner == shard for edge in (starts[at], ends[at]))
 
 
 def next_move(tenant: Tenant) -> Move | None:

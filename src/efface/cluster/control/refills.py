@@ -15,21 +15,10 @@ if TYPE_CHECKING:
     from efface.cluster.control.state import ClusterState
 
 
-def is_emptied(state: "ClusterState", number: int) -> bool:
-    """Whether all its replicas have come back with nothing. Merging those would pass for a repair."""
-    shard, emptied = state.shards[number], state.losses.emptied.get(number, ())
-    replicas = [name for name in shard.holders if name in shard.in_sync or name in shard.wanted]  # no mere spare
-    if shard.trusted or not emptied or not set(replicas) <= set(emptied):
-        return False
-    return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())
-
-
-def is_lost(state: "ClusterState", number: int, away: Container[str]) -> bool:
+def is_lost(state: "ClusterState", shard: Shard, away: Container[str]) -> bool:
     """Whether the nodes that are up cannot make the shard whole."""
-    if (shard := state.shards[number]).trusted:
+    if shard.trusted:
         return all(name in away for name in shard.trusted)
-    if is_emptied(state, number):
-        return True
     return any(name in away and state.usable(name) for name in merged_from(shard, state.min_disks))
 
 

@@ -4,15 +4,15 @@
 old view can do no harm.
 """
 
-from collections.abc import Collection, Container
+from collections.abc import Container
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.base.era import Era
-from efface.cluster.control import cells, ranges, refills, revocation
 from efface.cluster.control import commands as c
+from efface.cluster.control import ranges, refills, revocation
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
@@ -44,7 +44,6 @@ class ClusterState(Keyring, Struct):
     settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
     bundle: BundleState = msgspec.field(default_factory=BundleState)
     losses: Losses = msgspec.field(default_factory=Losses)
-    expected_chunks: dict[int, int] = {}  # by shard, of the tenants whose size was given in advance
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -137,10 +136,6 @@ class ClusterState(Keyring, Struct):
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
                     self.losses.reload(range(len(self.shards)), self.position)
-            case c.Uncompared() if held := [n for n in command.peers if n in self.shards[command.shard].holders]:
-                self.losses.owe_merge(command.shard, held)
-            case c.Salvage():
-                self.losses.latest_at = self.position
             case c.Merged() if command.term == self.shards[command.shard].term:
                 self.losses.merged(command.shard, command.node)
             case c.Restored():
@@ -221,30 +216,9 @@ class ClusterState(Keyring, Struct):
         tenant.shaped_at = self.position
         if not tenant.shards:
             count = min(command.shards, len(self.shards))
-            tenant.shards = tenant.owners = self._first_shards(command, count)
+            tenant.shards = tenant.owners = self._fill_up((), count)
             tenant.starts = ranges.even_starts(count)
         tenant.dim = tenant.dim or command.dim
-
-    def _expected(self) -> list[int]:
-        return [self.expected_chunks.get(number, 0) for number in range(len(self.shards))]
-
-    def further_shards(self, held: Collection[int]) -> list[int]:
-        return cells.further_shards(self.shards, held, self._expected(), self.avoided_shards)
-
-    def _first_shards(self, command: c.PutTenant, count: int) -> tuple[int, ...]:
-        if not command.expected_chunks and not (command.by_cell and count > 1):
-            return self._fill_up((), count)
-        expected = self._expected()
-        if not command.expected_chunks:
-            chosen = list(self._fill_up((), count)[:1])
-        elif count == 1:
-            chosen = [min(range(len(expected)), key=lambda number: (number in self.avoided_shards, expected[number]))]
-        else:
-            chosen = []
-        if len(chosen) < count:
-            chosen = (chosen + self.further_shards(chosen))[:count]
-        self.expected_chunks |= {number: expected[number] + command.expected_chunks // count for number in chosen}
-        return tuple(chosen)
 
     def _fill_up(self, shards: tuple[int, ...], count: int) -> tuple[int, ...]:
         """Takes shards in turn, and an avoided one only when there is no other."""
@@ -311,7 +285,6 @@ class ClusterState(Keyring, Struct):
                 suspect=command.suspect,
                 holders=tuple(dict.fromkeys(shard.holders + members)),
             )
-            self.losses.filled(command.shard, self.shards[command.shard].trusted)
 
     def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
         """Starts a new term in these shards of the node, so that their members are compared again."""
@@ -331,7 +304,6 @@ class ClusterState(Keyring, Struct):
             if command.unvouched:
                 self.last_term += TERMS_UNSEEN_AT_MOST
                 self.losses.doubt(command.node, self.shards, self.position)
-            self.losses.note_disk(command, self.shards)
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
             if command.stray_key and self.control != (command.node,):

@@ -6,14 +6,12 @@ Entries never change, so any member's copy is right, and reads need no leader.
 
 import asyncio
 import ssl
-from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from msgspec import Struct, field
 
 from efface.base.config import pki
 from efface.base.config.settings import ConfigError, Member, NodeConfig, Settings
-from efface.base.config.voters import in_turn
 from efface.base.errors import Unavailable
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.etcd.filler import Filler
@@ -53,10 +51,8 @@ class _Page(NamedTuple):
 class EtcdStore(ControlStore):
     """Make it inside the event loop. One task at a time may `wait`."""
 
-    def __init__(self, config: NodeConfig, slow: Callable[[], Collection[str]] = tuple) -> None:
-        """The members of `slow` nodes are asked last. A hub that went through one would lose every race for the tip."""
-        self._config, self._slow = config, slow
-        self._nodes: dict[str, str] = {}  # by URL
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
         # A restored cluster has the id of the lost one, whose log the operator's etcd may still hold, but a new token.
         founding = f"-{config.admin_token_hash[:4].hex()}" if config.settings.etcd_endpoints else ""
         notes = read_notes(config)
@@ -70,7 +66,7 @@ class EtcdStore(ControlStore):
         self._former: list[str] = []
         self._detour: str | None = None  # the member that answered when the first choice did not
         self._detour_until = 0.0
-        self._page_entries, self._turn = 16, 0
+        self._page_entries = 16
         self._watch: Watch | None = None
         self._poll_at = 0.0
         self.use(notes.former)
@@ -84,7 +80,6 @@ class EtcdStore(ControlStore):
         nearest_first = sorted(control, key=lambda member: (member.name != me.name, member.zone != me.zone))
         known = dict.fromkeys(self._members + self._former)
         self._members = [client_url(member) for member in nearest_first]
-        self._nodes = {client_url(member): member.name for member in control}
         self._former = [url for url in known if url not in self._members]
 
     async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
@@ -125,8 +120,6 @@ class EtcdStore(ControlStore):
 
     async def wait(self, after: int, timeout_s: float) -> list[tuple[int, bytes]]:
         deadline = self._loop.time() + timeout_s
-        if self._watch is not None and self._is_slow(self._watch.url):
-            self._stop_watching()
         while True:
             if self._watch is not None:
                 entries = await self._watch.wait(after, min(deadline, self._poll_at) - self._loop.time())
@@ -178,9 +171,7 @@ class EtcdStore(ControlStore):
         """The member that found nothing may be cut off or behind, so the others are asked too."""
         started = self._loop.time()
         deadline = started + TIMEOUT_S
-        self._turn += 1
-        others = in_turn([url for url in self._members if url != asked], self._turn)
-        waiting = {asyncio.create_task(self._page(url, after)) for url in others}
+        waiting = {asyncio.create_task(self._page(url, after)) for url in self._members if url != asked}
         found_nothing = 1
         try:
             while waiting and (left_s := deadline - self._loop.time()) > 0:
@@ -194,7 +185,7 @@ class EtcdStore(ControlStore):
                     if page.entries:
                         return page
                     found_nothing += 1
-                if 2 * found_nothing > len(others) + 1:
+                if 2 * found_nothing > len(self._members):
                     # A majority will soon have whatever the silent rest hold, so a frozen member costs little.
                     now = self._loop.time()
                     deadline = min(deadline, now + max(READ_HEDGE_S, now - started))
@@ -215,10 +206,7 @@ class EtcdStore(ControlStore):
         urls = self._members + self._former
         if self._loop.time() < self._detour_until:
             urls.sort(key=lambda url: url != self._detour)
-        return sorted(urls, key=self._is_slow)
-
-    def _is_slow(self, url: str) -> bool:
-        return self._nodes.get(url) in self._slow()
+        return urls
 
     def _prefer(self, url: str) -> None:
         if url != self._urls()[0]:

@@ -70,10 +70,6 @@ class EtcdMember:
     def disk_is_current(self) -> bool:
         return self._notes.stamp > 0 and not self._notes.is_old
 
-    def voters(self) -> list[str]:
-        """As the log wants them, in its order."""
-        return [member.name for member in self._notes.control.members]
-
     async def check_disk(self, trust: bool = False) -> bool:
         """False for an old or emptied disk. Waits for peers if it needs them; `trust` is the operator's overrule."""
         if self._is_wanted() and not self._config.settings.etcd_endpoints:

@@ -4,10 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import zlib
 
 from efface.base.config.settings import NodeConfig
-from efface.base.config.voters import in_turn
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Network
 from efface.bundle.stores.places import open_store
@@ -91,7 +89,7 @@ class Stamper:
 
     async def run(self) -> None:
         """Runs until cancelled, or until a peer shows that the disk is old after all."""
-        notes, first_turn = self._notes, zlib.crc32(self._me.encode())
+        notes = self._notes
         try:
             async with asyncio.TaskGroup() as swaps:
                 for rise in itertools.count():
@@ -100,8 +98,7 @@ class Stamper:
                         break
                     if self._is_control() or rise % RISES_PER_REPORT == 0:
                         about = list(notes.heard) if rise % RISES_PER_BRIEFING == 0 else self._peers()
-                        turn = first_turn + rise // (1 if self._is_control() else RISES_PER_REPORT)
-                        for peer in set(in_turn(self._peers(), turn)) - self._swapping:
+                        for peer in set(self._peers()) - self._swapping:
                             swaps.create_task(self._swap(peer, about))
                     await asyncio.sleep(RISE_EVERY_S)
                     await self._try_to_save(notes.stamp + 1)

@@ -8,7 +8,6 @@ import hmac
 
 from msgspec import Struct
 
-from efface.base.disk import Disk
 from efface.cluster.control.model import Node
 from efface.cluster.keys.vault import Vault
 
@@ -38,10 +37,3 @@ async def set_aside(vault: Vault, node: Node, shards: tuple[int, ...]) -> None:
     key = await vault.open(node.secret) if names else b""
     for shard, name in names.items():
         await vault.adopt(name, derive(key, shard))
-
-
-def missing_replicas(disk: Disk, shards: int) -> tuple[bool, tuple[int, ...]]:
-    """Whether the disk has no folder of replicas at all, and the shards of which it has no file."""
-    folders = [f"{FOLDER}/{name}" for name in disk.listdir(FOLDER) if disk.is_folder(f"{FOLDER}/{name}")]
-    held = {name for folder in folders for name in disk.listdir(folder)}
-    return not folders, tuple(number for number in range(shards) if str(number) not in held)

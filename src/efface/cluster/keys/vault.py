@@ -9,7 +9,6 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 
 from Crypto.Protocol.SecretSharing import Shamir
 
-from efface.base.config.voters import turns_for
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, attempt_all, every, now_s
@@ -45,7 +44,6 @@ class Vault:
         self._mirror, self._env, self._state, self._leads = mirror, mirror.env, mirror.state, leads
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
         self._shunned_until_s: dict[str, float] = {}
-        self._looks = 0
         self._opened: dict[str, int] = {}  # the position of this node's latest dealing of each secret
         self._due_s: dict[tuple[str, int], float] = {}  # since when each has needed a dealing to follow that position
 
@@ -150,9 +148,6 @@ class Vault:
         state, now, keepers = self._state, now_s(), self._state.shareholders
         names = state.dealings if self._leads() else self._own
         unsettled = [name for name in names if state.living(name) and not state.is_settled(name, keepers)]
-        self._looks += 1
-        if unsettled and self._looks % turns_for(len(keepers)):  # each look calls every keeper
-            return
         present = await self._present() if unsettled else ()
         due = [(name, state.dealt_at(name)) for name in unsettled if self._would_gain(name, present, keepers)]
         self._due_s = {each: self._due_s.get(each, now) for each in due}

@@ -28,7 +28,6 @@ _HEADER = struct.Struct("8s5Q")  # the format, a region's bytes, the budget, the
 _MOST_WRITERS, _MOST_READERS = 64, 1024
 _CELL = LINE // 8  # words; each of these has its own line
 _CHANGES, _USED, _PINS = _CELL, 2 * _CELL, (2 + _MOST_WRITERS) * _CELL
-_SEARCHES = HUGE_PAGE // 16  # from this word on, a count for each scope
 _SCOPE_BITS = 16  # A pin is a count, which is odd while it is held, above the tenants that it is held for.
 _TURN = 1 << _SCOPE_BITS
 _MAP_FIXED, _MAP_NORESERVE, _MADV_COLLAPSE = 0x10, 0x4000, 25
@@ -81,7 +80,6 @@ class Arena:
         self.bytes = memoryview(ffi.buffer(self.base, size))
         self.words = self.bytes.cast("Q")
         self.lines = np.frombuffer(self.bytes, f"V{LINE}")
-        self.unaligned: Array = np.ndarray(size - 8, np.uint64, self.bytes, 0, (1,))  # the word at every offset
         self.word_pointer = ffi.cast("uint64_t *", self.base)
         self._pins = self.words[_PINS : _PINS + self.readers * _CELL : _CELL]
         self._used = self.words[_USED : _USED + self.writers * _CELL : _CELL]
@@ -111,23 +109,13 @@ class Arena:
     def spare_bytes(self) -> int:
         return int(self.budget_bytes - sum(self._used))
 
-    def note_searches(self, tenant: bytes, count: int) -> None:
-        """Readers may count only a sample, and lose a race, since this only chooses whose rows stay in memory."""
-        self.words[_SEARCHES + scope_of(tenant)] += count
-
-    def searches(self, tenant: bytes) -> int:
-        return self.words[_SEARCHES + scope_of(tenant)]
-
     def make_huge(self, page: int) -> None:
         """Shared memory gets huge pages only on request. Linux before 6.1 refuses, which costs only speed."""
         self.bytes[page * HUGE_PAGE]  # there must be a small page to start from
         _libc.madvise(self.base + page * HUGE_PAGE, HUGE_PAGE, _MADV_COLLAPSE)
 
-    def give_back(self, start: int, end: int) -> None:
-        """The whole pages between them."""
-        start += -start % mmap.PAGESIZE
-        if (size := (end - start) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
-            _libc.madvise(self.base + start, size, mmap.MADV_REMOVE)
+    def give_back(self, page: int) -> None:
+        _libc.madvise(self.base + page * HUGE_PAGE, HUGE_PAGE, mmap.MADV_REMOVE)
 
     # The directory
 

@@ -11,21 +11,20 @@ import numpy as np
 
 from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array, Pointer, ffi, i32, lib, u8, u32, u64
-from efface.engine.index.lanes import LANES, Code, masks_of, rows_in
+from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of, rows_in
 from efface.engine.index.lists import MOST_FLAT_LISTS, Centroids, Layout
 from efface.engine.index.rows import NO_ROW
 from efface.engine.index.training import HELD_OUT, lots
 
-TARGET_RECALL = 0.97  # 0.95 is promised. The rest is for the codes, and for queries unlike the stored rows.
+TARGET_RECALL = 0.972  # 0.95 is promised. The rest is for the codes, and for queries unlike the stored rows.
 PART_FORMAT = struct.Struct("2Q6I")  # the start of Part in native/api.h
 
-_RULE_FORMAT = struct.Struct("7f3I")
+_RULE_FORMAT = struct.Struct("6f4I")
 _LEAST_QUERIES, _ROWS_A_QUERY, _MOST_QUERIES = 192, 96, 1024  # A large part counts for more.
 _PILOTS, _BEYOND_THE_PILOTS = 24, 2  # The first few scan everything, and the others twice as far as those had to.
-_MANY_LISTS, _PILOTS_SHARE = 8192, 16  # Of so many, they scan only a share if their neighbours lie well within it.
 _LEAST_GROUPS, _MISSED_BY_GROUPS = 16, 0.005
 _NOT_AVERAGED = 0.12  # of the rows stand for those that will come later, and be in no centroid's mean
-_CROWD = 0.03  # Near-duplicates are split among lists at random, so lists this near the best are always scanned.
+_FIRST_SHARE = 0.3  # of the usual lists are scanned before the rule is first asked
 # Short queries are farther from every row and centroid than stored chunks are, and their neighbours lie in more lists.
 # Weights that add up to well over 1 make a search go that much farther for them (journal/vector-index.md).
 _BY_KTH, _BY_BEST = 0.65, 0.7
@@ -46,13 +45,13 @@ class Rule(NamedTuple):
     by_best: float = 0
     constant: float = 0
     usual_rows: int = 0  # how many this makes a typical search scan
-    usual_lists: int = 1
+    first_lists: int = 1
     groups: int = 0  # only the lists of this many nearest groups are considered
     least_fit: float = -2  # a new row is a stray if no centroid has this cosine with it
 
     def packed(self, code: Code, rows: int) -> bytes:
         error = code.deviation * (_WHEN_SMALL if rows < _SMALL_ROWS else 1)
-        return _RULE_FORMAT.pack(*self[:3], _CROWD, *[error * each for each in _WINDOWS[code.bits]], *self[3:6])
+        return _RULE_FORMAT.pack(*self[:3], *[error * each for each in _WINDOWS[code.bits]], *self[3:6], 0)
 
 
 def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: Rule) -> Rule:
@@ -76,24 +75,21 @@ def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: 
     centroids, layout_at = Centroids(blocks, code, count), without(held_out).store(blocks)
     try:
         centroids.average(without(held_out | (lots(table) > 1 - _NOT_AVERAGED)))
-        work, pin, allowed = ffi.new("Work *"), ffi.new("uint64_t *"), u8(~held_out)
-        cosines, part = centroids.cosines(queries, work), centroids.part(centroids.packed(layout_at, len(layout.lanes)))
-        work.pin = pin
-        view = ffi.new("View *", {"part": part[0], "source": {"allowed": allowed, "rows": len(table)}, "kinds": 1})
+        cosines = _cosines(blocks, centroids, queries)
+        part = PART_FORMAT.pack(0, 0, len(table), *code, 0, 0, 0) + centroids.packed(layout_at, len(layout.lanes))
+        work, pin, allowed = ffi.new("Work *"), ffi.new("uint64_t *"), ~held_out
+        reader = ffi.new("Reader *", {"arena": arena.base, "pin": pin, "work": work})
 
         def rehearse(some: slice, lists: int) -> tuple[Array, Array]:
             """The tenth best estimate of each query, and its neighbours' lists."""
-            view.part.rule = {"constant": 2, "rows": 1, "lists": lists}
-            tenth, neighbours = _rehearse(work, view, queries[some])
+            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0)
+            tenth, neighbours = _rehearse(reader, part + rule, allowed, queries[some])
             return tenth, homes[np.minimum(neighbours, len(table))]
 
         pilots, others = slice(_PILOTS), slice(_PILOTS, None)
-        for scanned in (count // _PILOTS_SHARE, count) if count > _MANY_LISTS else (count,):
-            found = rehearse(pilots, scanned)
-            farthest = _needed(cosines[pilots, :count], found[1]).min(axis=1)
-            reach = max(LANES, int((cosines[pilots, :count] >= farthest[:, None]).sum(axis=1).max()))
-            if 4 * reach <= scanned:
-                break
+        found = rehearse(pilots, count)
+        farthest = _needed(cosines[pilots, :count], found[1]).min(axis=1)
+        reach = max(LANES, int((cosines[pilots, :count] >= farthest[:, None]).sum(axis=1).max()))
         kth, found_in = map(
             np.concatenate, zip(found, rehearse(others, min(count, _BEYOND_THE_PILOTS * reach)), strict=True)
         )
@@ -109,9 +105,18 @@ def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: 
     return _fit_rule(kth, cosines, found_in, sizes, target)._replace(groups=groups, least_fit=least_fit)
 
 
-def _rehearse(work: Pointer, view: Pointer, queries: Array) -> tuple[Array, Array]:
+def _cosines(blocks: Blocks, centroids: Centroids, queries: Array) -> Array:
+    """With every list's centroid, and then every group's."""
+    lanes = lanes_at(centroids.at, (centroids.count + centroids.groups) // LANES, centroids.lines)
+    scores = np.empty((len(queries), len(lanes) * LANES), np.int32)
+    lib.score_rows(blocks.arena.base, u64(queries), len(queries), *centroids.code, u64(lanes), len(lanes), i32(scores))
+    return scores.astype(np.float32) / np.float32(lib.ONE)
+
+
+def _rehearse(reader: Pointer, part: bytes, allowed: Array, queries: Array) -> tuple[Array, Array]:
     neighbours, tenth = np.full((len(queries), lib.REHEARSED), NO_ROW, np.uint32), np.empty(len(queries), np.int32)
-    lib.rehearse(work, view, u64(queries), len(queries), u32(neighbours), i32(tenth))
+    described = ffi.from_buffer("Part *", part)
+    lib.rehearse(reader, described, u8(allowed), u64(queries), len(queries), u32(neighbours), i32(tenth))
     return np.multiply(tenth, 1 / lib.ONE, dtype=np.float32), neighbours
 
 
@@ -149,5 +154,5 @@ def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: fl
     misses, moving = max(0, int(needed.size * (1 - target))), (_BY_KTH * kth + _BY_BEST * best)[:, None]
     constant = min(np.partition((needed - moving).ravel(), misses)[misses], (best[:, None] - moving).min())
     scanned = np.count_nonzero(cosines >= moving + constant, axis=0) / len(kth)
-    rows = int((scanned * sizes[:-1]).sum())
-    return Rule(_BY_KTH, _BY_BEST, float(constant), max(1, rows), math.ceil(scanned.sum()))
+    rows, first_lists = int((scanned * sizes[:-1]).sum()), math.ceil(_FIRST_SHARE * scanned.sum())
+    return Rule(_BY_KTH, _BY_BEST, float(constant), max(1, rows), max(2, first_lists))

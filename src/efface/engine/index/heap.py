@@ -2,8 +2,6 @@
 
 import threading
 from bisect import bisect_left, insort
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 import numpy as np
 
@@ -13,7 +11,6 @@ STEP_BYTES = 2 << 20  # about what can be copied or wiped in half a millisecond
 
 _OFFSET_BITS = 44
 _SMALL_BYTES = 8 << 20  # A heap starts with small pages, and a free stretch keeps as much, since it is used next.
-_LEAST_HOLE_BYTES = 256 << 10
 _ZEROS = memoryview(bytes(16 << 10))
 
 
@@ -27,8 +24,6 @@ class Heap:
         self._ends: dict[int, int] = {}  # by their starts
         self._starts: dict[int, int] = {}  # by their ends
         self._huge: set[int] = set()
-        self.taken_bytes = 0  # ever
-        self._put_off: list[int] | None = None
         self._small_until = arena.region(slot) + _SMALL_BYTES
         self._add(arena.region(slot) + 8 * BUCKETS, arena.region(slot + 1))
 
@@ -50,7 +45,6 @@ class Heap:
             if used < size:
                 self._give_back(start + used, start + size)
             self.arena.words[self._used] += used
-            self.taken_bytes += used
         if used >= HUGE_PAGE or not self._huge.issuperset((start // HUGE_PAGE, (start + used) // HUGE_PAGE)):
             self._make_huge(start, used)
         return start
@@ -64,24 +58,9 @@ class Heap:
         for page in range(max(start, self._small_until) // HUGE_PAGE, (start + size - 1) // HUGE_PAGE + 1):
             if page not in self._huge:
                 self._huge.add(page)
-                (self.arena.make_huge if (later := self._put_off) is None else later.append)(page)
+                self.arena.make_huge(page)
 
-    @contextmanager
-    def putting_off_pages(self) -> Iterator[list[int]]:
-        """Lists the huge pages that are taken meanwhile, for the caller to make. A gigabyte of them takes seconds."""
-        self._put_off = pages = list[int]()
-        try:
-            yield pages
-        finally:
-            self._put_off = None
-
-    def make_ready(self, size: int) -> None:
-        """Touches the pages at the top, so that a thread waits for them and not the next taker."""
-        with self._lock:
-            top = self._by_size[-1] % (1 << _OFFSET_BITS)
-        self._make_huge(top, size)
-
-    def give(self, start: int, size: int, used: int, keep_pages: bool = False) -> None:
+    def give(self, start: int, size: int, used: int) -> None:
         with self._lock:
             self.arena.words[self._used] -= used
             low, high = self._starts.get(start, start), self._ends.get(start + size, start + size)
@@ -90,30 +69,14 @@ class Heap:
             if high > start + size:
                 self._remove(start + size, high)
             self._add(low, high)
-            if high - low > 2 * _SMALL_BYTES and not keep_pages:
+            if high - low > 2 * _SMALL_BYTES:
                 near = 2 * _SMALL_BYTES + HUGE_PAGE
                 self._give_back(max(low + _SMALL_BYTES, start - near), min(high, start + size + near))
-
-    def trim(self) -> None:
-        """Gives back the huge pages that `give` has kept for reuse. It may take long, so it is for a thread.
-
-        Once the budget is spent it gives back narrow holes too, though the pages around those are then small.
-        """
-        is_short = self.arena.spare_bytes <= 0
-        with self._lock:
-            least = _LEAST_HOLE_BYTES if is_short else HUGE_PAGE
-            wide = self._by_size[bisect_left(self._by_size, least << _OFFSET_BITS) :]
-        for start in (stretch % (1 << _OFFSET_BITS) for stretch in wide):
-            with self._lock:
-                self._give_back(start, end := self._ends.get(start, start))
-                if is_short:
-                    self.arena.give_back(start, min(end, start + HUGE_PAGE))
-                    self.arena.give_back(max(start, end - HUGE_PAGE), end)
 
     def _give_back(self, start: int, end: int) -> None:
         for page in self._huge.intersection(range(-(-start // HUGE_PAGE), end // HUGE_PAGE)):
             self._huge.remove(page)
-            self.arena.give_back(page * HUGE_PAGE, (page + 1) * HUGE_PAGE)
+            self.arena.give_back(page)
 
     def _add(self, start: int, end: int) -> None:
         self._ends[start], self._starts[end] = end, start
@@ -164,13 +127,11 @@ class Blocks:
             self._heap.give(offset + size, reserved - size, used - size)
             self.sizes[offset] = size, size
 
-    def free(self, offset: int, is_wanted_again: bool = False) -> None:
-        """Wipes a block that no reader can see. If more like it will soon be taken, their pages are made ready."""
+    def free(self, offset: int) -> None:
+        """Wipes a block that no reader can see."""
         reserved, used = self.sizes.pop(offset)
         self._zero(offset, used)
-        self._heap.give(offset, reserved, used, is_wanted_again)
-        if is_wanted_again:
-            self._heap.make_ready(3 * used)
+        self._heap.give(offset, reserved, used)
 
     def _zero(self, offset: int, size: int) -> None:
         if size <= len(_ZEROS):

@@ -2,7 +2,6 @@
 
 import math
 from array import array
-from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +11,7 @@ from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array
 
 LANES, ALL_LANES = 16, 0xFFFF
+CENTROID_BITS = 4
 
 _WIDEST_FOR_FOUR_BITS = 192  # Wider vectors average the error of two bits away.
 _CODE_ERROR = {4: 0.108, 2: 0.365}  # relative, with that of the query's eight bits
@@ -25,14 +25,13 @@ class Code(NamedTuple):
     dim: int
     bits: int
 
-    @staticmethod
-    @cache
-    def of(dim: int) -> "Code":
-        return Code(dim, 4 if dim <= _WIDEST_FOR_FOUR_BITS else 2)
+    @classmethod
+    def of(cls, dim: int) -> "Code":
+        return cls(dim, 4 if dim <= _WIDEST_FOR_FOUR_BITS else 2)
 
     @property
     def lines(self) -> int:
-        return 1 + (self.dim + 31 >> 5) * self.bits
+        return 1 + padded(self.dim) * self.bits // 32
 
     @property
     def deviation(self) -> float:
@@ -48,40 +47,14 @@ def masks_of(lanes: Array) -> Array:
     return lanes.view(np.uint16)[::4]
 
 
-def codes_in(arena: Arena, lines: int) -> Array:
-    """Every lane that there could be, by its tag's offset in words: the tag, and then its word of each line."""
-    return np.ndarray((len(arena.bytes) // 4 - LANES * lines, lines), np.uint32, arena.bytes, 0, (4, LINE))
-
-
-def tags_at(lanes: Array, places: Array) -> Array:
-    """The offsets in words of some lanes, which are counted through all these blocks."""
-    at: Array = (lanes.view(np.int64)[places >> 4] >> 18) + (places & 15)
-    return at
-
-
-def tags_in(arena: Arena, lanes: Array) -> Array:
-    tags: Array = arena.lines.take(lanes.view(np.int64) >> 22).view(np.uint32)
-    return tags
-
-
-def counting(lanes: Array) -> Array:
-    """For each lane, its bit of the mask."""
-    return np.unpackbits(masks_of(lanes).copy().view(np.uint8), bitorder="little").view(bool)
-
-
 def rows_in(arena: Arena, lanes: Array) -> tuple[Array, Array, Array]:
     """Of each row: its tag's offset, its number, and the place of its block."""
-    tags = tags_in(arena, lanes)
-    places = np.logical_and(counting(lanes), tags).nonzero()[0]
-    return tags_at(lanes, places).view(np.uint64) * 4, tags[places] >> 8, places >> 4
-
-
-def zero_dead(arena: Arena, lanes: Array, lines: int, live: Array) -> Array:
-    """Zeroes the lanes of dead rows. Returns, for each block, the mask of those."""
-    tags = tags_in(arena, lanes)
-    is_dead = (live.take(tags >> 8) == 0) & (tags != 0)
-    codes_in(arena, lines)[tags_at(lanes, is_dead.nonzero()[0])] = 0
-    return np.packbits(is_dead, bitorder="little").view(np.uint16)
+    offsets = lanes >> 16
+    tags = arena.lines.take((offsets // LINE).view(np.int64)).view(np.uint32)
+    counts = np.unpackbits(masks_of(lanes).copy().view(np.uint8), bitorder="little")
+    places = np.logical_and(counts, tags).nonzero()[0]
+    blocks = places >> 4
+    return offsets[blocks] + (places.view(np.uint64) & 15) * 4, tags[places] >> 8, blocks
 
 
 class Loose:
@@ -103,17 +76,6 @@ class Loose:
         )
         self.slabs.append(at := blocks.take(more * size))
         self.lanes.extend(range(at << 16 | ALL_LANES, at + more * size << 16, size << 16))
-
-    def append(self, arena: Arena, codes: bytes, numbers: Array, lines: int) -> None:
-        """Of rows that are not yet live. There must be room."""
-        tagged = np.frombuffer(codes, np.uint32).reshape(-1, lines).copy()
-        tagged[:, 0] |= numbers << 8
-        places, self.count = np.arange(self.count, self.count + len(numbers)), self.count + len(numbers)
-        codes_in(arena, lines)[tags_at(np.frombuffer(self.lanes, np.uint64), places)] = tagged
-
-    @property
-    def used(self) -> Array:
-        return np.frombuffer(self.lanes[: self.blocks], np.uint64)
 
     @property
     def blocks(self) -> int:

@@ -13,27 +13,13 @@ import numpy as np
 
 from efface.engine.index.arena import LINE
 from efface.engine.index.heap import STEP_BYTES, Blocks
-from efface.engine.index.kernel import Array, Pointer, ffi, i32, lib, u32, u64
-from efface.engine.index.lanes import (
-    ALL_LANES,
-    LANES,
-    Code,
-    codes_in,
-    counting,
-    lanes_at,
-    masks_of,
-    rows_in,
-    tags_at,
-    zero_dead,
-)
-from efface.engine.index.rows import UNCOUNTED
+from efface.engine.index.kernel import Array, Pointer, ffi, i32, lib, u8, u32, u64
+from efface.engine.index.lanes import CENTROID_BITS, LANES, Code, lanes_at, masks_of
 
 MOST_FLAT_LISTS = 1024  # More are gathered in groups, whose own centroid is the mean of their members'.
 LISTS_FORMAT = struct.Struct("3Q4I")  # Lists in native/api.h
 
 _GROUPS_FOR_A_NEW_ROW = 8
-_BLOCKS_A_STEP = 4096
-_PART_POINTER, _LISTS_POINTER = ffi.typeof("Part *"), ffi.typeof("Lists *")
 
 
 class Layout(NamedTuple):
@@ -59,7 +45,7 @@ class Centroids:
     def __init__(self, blocks: Blocks, code: Code, count: int) -> None:
         self._arena, self.code, self.count = blocks.arena, code, count
         self.groups = count // lib.GROUP_LISTS if count > MOST_FLAT_LISTS else 0
-        self.lines = code.lines
+        self.lines = Code(code.dim, CENTROID_BITS).lines
         self.size = (count + self.groups) // LANES * self.lines * LINE
         self.at = blocks.take(self.size)
 
@@ -81,29 +67,14 @@ class Centroids:
             groups, each = np.unique(lists // lib.GROUP_LISTS), lib.GROUP_LISTS // LANES
             starts = np.arange(self.groups + 1, dtype=np.uint32) * each
             into += self.count // LANES * self.lines * LINE
-            lib.average(base, u64(self.lanes), u32(starts), u32(groups), len(groups), dim, bits, into)
-
-    def part(self, lists: bytes, groups: int = 0) -> Pointer:
-        """One that has nothing but these lists."""
-        part = ffi.new(_PART_POINTER, (0, 0, 0, *self.code))
-        part.lists, part.rule.groups = ffi.from_buffer(_LISTS_POINTER, lists)[0], groups
-        return part
-
-    def cosines(self, rows: Array, work: Pointer) -> Array:
-        """With every list's centroid, and then every group's."""
-        count, unused = self.count + self.groups, np.empty(len(rows), np.uint32)
-        part, scores = self.part(self.packed()), np.empty((len(rows), count), np.int32)
-        part.lists.count = count
-        work.arena = self._arena.base
-        lib.assign(work, part, u64(rows), len(rows), u32(unused), i32(unused), i32(scores))
-        return scores.astype(np.float32) / np.float32(lib.ONE)
+            lib.average(base, u64(self.lanes), u32(starts), u32(groups), len(groups), dim, CENTROID_BITS, into)
 
     def assign(self, rows: Array, work: Pointer, least_fit: float = -2) -> Array:
         """A row that fits no centroid as well as `least_fit` is a stray."""
         homes, fits = np.empty(len(rows), np.uint32), np.empty(len(rows), np.int32)
-        part = self.part(self.packed(), _GROUPS_FOR_A_NEW_ROW)
-        work.arena = self._arena.base
-        lib.assign(work, part, u64(rows), len(rows), u32(homes), i32(fits), ffi.NULL)
+        lists = ffi.from_buffer("Lists *", self.packed())
+        arguments = u64(rows), len(rows), *self.code, u32(homes), i32(fits)
+        lib.assign(work, self._arena.base, lists, _GROUPS_FOR_A_NEW_ROW, *arguments)
         homes[fits < least_fit * lib.ONE] = self.count
         return homes
 
@@ -118,29 +89,6 @@ class Lists:
         self.slabs: list[int] = []
         self._spare = self.layout.lanes  # blocks that no list has yet
         self.layout_at = 0
-        self._homes: Array | None = None  # by row, the list that it was last put in, once a purge has needed that
-        self.counted, self.counted_at = np.full(count + 1, UNCOUNTED), np.zeros(count + 1, np.int64)
-
-    def find_homes(self, rows: int) -> Iterator[None]:
-        """Before `holding`. No row may be inserted meanwhile."""
-        if self._homes is None:
-            homes, owners = np.zeros(rows, np.uint16), self.layout.owners()
-            for first in range(0, len(owners), _BLOCKS_A_STEP):
-                _, numbers, places = rows_in(self._blocks.arena, self.layout.lanes[first : first + _BLOCKS_A_STEP])
-                homes[numbers] = owners[first + places]
-                yield
-            self._homes = homes
-
-    def holding(self, rows: Array) -> Array:
-        """Each list that holds one of the rows, and perhaps one more for each row that is in none."""
-        assert self._homes is not None
-        return np.unique(self._homes.take(rows, mode="clip")).astype(np.intp)
-
-    def adopt(self, layout: Layout, sizes: Array, slab: int) -> None:
-        """In place of the first `insert`: rows that lie in their lists already."""
-        self.layout, self.averaged, self.slabs = layout, np.zeros(len(layout.lanes), np.uint16), [slab]
-        self.sizes[:] = self.arrivals[:] = sizes
-        self.average(0, self.centroids.count)
 
     def insert(self, rows: Array, homes: Array) -> None:
         (starts, lanes), lines = self.layout, self.centroids.code.lines
@@ -157,25 +105,10 @@ class Lists:
             starts[1:] += np.cumsum(short, dtype=np.uint32)
         else:
             lanes = lanes.copy()
+        lib.place_rows(
+            self._blocks.arena.base, u64(rows), u32(homes), len(rows), lines, u64(lanes), u32(starts[1:].copy())
+        )
         self.layout = Layout(starts, lanes)
-        self._fill(rows, homes, coming)
-        if self._homes is not None and len(rows):
-            numbers = codes_in(self._blocks.arena, lines)[rows.view(np.int64) >> 2, 0] >> 8
-            if (lacking := int(numbers.max()) + 1 - len(self._homes)) > 0:
-                self._homes = np.pad(self._homes, (0, lacking + len(self._homes) // 16))
-            self._homes[numbers] = homes
-
-    def _fill(self, rows: Array, homes: Array, coming: Array) -> None:
-        """Copies rows to the first free lanes of their lists."""
-        (starts, lanes), codes = self.layout, codes_in(self._blocks.arena, self.centroids.code.lines)
-        blocks = ((coming > 0).repeat(starts[1:] - starts[:-1]) & (masks_of(lanes) != ALL_LANES)).nonzero()[0]
-        is_taken = counting(roomy := lanes[blocks])
-        free = (~is_taken).nonzero()[0]
-        firsts = free.searchsorted(LANES * blocks.searchsorted(starts[:-1])) - (coming.cumsum() - coming)
-        places = free[firsts.repeat(coming) + np.arange(len(rows))]
-        codes[tags_at(roomy, places)] = codes[rows.view(np.int64)[homes.astype(np.uint16).argsort(kind="stable")] >> 2]
-        is_taken[places] = True
-        masks_of(lanes)[blocks] = np.packbits(is_taken, bitorder="little").view(np.uint16)
 
     def _take(self, count: int, lines: int) -> Array:
         if count > len(self._spare):
@@ -196,7 +129,7 @@ class Lists:
         self.averaged[some] = masks_of(self.layout.lanes)[some]
         self.centroids.average(self.layout, np.arange(first, min(end, self.centroids.count), dtype=np.uint32))
 
-    def sweep(self, live: Array, first: int, end: int) -> int:
+    def sweep(self, live: Pointer, first: int, end: int) -> int:
         """Zeroes the dead rows in a range of lists, averages those that had any again, and returns how many.
 
         It works in place. A reader that meets a lane half zeroed finds the row dead, and a centroid half written is a
@@ -204,10 +137,10 @@ class Lists:
         """
         starts, lanes = self.layout  # which may change here: no thread runs beside a purge, and readers have a copy
         some, starts = slice(starts[first], starts[end]), starts[first : end + 1]
-        dead = zero_dead(self._blocks.arena, lanes[some], self.centroids.code.lines, live)
-        if not (count := int((by_block := np.bitwise_count(dead)).sum())):
+        by_block, lines = np.empty(some.stop - some.start, np.uint8), self.centroids.code.lines
+        count: int = lib.zero_dead(self._blocks.arena.base, u64(lanes[some]), len(by_block), lines, live, u8(by_block))
+        if not count:
             return 0
-        masks_of(lanes)[some] &= ~dead
         owners = Layout(starts, lanes).owners()
         lost = np.bincount(owners, by_block, end - first).astype(np.int64)
         self.sizes[first:end] -= lost

@@ -5,11 +5,12 @@ from collections.abc import Sequence
 import numpy as np
 
 from efface.engine.index.hits import encode_reply
-from efface.engine.index.kernel import ffi, i32, lib, u16
-from efface.engine.index.matching import ranked_rows
+from efface.engine.index.kernel import ffi, i32, lib
 from efface.engine.query import Gathered, Matches, Query
 
 Ranking = list[tuple[int, bytes]]  # each rank is a score in fixed point << 32 | what breaks ties on every replica
+
+PRECISE = 1 << 30  # a cosine or a fused score of 1
 
 
 def merge(parts: Sequence[Gathered], query: Query) -> tuple[bytes, bool]:
@@ -27,16 +28,14 @@ def best_first(ranking: Ranking) -> Ranking:
 
 def final_reply(nearest: Ranking, matches: Ranking, word_scale: float, query: Query) -> bytes:
     if not (query.vector and query.text):
-        ranking, scale = (nearest, lib.ONE) if query.vector else (matches, word_scale)
+        ranking, scale = (nearest, PRECISE) if query.vector else (matches, word_scale)
         return encode_reply(((rank >> 32) / scale, hit) for rank, hit in ranking[: query.k])
     deep = max(query.k, query.candidates)
-    matches, nearest = matches[:deep], nearest[:deep]
+    matches, nearest, fused = matches[:deep], nearest[:deep], ffi.new("Best *")
     hits = [hit for _, hit in matches + nearest]
-    ids, pools = {hit: number for number, hit in enumerate(hits)}, ffi.new("Pool[2]")
-    for pool, ranking in zip(pools, (matches, nearest), strict=True):
-        pool.count, pool.rows = len(ranking), [ids[hit] for _, hit in ranking]
-    lib.fuse(pools, pools + 1, query.k)
-    return encode_reply(((rank >> 32) / lib.ONE, hits[number]) for rank, _, number in ranked_rows(pools[0]))
+    ids = {hit: number for number, hit in enumerate(hits)}
+    lib.fuse([ids[hit] for hit in hits], len(matches), len(nearest), query.k, fused)
+    return encode_reply(((found.rank >> 32) / PRECISE, hits[found.origin]) for found in fused.found[0 : fused.count])
 
 
 def _score_together(nodes: Sequence[Matches]) -> tuple[Ranking, float]:
@@ -44,13 +43,14 @@ def _score_together(nodes: Sequence[Matches]) -> tuple[Ranking, float]:
     hits = [hit for matches in nodes for hit in matches.hits]
     if not hits:
         return [], 1
-    holders = [*map(sum, zip(*[matches.rows_by_term for matches in nodes], strict=True))]
-    terms, scores = ffi.new("Terms *", {"count": len(holders), "holders": holders}), np.zeros(len(hits), np.int32)
-    terms.rows, terms.words = sum(matches.rows for matches in nodes), sum(matches.words for matches in nodes)
-    counts = np.frombuffer(b"".join(matches.counts for matches in nodes), np.uint16).reshape(len(hits), len(holders))
-    lib.weigh_terms(terms)
-    lib.score_counts(terms, u16(counts), len(hits), i32(scores))
+    holders = map(sum, zip(*[matches.rows_by_term for matches in nodes], strict=True))
+    weights, scores = ffi.new("Weight[]", [(0, rows) for rows in holders]), np.zeros(len(hits), np.int32)
+    counts = np.frombuffer(b"".join(matches.counts for matches in nodes), np.uint16).reshape(len(hits), len(weights))
+    totals = sum(matches.rows for matches in nodes), sum(matches.words for matches in nodes)
+    scale = lib.score_counts(
+        weights, len(weights), *totals, ffi.from_buffer("uint16_t[]", counts), len(hits), i32(scores)
+    )
     # A hit whose row could not be read is empty.
     ties = [tie for matches in nodes for tie in matches.ties]
     ranked = [(score << 32 | tie, hit) for score, tie, hit in zip(scores.tolist(), ties, hits, strict=True) if hit]
-    return best_first(ranked), terms.scale
+    return best_first(ranked), scale

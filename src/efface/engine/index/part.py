@@ -14,25 +14,20 @@ import numpy as np
 
 from efface.engine.index import runs
 from efface.engine.index.arena import COUNTED, GENERATION, LIVE, MANY, ONLY_LIVE, ROOT, SWAPS, THINNED, WORDS
-from efface.engine.index.batch import ANY_KIND, RECORD, Batch, Fine
+from efface.engine.index.batch import ANY_KIND, RECORD, Batch
 from efface.engine.index.calibration import PART_FORMAT, Rule, calibrate
 from efface.engine.index.heap import STEP_BYTES, Blocks
-from efface.engine.index.kernel import Array, Pointer, ffi, lib
-from efface.engine.index.lanes import LANES, Code, Loose, rows_in, zero_dead
+from efface.engine.index.kernel import NUMBERS, SIGNS, Array, Pointer, ffi, lib, u8, u32, u64
+from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
-from efface.engine.index.payloads import Payloads
-from efface.engine.index.restoring import Restoring, training_of
-from efface.engine.index.rows import MOST_ROWS, ON_DISK, Added, Rows
-from efface.engine.index.runs import OPEN_DOCUMENTS, RUN_FORMAT, RUN_POINTER, RUNS_A_MERGE, OpenRun, Run
+from efface.engine.index.payloads import LOCATOR_BYTES, Payloads, fine_bytes
+from efface.engine.index.rows import MOST_ROWS, Rows
+from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, RUNS_A_MERGE, OpenRun, Run, Scratch, described
 from efface.engine.index.training import LEAST_TRAINED_ROWS, SAMPLE_ROWS_A_LIST, lists_for, train
-from efface.engine.storage.index_frames import NO_TRAINING
 
 T = TypeVar("T")
 
 STEP_ROWS = 4096
-NO_LIST = 0xFFFF
-LARGE_ROWS = 1 << 18  # From here, a purge and its verification go only where the erased rows lie.
-_LISTS_FOR_ONE = 8  # that are swept together in the time that one takes by itself
 
 _RETRAIN_AFTER = 2  # times as many rows added or removed as the lists were planned for
 _MOST_GROWTH_PLANNED = 9
@@ -41,18 +36,14 @@ _MOST_STRAY_SHARE, _MOST_STRAYS = 0.125, 1 << 17  # Every search scans them.
 _LEAST_LOOSE_ROWS, _LOOSE_SHARE = 160, 1 / 12  # of the rows that a search scans anyway
 _THINNED_SHARE = 0.25  # With more rows than this dead, a search counts its effort in live ones.
 _CATCH_UP_ROUNDS = 8
-_MOST_SORTED_AT_ONCE = 1024  # rows of a batch; a larger one is part of a copy or a start, whose loop has enough to do
-_LINGERING_FROM_ROWS, _LINGER_S = 1 << 20, 0.1
-_BACKLOG, _SORTED_A_THREAD, _SORTING_THREADS = 2, 4, 2  # in stretches of loose rows
-_ROWS_CACHED_A_STEP = 512
 
-_MOST_OPEN_POSTINGS = lib.OPEN_POSTINGS  # Every search of words reads them all.
+_MOST_OPEN_POSTINGS = 4096  # Every search of words reads them all.
 _RUNS_A_STEP = 16
 _INLINE_POSTINGS = 1 << 15  # smaller merges are cheaper than a hand-over to a thread
 _ON_LOOP_POSTINGS = 4 * _INLINE_POSTINGS
 _ON_LOOP_SWEEP_POSTINGS = 1 << 20
 
-_PART_POINTER = ffi.typeof("Part *")
+_PART_POINTER, KNOWN_POINTER = ffi.typeof("Part *"), ffi.typeof("Known *")
 _NO_CODE, _NO_RULE, _NO_LISTS = Code.of(0), Rule(), bytes(LISTS_FORMAT.size)
 
 
@@ -61,11 +52,8 @@ class OnThread(Protocol):
 
 
 class Part:
-    def __init__(self, blocks: Blocks, work: Pointer, entry: int, number: int) -> None:
-        self._blocks, self._work, self.entry = blocks, work, entry // 8
-        self._number, self.training = number, NO_TRAINING
-        self.restoring: Restoring | None = None  # during a start
-        self.unsorted: list[OpenRun] = []  # and only then: full runs that wait for a thread
+    def __init__(self, blocks: Blocks, scratch: Scratch, entry: int) -> None:
+        self._blocks, self._scratch, self.entry = blocks, scratch, entry // 8
         self.rows = Rows(blocks)
         self.payloads = Payloads(blocks, self.rows)
         self.code, self.rule, self.vectors = _NO_CODE, _NO_RULE, 0
@@ -83,13 +71,14 @@ class Part:
         self._shared_open: Pointer = None
         self._trained_rows = self._planned_rows = 0
         self._changes = self._calibrated_at = 0  # rows added or removed since the training, now and then
-        self._drifted = self._is_sorting = False
+        self._drifted = False
 
     # What readers see
 
     @property
-    def open_run(self) -> OpenRun | None:
-        return self._open
+    def open_run(self) -> bytes:
+        """As far as it has been written."""
+        return RUN_FORMAT.pack(self._open.at, self._open.documents, 0, 0, 0) if self._open else b""
 
     def packed_runs(self) -> bytes:
         return b"".join([self._open.packed() if self._open else b"", *self.runs.values()])
@@ -118,10 +107,10 @@ class Part:
     def announce(self, generation: int) -> None:
         """After rows were shown, hidden or purged: whoever reads the new generation and then searches finds that."""
         arena, rows, entry = self._blocks.arena, self.rows, self.entry
-        words, many = arena.words, int((1 - _THINNED_SHARE) * rows.taken)
-        words[entry + COUNTED], words[entry + LIVE], words[entry + WORDS] = rows.taken, rows.live_count, rows.live_words
+        words, tally, many = arena.words, rows.tally, int((1 - _THINNED_SHARE) * rows.taken)
+        words[entry + COUNTED], words[entry + LIVE], words[entry + WORDS] = rows.taken, rows.live_count, tally[0]
         words[entry + MANY] = many
-        words[entry + THINNED] = (rows.live_count < many) << ANY_KIND | (rows.live_records < many) << RECORD
+        words[entry + THINNED] = (rows.live_count < many) << ANY_KIND | (tally[RECORD] < many) << RECORD
         arena.publish(entry + GENERATION, generation)
 
     def count_swap(self) -> None:
@@ -138,72 +127,59 @@ class Part:
         """A large part whose new rows are unlike its old ones would be trained again and again, at a great cost."""
         return self._drifted and self.rows.taken > _MOST_STRAYS / _MOST_STRAY_SHARE
 
-    def add_hidden(self, batch: Batch, homes: Array | None = None) -> Added:
-        """A small batch usually fits, and costs no block and no new root.
-
-        While the lists are being restored, `homes` may give each row's.
-        """
+    def add_hidden(self, batch: Batch) -> Pointer:
+        """Returns the first row of each item. A small batch usually fits, and costs no block and no new root."""
         arena, rows, vectors = self._blocks.arena, self.rows, batch.vector_count
         capacity, taken = rows.capacity, rows.take(batch.rows, batch.items)
-        loose, open_, to_sort = self.loose[-1], self._open, vectors if homes is None else 0
+        loose, open_, payload = self.loose[-1], self._open, 0
         fits = (
             open_ is not None
             and open_.has_room(batch)
-            and loose.count + to_sort <= LANES * len(loose.lanes)
-            and loose.count + to_sort < self._sort_at
+            and loose.count + vectors <= LANES * len(loose.lanes)
+            and loose.count + vectors < self._sort_at
             and rows.capacity == capacity
             and batch.dim == self.code.dim
-            and (batch.fine is not None or self.payloads.any_on_disk)
+            and (bool(batch.hits) or self.payloads.any_on_disk)
         )
         if not fits or open_ is None:
-            loose, open_ = self._make_room(batch, to_sort)
-        numbers, blocks, lengths = np.frombuffer(taken, np.uint32), loose.blocks, open_.hash_terms(arena, batch)
-        added = rows.write(numbers, batch, lengths, open_.next_documents(arena))
-        if batch.fine:
-            self.payloads.write(taken, batch.fine, self.code)
+            loose, open_ = self._make_room(batch)
+        if batch.hits:
+            size = len(batch.hits) + (LOCATOR_BYTES - 1) * batch.rows + vectors * fine_bytes(batch.dim)
+            payload = self.payloads.place(size, taken)
         else:
-            self.payloads.note_on_disk(taken)
-        if self.restoring and homes is not None:
-            self.restoring.scatter(batch.codes, numbers, homes)
-        elif vectors:
-            with_vectors = numbers if vectors == batch.rows else numbers[np.frombuffer(batch.has_vector, bool)]
-            loose.append(arena, batch.codes, with_vectors, self.code.lines)
-        self.vectors, self._changes = self.vectors + vectors, self._changes + to_sort
-        open_.append(arena, batch, added, lengths)
+            self.payloads.any_on_disk = True
+        numbers, firsts, blocks = u32(taken), ffi.new(NUMBERS, batch.items), loose.blocks
+        lib.write_rows(
+            *(arena.base, rows.pointer, numbers, batch.items, batch.keys, batch.chunk_counts, batch.locators),
+            *(batch.has_vector, batch.vectors, *self.code, SIGNS, u64(loose.lanes), loose.count),
+            *(batch.hits, len(batch.hits), payload, firsts),
+        )
+        loose.count += vectors
+        self.vectors, self._changes = self.vectors + vectors, self._changes + vectors
+        open_.append(arena, self._shared_open if fits else described(bytearray(open_.packed())), batch, rows, numbers)
         if fits:
-            self._shared_open.postings = open_.postings
             self._shared.loose += loose.blocks - blocks
-            return added
-        if open_.most_documents > OPEN_DOCUMENTS or open_.room > _MOST_OPEN_POSTINGS:
+            return firsts
+        if open_.most_documents > lib.OPEN_DOCS or open_.room > _MOST_OPEN_POSTINGS:
             self._close_run()
-        if self.needs_sorting and batch.rows <= _MOST_SORTED_AT_ONCE and len(self.loose) <= _BACKLOG:
+        if self.needs_sorting:
             self._sort_oldest()
         if self.vectors < LEAST_TRAINED_ROWS + vectors:
             self._described = b""
         self.publish()
-        return added
+        return firsts
 
-    async def cache_some(self, read: Callable[[list[int]], Awaitable[Fine]]) -> None:
-        """`read` takes locators. No purge may run meanwhile."""
-        if len(numbers := self.payloads.next_on_disk(_ROWS_CACHED_A_STEP)):
-            fine = await read((self.rows.table["place"][numbers] - ON_DISK).tolist())
-            if fine.vector_count != np.count_nonzero(self.rows.table["chunk"][numbers] >= lib.HAS_VECTOR):
-                raise ValueError("the chunks on disk are not those of their rows")
-            self.payloads.write(array("I", numbers.tobytes()), fine, self.code)
-        elif not self.payloads.any_on_disk:
-            self.publish()
-
-    def _make_room(self, batch: Batch, to_sort: int) -> tuple[Loose, OpenRun]:
+    def _make_room(self, batch: Batch) -> tuple[Loose, OpenRun]:
         self.code, open_ = Code.of(batch.dim), self._open
         if self.loose[-1].count >= STEP_ROWS:
             self._begin_loose()
-        if (loose := self.loose[-1]).count + to_sort > LANES * len(loose.lanes):
-            loose.grow(self._blocks, to_sort, self.code.lines)
+        if (loose := self.loose[-1]).count + batch.vector_count > LANES * len(loose.lanes):
+            loose.grow(self._blocks, batch.vector_count, self.code.lines)
         if not (open_ and open_.has_room(batch)):
             self._close_run()
             # Room for more batches like this one, but no more than a small part holds anyway.
             times = max(1, min(_MOST_OPEN_POSTINGS // batch.most_postings, self.rows.taken // (2 * batch.rows)))
-            documents = max(batch.rows, min(OPEN_DOCUMENTS, 2 * times * batch.rows))
+            documents = max(batch.rows, min(lib.OPEN_DOCS, 2 * times * batch.rows))
             self._open = open_ = OpenRun(self._blocks, documents, times * batch.most_postings, self.rows.hides)
         return loose, open_
 
@@ -211,7 +187,7 @@ class Part:
         for start in range(0, len(numbers), STEP_ROWS):
             if start:
                 yield
-            self.payloads.wipe(self.rows.release(numbers[start : start + STEP_ROWS]), self.code.dim)
+            self.payloads.note_wiped(self.rows.release(numbers[start : start + STEP_ROWS], self.code.dim))
 
     # Vectors
 
@@ -220,53 +196,25 @@ class Part:
 
     @property
     def needs_sorting(self) -> bool:
-        is_due = len(self.loose) > 1 or self.loose[0].count >= self._sort_at
-        return bool(is_due and self.lists and not self.is_frozen and not self._is_sorting)
+        return bool(self.lists and not self.is_frozen and (len(self.loose) > 1 or self.loose[0].count >= self._sort_at))
 
-    async def sort_some(self, run: OnThread) -> None:
-        if not self.needs_sorting:
-            return
-        if len(self.loose) == 1 and self.loose[0].count <= _MOST_SORTED_AT_ONCE:
+    async def sort_some(self) -> None:
+        if self.needs_sorting:
             self._sort_oldest()
-        else:
-            self._is_sorting = True
-            try:
-                await self._sort_on_threads(run)
-            finally:
-                self._is_sorting = False
-        self.publish()
-
-    async def _sort_on_threads(self, run: OnThread) -> None:
-        if self.vectors > _LINGERING_FROM_ROWS and len(self.loose) <= _SORTED_A_THREAD:
-            await asyncio.sleep(_LINGER_S)  # for more rows, since each sorting copies the table of all blocks
-        if len(self.loose) == 1:
-            self._begin_loose()
             self.publish()
-        lists, count = self.lists, min(len(self.loose) - 1, _SORTED_A_THREAD * _SORTING_THREADS)
-        assert lists
-        rows, _, _ = rows_in(self._blocks.arena, _lanes_of(self.loose[:count]))
-        assign = partial(lists.centroids.assign, least_fit=self.rule.least_fit)
-        shares = [(some, ffi.new("Work *")) for some in np.array_split(rows, _SORTING_THREADS)]
-        lists.insert(rows, np.concatenate(await asyncio.gather(*(run(partial(assign, *each)) for each in shares))))
-        self._note_sorted(count)
 
     def _sort_oldest(self) -> None:
         assert self.lists
-        self._sort(self.lists, self.rule, self.loose[:1], self._work)
-        self._note_sorted(1)
-
-    def _note_sorted(self, count: int) -> None:
-        assert self.lists
-        done, self.loose = self.loose[:count], self.loose[count:]
+        loose = self.loose.pop(0)
         if not self.loose:
             self._begin_loose()
+        self._sort(self.lists, self.rule, [loose], self._scratch.work)
         self.lists.store_layout()
         self._described = b""
-        for loose in done:
-            if self._late is None:
-                self._retire(loose.slabs)
-            else:
-                self._late.append(loose)
+        if self._late is None:
+            self._retire(loose.slabs)
+        else:
+            self._late.append(loose)
 
     def _sort(self, lists: Lists, rule: Rule, loose: list[Loose], work: Pointer) -> None:
         rows, _, _ = rows_in(self._blocks.arena, _lanes_of(loose))
@@ -276,28 +224,20 @@ class Part:
         for offset in offsets:
             self._blocks.retire(offset)
 
-    @property
-    def is_large(self) -> bool:
-        return self.rows.high_water >= LARGE_ROWS
-
     def sweep_lists(self) -> Iterator[None]:
         """The part must be frozen."""
+        base, lines = self._blocks.arena.base, self.code.lines
         for number, some in enumerate(list(self.loose)):
             if number:
                 yield
-            lost = int(
-                np.bitwise_count(zero_dead(self._blocks.arena, some.used, self.code.lines, self.rows.live)).sum()
-            )
+            lanes = some.lanes[: some.blocks]
+            lost = lib.zero_dead(base, u64(lanes), len(lanes), lines, self.rows.live_pointer, u8(bytearray(len(lanes))))
             some.holes, self.vectors, self._changes = some.holes + lost, self.vectors - lost, self._changes + lost
         if lists := self.lists:
-            steps = lists.steps()
-            if self.is_large and len(self.rows.hidden) < len(lists.sizes) // _LISTS_FOR_ONE:
-                yield from lists.find_homes(self.rows.high_water)
-                steps = ((one, one + 1) for one in lists.holding(np.array(self.rows.hidden)).tolist())
-            for number, (first, end) in enumerate(steps):
-                if number:
+            for first, end in lists.steps():
+                if first:
                     yield
-                lost = lists.sweep(self.rows.live, first, end)
+                lost = lists.sweep(self.rows.live_pointer, first, end)
                 self.vectors, self._changes = self.vectors - lost, self._changes + lost
             lists.store_layout()
             self._described = b""
@@ -324,8 +264,8 @@ class Part:
         self._planned_rows = grown if foreseeable else rows
         count = lists_for(self._planned_rows, code)
         self._changes = self._calibrated_at = 0
-        done = dict.fromkeys(self.loose)
-        lanes = np.concatenate([_lanes_of(self.loose), *([old.layout.lanes] if old else [])])
+        done = list(self.loose)
+        lanes = np.concatenate([_lanes_of(done), *([old.layout.lanes] if old else [])])
 
         def build() -> tuple[Lists, Rule]:
             lists = train(blocks, code, count, lanes, table)
@@ -342,7 +282,7 @@ class Part:
                 if sum(some.count for some in more) <= STEP_ROWS:
                     break
                 await run(partial(self._sort, lists, rule, more, ffi.new("Work *")))
-                done |= dict.fromkeys(more)
+                done += more
         finally:
             self._late = None
         for some in done:
@@ -350,48 +290,9 @@ class Part:
         if old:
             self._retire([old.centroids.at, old.layout_at, *old.slabs])
         self.loose = [some for some in late + self.loose if some not in done]
-        self._use(lists, rule, training_of(self._number, lists))
-
-    def _use(self, lists: Lists, rule: Rule, training: int) -> None:
-        self.lists, self.proven, self.training = lists, None, training
+        self.lists, self.proven = lists, None
         lists.store_layout()
         self._follow(rule)
-
-    async def restore(self, run: OnThread) -> None:
-        """Once all its rows have been added. Those that came with no list are then sorted as new ones are."""
-        restoring, blocks, code, table = self.restoring, self._blocks, self.code, self.rows.table
-        assert restoring
-
-        def build() -> tuple[Lists | None, Rule]:
-            lists = restoring.lists()
-            return lists, calibrate(blocks, code, lists.layout, table, _NO_RULE) if lists else _NO_RULE
-
-        lists, rule = await run(build)
-        self.restoring = None
-        if lists:
-            self._planned_rows = restoring.planned_rows
-            self._trained_rows = min(self._planned_rows, int(lists.sizes.sum()))
-            unlisted, self._changes = self._changes, max(0, self.vectors - self._planned_rows)
-            self._calibrated_at = self._changes - unlisted
-            self._use(lists, rule, restoring.training)
-
-    async def homes(self, run: OnThread) -> Array:
-        """The list of each row, or NO_LIST. It sorts the loose ones first, and needs lists."""
-        assert self.lists
-        for _ in range(len(self.loose)):
-            self._sort_oldest()
-            self.publish()
-            await asyncio.sleep(0)
-        layout, homes = self.lists.layout, np.full(self.rows.high_water, NO_LIST, np.uint16)
-
-        def find() -> Array:
-            owners = layout.owners()
-            for first in range(0, len(owners), STEP_ROWS * LANES):
-                _, numbers, places = rows_in(self._blocks.arena, layout.lanes[first : first + STEP_ROWS * LANES])
-                homes[numbers] = owners[first + places]
-            return homes
-
-        return await run(find)
 
     def _follow(self, rule: Rule) -> None:
         self.rule, self._described = rule, b""
@@ -417,26 +318,9 @@ class Part:
     def _close_run(self) -> None:
         if open_ := self._open:
             self._open = None
-            if self.restoring and open_.postings > _INLINE_POSTINGS:
-                self.unsorted.append(open_)
-                return
             self._replace_runs([], open_.sorted(self._blocks))
             self._blocks.retire(open_.at)
             self._merge_small_runs()
-
-    async def sort_runs(self, run: OnThread) -> None:
-        """Nobody reads or purges a part that is being restored, so its runs may be missing meanwhile."""
-
-        def sort(open_: OpenRun) -> Run:
-            done = open_.sorted(self._blocks)
-            self._blocks.free(open_.at, is_wanted_again=True)
-            return done
-
-        some = self.unsorted[:]
-        for done in await asyncio.gather(*(run(partial(sort, open_)) for open_ in some)):
-            self._replace_runs([], done)
-        del self.unsorted[: len(some)]
-        self.publish()
 
     def _merge_small_runs(self) -> None:
         """Larger ones too if they pile up, as they do while a slice is loaded: each add publishes all runs."""
@@ -465,23 +349,21 @@ class Part:
 
     async def sweep_runs(self, hides: int, run: OnThread, pause: Callable[[], Awaitable[None]]) -> None:
         """Until no run holds any of the first `hides` rows that were hidden, though small ones merge meanwhile."""
-        effort, blocks, hidden = 0, self._blocks, np.sort(self.rows.hidden)
+        effort, rows, base = 0, self.rows, self._blocks.arena.base
         if self._open and self._open.swept < hides:
             self._close_run()
         while stale := [each for each in self.runs if each.swept < hides]:
             for each in filter(self.runs.__contains__, stale):
-                if self.is_large and not each.may_hold(blocks.arena, hidden):
-                    each.swept = hides
-                    continue
-                stays = self.rows.live.take(runs.rows_of(blocks.arena, each))
+                live = ffi.new(KNOWN_POINTER, (rows.live_pointer, rows.live_pointer, rows.high_water))
                 effort += STEP_BYTES // _RUNS_A_STEP
-                if np.count_nonzero(stays) == each.documents:
+                if not lib.check_run(base, described(each.packed), live, False):
                     each.swept = hides
                 elif each.postings <= _ON_LOOP_SWEEP_POSTINGS:
-                    self._replace_runs([each], runs.with_only(blocks, each, stays, hides))
-                    effort += 8 * each.postings
-                else:
-                    await self._rewrite([each], partial(runs.with_only, blocks, each, stays, hides), run)
+                    self._replace_runs([each], runs.without_dead(self._blocks, each, rows.live_pointer, hides))
+                    effort += 4 * each.postings
+                else:  # from a copy, so that no item is hidden half way
+                    work = partial(runs.without_dead, self._blocks, each, u8(rows.live.copy()), hides)
+                    await self._rewrite([each], work, run)
                 if effort >= STEP_BYTES:
                     self.publish()
                     await pause()

@@ -5,18 +5,17 @@ from array import array
 import numpy as np
 from msgspec import Struct
 
-from efface.engine.index.batch import Fine
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import SIGNS, Array, copy_spans, ffi, lib, u32
-from efface.engine.index.lanes import Code, padded
-from efface.engine.index.rows import ON_DISK, UNCOUNTED, Rows
+from efface.engine.index.kernel import Array, lib, u64
+from efface.engine.index.lanes import padded
+from efface.engine.index.rows import Rows
 
+ON_DISK = 1 << 63
 LOCATOR_BYTES = 8
 
 _MOST_PAGE_BYTES = 1 << 20
 _LEAST_WASTED_BYTES = 16 << 10  # Past this and a third of all, what is left of emptier pages is moved.
 _FULL_SHARE = 0.8
-_ROWS_A_LOOK = 1 << 14
 
 
 class Page(Struct, gc=False):
@@ -24,55 +23,23 @@ class Page(Struct, gc=False):
     end: int  # of what has been written
     limit: int
     owners: "array[int]"  # the rows that were put in it, in order
-    counted: int = UNCOUNTED
 
 
 def fine_bytes(dim: int) -> int:
-    return padded(dim) * (1 if dim > lib.WIDEST_NARROW else 2) + 4
-
-
-def _spans_of(rows: Array, dim: int) -> tuple[Array, Array]:
-    """The start and the size of each row's payload. That of a row on disk starts below zero."""
-    places = rows["place"].view(np.int64)
-    before = (rows["chunk"] // lib.HAS_VECTOR).astype(np.int64) * fine_bytes(dim) + LOCATOR_BYTES
-    return (places >> lib.HIT_BITS) - before, before + (places & (1 << lib.HIT_BITS) - 1)
+    return 2 * padded(dim) + 4
 
 
 class Payloads:
-    __slots__ = ("_blocks", "_cached_until", "_kept_bytes", "_open", "_rows", "_written_bytes", "any_on_disk", "pages")
+    __slots__ = ("_blocks", "_kept_bytes", "_open", "_rows", "_written_bytes", "any_on_disk", "pages")
 
     def __init__(self, blocks: Blocks, rows: Rows) -> None:
         self._blocks, self._rows = blocks, rows
         self.pages: dict[int, Page] = {}
         self._open: Page | None = None
         self._kept_bytes = self._written_bytes = 0
-        self.any_on_disk = False  # perhaps
-        self._cached_until = 0  # no live row below this is on disk
+        self.any_on_disk = False  # ever
 
-    def note_on_disk(self, numbers: "array[int]") -> None:
-        self.any_on_disk = True
-        if self._cached_until and numbers:
-            self._cached_until = min(self._cached_until, *numbers)
-
-    def next_on_disk(self, most: int) -> Array:
-        """Some live rows that are, which the caller must cache. It may find none, and yet not have looked at all."""
-        rows, first = self._rows, self._cached_until
-        end = min(first + _ROWS_A_LOOK, rows.high_water)
-        found = np.flatnonzero((rows.table["place"][first:end] >= ON_DISK) & (rows.live[first:end] != 0))[:most] + first
-        self._cached_until = int(found[0]) if len(found) else end
-        self.any_on_disk = self._cached_until < rows.high_water
-        return found.astype(np.uint32)
-
-    def write(self, numbers: "array[int]", fine: Fine, code: Code) -> None:
-        """For rows that are on disk."""
-        if fine.hits.count(b"\n") != len(numbers) or len(fine.vectors) != 4 * code.dim * fine.vector_count:
-            raise ValueError("each row needs a hit, and each vector the slice's size")  # The kernel trusts both.
-        size = len(fine.hits) + (LOCATOR_BYTES - 1) * len(numbers) + fine.vector_count * fine_bytes(code.dim)
-        rows, given = (self._rows.pointer, u32(numbers), len(numbers)), (fine.vectors, code.dim, SIGNS, fine.hits)
-        lib.write_payloads(self._blocks.arena.base, self._place(size, numbers), *rows, *given)
-        self._rows.cached += len(numbers)
-
-    def _place(self, size: int, owners: "array[int]") -> int:
+    def place(self, size: int, owners: "array[int]") -> int:
         page = self._open
         if page is None or page.end + size > page.limit:
             self._close()
@@ -80,7 +47,7 @@ class Payloads:
             at = self._blocks.take(room)
             page = self._open = self.pages[at] = Page(at, at, at + room, array("I"))
         page.owners.extend(owners)
-        page.end, page.counted = page.end + size, UNCOUNTED
+        page.end += size
         self._kept_bytes, self._written_bytes = self._kept_bytes + size, self._written_bytes + size
         return page.end - size
 
@@ -89,15 +56,9 @@ class Payloads:
             self._blocks.shrink(page.at, page.end - page.at)
             page.limit, self._open = page.end, None
 
-    def wipe(self, released: Array, dim: int) -> None:
+    def note_wiped(self, size: int) -> None:
         self._close()  # so that no page lists a row twice
-        starts, sizes = _spans_of(released[released["place"] < ON_DISK], dim)
-        copy_spans(self._blocks.arena.base, starts, ffi.NULL, starts, sizes)
-        self._kept_bytes -= int(sizes.sum())
-        if len(starts):
-            pages = sorted(self.pages)
-            for after in set(np.searchsorted(pages, starts, "right").tolist()):
-                self.pages[pages[after - 1]].counted = UNCOUNTED
+        self._kept_bytes -= size
 
     @property
     def is_wasteful(self) -> bool:
@@ -112,9 +73,9 @@ class Payloads:
             self.pages[page.at] = self.pages.pop(page.at)
             return
         if size:
-            targets = self._place(size, array("I", numbers.tobytes())) + np.cumsum(sizes) - sizes
-            copy_spans(base := self._blocks.arena.base, targets, base, starts, sizes)
-            self._rows.table["place"].view(np.int64)[numbers] += targets - starts << lib.HIT_BITS
+            targets = self.place(size, array("I", numbers.tobytes())) + np.cumsum(sizes) - sizes
+            lib.copy_spans(self._blocks.arena.base, u64(starts), u64(targets), u64(sizes), len(starts))
+            self._rows.table["place"][numbers] += targets - starts << lib.HIT_BITS
         self._drop(page, size)
 
     def evict_oldest(self, dim: int) -> None:
@@ -122,18 +83,20 @@ class Payloads:
         if page is self._open:
             self._close()
         numbers, _, sizes = self._spans(page, dim)
-        self.note_on_disk(page.owners)
+        self.any_on_disk = True
         places = self._rows.table["place"]
-        places[numbers] = self._blocks.arena.unaligned[(places[numbers] >> lib.HIT_BITS) - LOCATOR_BYTES] | ON_DISK
-        self._rows.cached -= len(numbers)
+        unaligned: Array = np.ndarray(page.end - page.at, np.uint64, self._blocks.arena.bytes, page.at, (1,))
+        places[numbers] = unaligned[(places[numbers] >> lib.HIT_BITS) - (LOCATOR_BYTES + page.at)] | ON_DISK
         self._drop(page, int(sizes.sum()))
 
     def _spans(self, page: Page, dim: int) -> tuple[Array, Array, Array]:
         """The rows whose payloads are still in the page, and the start and size of each."""
         numbers = np.array(page.owners)
-        starts, sizes = _spans_of(self._rows.table.take(numbers), dim)
-        here = (starts >= page.at) & (starts < page.end)
-        return numbers[here], starts[here], sizes[here]
+        rows = self._rows.table.take(numbers)
+        hits, sizes = np.divmod(rows["place"], 1 << lib.HIT_BITS)
+        before = (rows["chunk"] // lib.HAS_VECTOR).astype(np.uint64) * fine_bytes(dim) + LOCATOR_BYTES
+        here = (hits >= page.at) & (hits < page.end)
+        return numbers[here], (hits - before)[here], (before + sizes)[here]
 
     def _drop(self, page: Page, kept_bytes: int) -> None:
         self._kept_bytes -= kept_bytes

@@ -4,49 +4,59 @@ A search sees every add and hide that returned before it began. It reads the dis
 memory budget. One reader serves one thread.
 """
 
-from collections.abc import Callable, Generator, Sequence
-from functools import partial
+import math
+import struct
+from bisect import insort
+from collections.abc import Callable, Sequence
+from functools import lru_cache
 from itertools import count, pairwise
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
-from efface.engine.index.arena import ANY_TENANT, GENERATION, SWAPS, Arena, scope_of
+from efface.api.limits import HITS
+from efface.engine.index.arena import ANY_TENANT, GENERATION, ROOT, SWAPS, Arena, scope_of
 from efface.engine.index.batch import ANY_KIND
-from efface.engine.index.filters import Filter, only_subject, plain_kinds, subject_source
-from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib
-from efface.engine.index.matching import STEP_POSTINGS, Matching, Opened, Progress, ranked_rows
-from efface.engine.index.merging import Ranking, final_reply, merge
-from efface.engine.index.on_disk import Chunks, DiskRows, Rows
-from efface.engine.index.requests import REQUEST, SOURCE, depth_of, head
-from efface.engine.index.rows import ON_DISK, ROW
+from efface.engine.index.filters import Filter, plain_kinds
+from efface.engine.index.hits import encode_hit, make_hit
+from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u16
+from efface.engine.index.merging import PRECISE, Ranking, final_reply, merge
+from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.runs import RUN_FORMAT
 from efface.engine.index.terms import query_words
 from efface.engine.query import Gathered, Matches, Query
 
-__all__ = ["Chunks", "Gathered", "IndexReader", "Query", "Steps", "finished", "merge"]
+__all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
 T = TypeVar("T")
 Name = tuple[int, bytes]  # a shard and a tenant
-Steps = Generator[None, None, T]  # each takes a few milliseconds at most, and no pin is held between them
 
 _TRIES = 2  # A row that is gone from the disk has usually just been replaced, which a second search will see.
 _TRIES_AROUND_SWAPS = 3  # The writer may be paused in one, or may never stop replacing.
 _REPLY_BYTES = 1 << 20
-_BATCH_POSTINGS = 8 * STEP_POSTINGS  # Its searches share these.
-_PAGE_WORDS = 512
+_USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more buys more effort.
+_ROWS_A_HIT = 16
+_LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
+_SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
 
-_SKIPPED = bytes(REQUEST.size)
-_VIEW, _TIE = ffi.typeof("View *"), 0xFFFFFFFF
+_REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("3Q2I")  # as in native/api.h
+_SKIPPED = bytes(_REQUEST.size)
+_PART_BYTES, _TIE = ffi.sizeof("Part"), 0xFFFFFFFF
 
 
-class Slices(Protocol):
-    """Some of a tenant's."""
-
+class StoredChunk(Protocol):
     @property
-    def key(self) -> bytes: ...
+    def id(self) -> str: ...
     @property
-    def shards(self) -> Sequence[int]: ...
+    def label(self) -> str: ...
+    @property
+    def version(self) -> int: ...
+    @property
+    def index(self) -> int: ...
+    @property
+    def text(self) -> str: ...
+    @property
+    def vector(self) -> bytes | None: ...
 
 
 class Work(NamedTuple):
@@ -56,150 +66,103 @@ class Work(NamedTuple):
     rescored: int
 
 
+class Chunks(Protocol):
+    def read(self, folder: str, locator: int) -> StoredChunk | None: ...
+
+
 class _Row(NamedTuple):
     rank: int
     hit: bytes  # empty for a row on disk
-    folder: str
+    folder: bytes
     locator: int
 
 
 class _Found(NamedTuple):
     """Copied out of the arena, so that the disk is read with no pin held."""
 
-    nearest: list[_Row]  # Those on disk have only their estimates.
+    nearest: list[_Row]
+    estimates: list[_Row]
     matches: list[_Row]
     counts: bytes
-
-
-_State = tuple[list[int], Progress]  # It holds only for the same entries.
 
 
 class IndexReader:
     def __init__(self, arena_fd: int, slot: int, chunks: Chunks) -> None:
         self._arena = arena = Arena(arena_fd)
         self._pin = arena.pin_word(slot)
+        self._work, self._replies = ffi.new("Work *"), ffi.new("char[]", _REPLY_BYTES)
+        self._written = ffi.buffer(self._replies)
         shared = {"arena": arena.base, "signs": SIGNS, "pin": arena.word_pointer + self._pin, "seed": arena.seed}
-        self._work, self._replies = ffi.new("Work *", shared), ffi.new("char[]", _REPLY_BYTES)
-        self._written, self._end = ffi.buffer(self._replies), ffi.new("uint32_t *")
+        self._reader = ffi.new("Reader *", {**shared, "work": self._work})
         self._chunks = chunks
         self._changes = arena.changes
         self._entries: dict[Name, list[int]] = {}
-        self._sources: dict[bytes, tuple[Sequence[int], bytes]] = {}  # by tenant: its shards, as the kernel takes them
+        self._sources: dict[Name, bytes] = {}  # the same, as the kernel takes them
         self._on_disk: set[bytes] = set()  # tenants whose last search read the disk
         self._missed = False
         self._leave(self._enter(ANY_TENANT))  # the slot's last reader may have been killed in a search
 
-    def search_plain(self, views: Sequence[Slices], queries: Sequence[Query]) -> list[bytes]:
-        """The hits of many searches in one call. Empty for each that needs `search` after all.
+    def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
+        """The hits of many (shards, tenant, query) in one call. Empty for each that needs `search` after all.
 
-        Those are the ones that filter by more than whether a hit is a record's or a small subject's, that take long,
-        that would wait for the disk, or whose vectors have no direction.
+        Those are the ones that filter by more than whether a hit is a record's, or whose rows are on disk.
         """
-        if not views:
-            return []
-        self._arena.note_searches(views[0].key, len(views))  # the first stands for all, as a sample
-        packed, kept = list[bytes](), list[Pointer]()
+        packed: list[bytes] = []
         pin = self._enter(ANY_TENANT)
-        changes, known, on_disk, later = self._changes, self._sources, self._on_disk, dict[int, bytes]()
+        known, on_disk = self._sources, self._on_disk
         try:
-            for place, (view, query) in enumerate(zip(views, queries, strict=True)):
+            for shards, tenant, query in searches:
                 is_plain = query.kinds is None and query.subject is None and not query.meta
-                last = known.get(view.key)
-                sources = last[1] if last and last[0] == view.shards else self._sources_of(view)
-                if not (kinds := ANY_KIND if is_plain else plain_kinds(query)):
-                    sources, kinds = self._of_subject(sources, query, kept), ANY_KIND
-                    if not sources or view.key in on_disk:
-                        packed.append(_SKIPPED)
-                        continue
-                vector, text = query.vector or b"", query_words(query.text) if query.text else b""
-                first = head(len(sources), len(vector), len(text), query.k, query.candidates, kinds, 0, 0)
-                if on_disk and view.key in on_disk:
+                if not (kinds := ANY_KIND if is_plain else plain_kinds(query)) or (on_disk and tenant in on_disk):
                     packed.append(_SKIPPED)
-                    if not (vector and text):
-                        later[place] = first + sources + vector + text
-                else:
-                    packed += first, sources, vector, text
-            ends = ffi.new("uint32_t[]", len(views) + 1)
-            self._work.budget = min(STEP_POSTINGS, _BATCH_POSTINGS // len(ends))
-            lib.search(self._work, b"".join(packed), len(views), self._replies, _REPLY_BYTES, ends + 1)
+                    continue
+                sources = known.get((shards[0], tenant)) if len(shards) == 1 else None
+                sources = sources or b"".join([self._sources_of((shard, tenant)) for shard in shards])
+                vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+                packed += (
+                    _head(len(sources), len(vector), len(text), query.k, query.candidates, 0, kinds),
+                    sources,
+                    vector,
+                    text,
+                )
+            ends = ffi.new("uint32_t[]", len(searches) + 1)
+            lib.search(self._reader, b"".join(packed), len(searches), self._replies, _REPLY_BYTES, ends + 1)
         finally:
             is_valid = self._leave(pin)
-        if not is_valid or self._arena.changes != changes:
-            return [b""] * len(views)
+        if not is_valid or self._arena.changes != self._changes:
+            return [b""] * len(searches)
         written = self._written
-        replies = [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
-        for place, request in later.items():
-            replies[place] = self._search_on_disk(views[place], queries[place], request, changes)
-        return replies
-
-    def _of_subject(self, sources: bytes, query: Query, kept: list[Pointer]) -> bytes:
-        """Empty unless that is its only filter, and lets few rows pass."""
-        if not (subject := only_subject(query)):
-            return b""
-        parts = (self._open(sources, number, ANY_KIND) for number in range(len(sources) // SOURCE.size))
-        listed = [subject_source(self._arena, part, subject, kept) for part in parts]
-        return b"".join(listed) if all(listed) else b""
-
-    def _search_on_disk(self, view: Slices, query: Query, request: bytes, changes: int) -> bytes:
-        """The request names entries, which hold only until the next of the `changes`."""
-        pin, work = self._enter(ANY_TENANT), self._work
-        try:
-            if self._changes != changes:
-                return b""
-            work.budget = STEP_POSTINGS
-            lib.search(work, request, 1, self._replies, _REPLY_BYTES, self._end)
-            reply: bytes = self._written[: self._end[0]]
-            rows = None if reply else self._best_rows(view)
-        finally:
-            is_valid = self._leave(pin)
-        if not is_valid or self._arena.changes != changes:
-            return b""
-        if reply:
-            self._on_disk.discard(view.key)
-        if not rows:
-            return reply
-        disk = DiskRows(work, self._chunks, may_wait=False)
-        ranking = disk.nearest(rows, work.asked.k) if query.vector else disk.hits(rows)
-        return b"" if disk.missed else final_reply(ranking, ranking, work.terms.scale, query)
-
-    def _best_rows(self, view: Slices) -> Rows | None:
-        """None unless the disk is all that kept the kernel from answering."""
-        arena, work = self._arena, self._work
-        pool = work.nearest if work.asked.vector_bytes else work.matches
-        entries = [entry for shard in view.shards for entry in self._entries_of((shard, view.key))]
-        swaps = [arena.words[entry // 8 + SWAPS] for entry in entries]
-        is_calm = (work.swaps, work.asked.sources) == (sum(swaps), len(entries))
-        ranks, places = ffi.unpack(pool.ranks, pool.count), ffi.unpack(pool.origins, pool.count)
-        if not (is_calm and ranks and work.budget > 0) or len(set(ranks)) < len(ranks):
-            return None
-        if len(entries) == 1 and min(places) >= ON_DISK:
-            folder = arena.folder(entries[0]).decode(errors="replace")
-            return Rows([], ranks, [folder], [place - ON_DISK for place in places])
-        rows = self._rows(ranked_rows(pool), entries)
-        return _apart([*rows.values()]) if len({rank & _TIE for rank in ranks}) == len(ranks) else None
+        return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
 
     def search(self, slices: Sequence[Name], query: Query) -> tuple[bytes, bool]:
         """The JSON array of hits, and whether a row had to be left out because it could not be read."""
-        return finished(self.search_in_steps(slices, query))
+        for _ in range(_TRIES):
+            found = self._pinned(slices, lambda entries: self._search(entries, query, 0))
+            if isinstance(found, bytes):
+                self._on_disk.discard(slices[0][1] if slices else b"")
+                return found, False
+            if any(not row.hit for row in found.estimates + found.matches):
+                self._on_disk.add(slices[0][1])
+            self._missed = False
+            nearest = self._nearest(found, query)
+            matches = [ranked for ranked in self._read_hits(found.matches) if ranked[1]]
+            if not self._missed:
+                break
+        return final_reply(nearest, matches, self._work.word_scale, query), self._missed
 
     def gather(self, slices: Sequence[Name], query: Query) -> Gathered:
         """This node's contribution to `merge`."""
-        return finished(self.gather_in_steps(slices, query))
-
-    def search_in_steps(self, slices: Sequence[Name], query: Query) -> Steps[tuple[bytes, bool]]:
-        """An ordinary search ends in its first."""
-        is_on_disk = slices and slices[0][1] in self._on_disk
-        if not is_on_disk and (reply := self._pinned(slices, partial(self._answer, query))):
-            return reply, False
-        depth = depth_of(query.k, query.candidates, bool(query.vector and query.text))
-        nearest, matches, _, matching = yield from self._rankings(slices, query, depth, False)
-        return final_reply(nearest, [each for each in matches if each[1]], matching.terms.scale, query), self._missed
-
-    def gather_in_steps(self, slices: Sequence[Name], query: Query) -> Steps[Gathered]:
-        depth = depth_of(query.k, query.candidates, bool(query.text))
-        nearest, hits, counts, matching = yield from self._rankings(slices, query, depth, True)
-        terms, holders, ties = matching.terms, matching.holders.tolist(), [rank & _TIE for rank, _ in hits]
-        matches = Matches(terms.rows, terms.words, holders, [hit for _, hit in hits], ties, counts)
+        for _ in range(_TRIES):
+            found = self._pinned(slices, lambda entries: self._search(entries, query, lib.FOR_MERGE))
+            if isinstance(found, bytes):
+                return Gathered([], [], False)
+            self._missed, work, counts = False, self._work, found.counts
+            nearest, hits = self._nearest(found, query), self._read_hits(found.matches)
+            if not self._missed:
+                break
+        holders = [weight.holders for weight in work.weights[0 : work.terms]]
+        ties = [rank & _TIE for rank, _ in hits]
+        matches = Matches(work.rows, work.words, holders, [hit for _, hit in hits], ties, counts)
         return Gathered(nearest, [matches] if holders else [], self._missed)
 
     def generation(self, shard: int, tenant: bytes) -> int:
@@ -214,28 +177,24 @@ class IndexReader:
 
     def wipe(self) -> None:
         """Zeroes what past searches have left in this reader's own memory."""
-        for buffer in self._buffers():  # Most pages are never written, and so take no memory.
-            pages = buffer[: -(len(buffer) % _PAGE_WORDS) or None].reshape(-1, _PAGE_WORDS)
-            pages[pages.max(axis=1) > 0] = buffer[pages.size :] = 0
+        for buffer in self._buffers():
+            buffer.fill(0)
 
     def unwiped_buffers(self) -> int:
         return sum(bool(buffer.max()) for buffer in self._buffers())
 
     def _buffers(self) -> list[Array]:
-        return [
-            np.frombuffer(ffi.buffer(self._work), np.uint64, offset=ffi.offsetof("Work", "asked")),
-            np.frombuffer(self._written, np.uint64),
-        ]
+        return [np.frombuffer(ffi.buffer(buffer), np.uint8) for buffer in (self._work, self._replies)]
 
     @property
     def work(self) -> Work:
         """What this reader has done since it was opened."""
-        return Work(self._work.scanned, self._work.rescored)
+        return Work(self._reader.scanned, self._reader.rescored)
 
     # The directory and the pin
 
     def _enter(self, scope: int) -> int:
-        pin = self._work.mine = self._arena.pin(self._pin, scope)
+        pin = self._reader.mine = self._arena.pin(self._pin, scope)
         if self._arena.changes != self._changes:
             self._forget_entries()
         return pin
@@ -257,11 +216,10 @@ class IndexReader:
             self._entries[name] = entries
         return entries
 
-    def _sources_of(self, view: Slices) -> bytes:
-        entries = [self._entries_of((shard, view.key)) for shard in view.shards]
-        sources = b"".join([SOURCE.pack(at, 0, 0, 0, 0) for own in entries for at in own])
-        if all(entries):  # A slice is opened with no count of changes.
-            self._sources[view.key] = view.shards[:], sources
+    def _sources_of(self, name: Name) -> bytes:
+        sources = self._sources.get(name) or b"".join([_SOURCE.pack(at, 0, 0, 0, 0) for at in self._entries_of(name)])
+        if sources:
+            self._sources[name] = sources
         return sources
 
     def _pinned(self, slices: Sequence[Name], work: Callable[[list[int]], T]) -> T:
@@ -282,108 +240,110 @@ class IndexReader:
                 break
         return result
 
-    def _open(self, sources: bytes, number: int, kinds: int) -> Opened:
-        """A part has no runs once the pin is lost."""
-        lib.open_view(self._work, sources, number, kinds, view := ffi.new(_VIEW))
-        runs = ffi.buffer(view.runs, view.part.runs * RUN_FORMAT.size)[:]
-        return Opened(view, runs if self._arena.swap(self._pin, mine := self._work.mine, mine) else b"")
+    def _copy_held(self, offset: int, size: int) -> bytes:
+        """Zeros once the pin is lost. The offset must have been read before."""
+        copy = bytes(self._arena.bytes[offset : offset + size]) if self._is_held else b""
+        return copy if offset and self._is_held else bytes(size)
+
+    @property
+    def _is_held(self) -> bool:
+        return self._arena.swap(self._pin, self._reader.mine, self._reader.mine)
 
     # One search
 
-    def _filtered(self, entries: list[int], query: Query, kept: list[Pointer]) -> tuple[bytes, int]:
-        """Its sources and its kinds. `kept` keeps the arrays that they point to."""
-        sources = b"".join([SOURCE.pack(at, 0, 0, 0, 0) for at in entries])
-        if kinds := plain_kinds(query):
-            return sources, kinds
-        filter_, parts = Filter(query), (self._open(sources, number, ANY_KIND) for number in range(len(entries)))
-        return b"".join([filter_.source(self._arena, part, kept) for part in parts]), ANY_KIND
-
-    def _ask(self, sources: bytes, kinds: int, query: Query, text: bytes, flags: int, depth: int) -> bytes:
-        vector, flags, self._work.budget = query.vector or b"", flags | lib.DESPITE_SWAPS, STEP_POSTINGS
-        first = head(len(sources), len(vector), len(text), query.k, query.candidates, kinds, flags, depth)
-        lib.search(self._work, b"".join([first, sources, vector, text]), 1, self._replies, _REPLY_BYTES, self._end)
-        return bytes(self._written[: self._end[0]])
-
-    def _answer(self, query: Query, entries: list[int]) -> bytes:
-        """Empty unless the kernel can make all of it at once."""
+    def _search(self, entries: list[int], query: Query, flags: int) -> bytes | _Found:
         if not entries:
             return b"[]"
-        kept: list[Pointer] = []
-        text = query_words(query.text) if query.text else b""
-        return self._ask(*self._filtered(entries, query, kept), query, text, 0, 0)
+        kinds, kept = plain_kinds(query), list[Pointer]()
+        filter_ = None if kinds else Filter(query)
+        sources = [self._filtered(at, filter_, kept) if filter_ else _SOURCE.pack(at, 0, 0, 0, 0) for at in entries]
+        vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+        asked = query.k, query.candidates, flags | lib.DESPITE_SWAPS, kinds or ANY_KIND
+        head = _head(len(entries) * _SOURCE.size, len(vector), len(text), *asked)
+        end, work = ffi.new("uint32_t *"), self._work
+        request = b"".join([head, *sources, vector, text])
+        lib.search(self._reader, request, 1, self._replies, _REPLY_BYTES, end)
+        if end[0]:
+            return bytes(self._written[: end[0]])
+        counts = np.empty(work.matches.count * work.terms if flags else 0, np.uint16)
+        if len(counts):
+            lib.read_counts(self._reader, u16(counts))
+        nearest, estimates, matches = (self._rows(best, entries) for best in (work.nearest, work.on_disk, work.matches))
+        return _Found(nearest, estimates, matches, counts.tobytes())
 
-    def _rankings(
-        self, slices: Sequence[Name], query: Query, depth: int, with_counts: bool
-    ) -> Steps[tuple[Ranking, Ranking, bytes, Matching]]:
-        """By the vector, and by the words, with their counts. Each has `depth` rows, though some be in two slices."""
-        deeper = depth * min(2, len(slices))
-        for _ in range(_TRIES):
-            matching = Matching(self._arena, self._work, query.text or "", deeper, with_counts)
-            found = yield from self._find(slices, partial(self._step, query, matching, depth, deeper))
-            if any(not row.hit for row in found.nearest + found.matches):
-                self._on_disk.add(slices[0][1])
-            elif slices:
-                self._on_disk.discard(slices[0][1])
-            disk = DiskRows(self._work, self._chunks, may_wait=True)
-            nearest = disk.nearest(_apart(found.nearest), depth)
-            matches, self._missed = disk.hits(_apart(found.matches)), disk.missed
-            if not self._missed:
-                break
-        return nearest, matches, found.counts, matching
+    def _filtered(self, entry: int, filter_: Filter, kept: list[Pointer]) -> bytes:
+        """`kept` keeps the arrays that the source points to."""
+        arena = self._arena
+        root = arena.words[entry // 8 + ROOT]
+        part = ffi.from_buffer("Part *", self._copy_held(root, _PART_BYTES))
+        runs = self._copy_held(root + _PART_BYTES, part.runs * RUN_FORMAT.size)
+        allowed, count, few = filter_.allowed(arena, part.live, part.capacity, runs)
+        kept += allowed, few
+        scanned = min(1, max(part.rule.usual_rows, _LEAST_THINNED_ROWS) / (count + 1)) * part.capacity
+        is_exact = few and not part.on_disk and count * _SCANS_A_RESCORING < scanned
+        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, part.capacity, count)
 
-    def _find(self, slices: Sequence[Name], step: Callable[[_State, list[int]], _Found | _State]) -> Steps[_Found]:
-        found = self._pinned(slices, partial(step, ([], Progress())))
-        while not isinstance(found, _Found):
-            yield
-            found = self._pinned(slices, partial(step, found))
-        return found
-
-    def _step(
-        self, query: Query, matching: Matching, depth: int, deeper: int, state: _State, entries: list[int]
-    ) -> _Found | _State:
-        kept: list[Pointer] = []
-        sources, kinds = self._filtered(entries, query, kept)
-        parts = [self._open(sources, number, kinds) for number in range(len(entries))] if query.text else []
-        progress = matching.step(parts, state[1] if state[0] == entries else Progress())
-        if not progress.is_done:
-            return entries, progress
-        nearest = []
-        if query.vector and entries:
-            self._ask(sources, kinds, query, b"", lib.FOR_MERGE, deeper)
-            nearest = ranked_rows(self._work.nearest)
-        tables, best = [part.view.part.rows for part in parts], progress.best
-        matches = self._rows([(rank, at, tables[at] + ROW.itemsize * row) for rank, at, row, *_ in best], entries)
-        counts = b"".join([best[place].counts for place in [*matches][:depth]])
-        return _Found([*self._rows(nearest, entries).values()], [*matches.values()][:depth], counts)
-
-    def _rows(self, ranked: list[tuple[int, int, int]], entries: list[int]) -> dict[int, _Row]:
-        """By their places. Each comes once, though two slices hold the same record while it moves between them."""
-        arena, rows, seen = self._arena, {}, set()
-        for at, (rank, part, offset) in enumerate(ranked):
-            key, place = (arena.words[offset // 8], rank & _TIE), arena.words[offset // 8 + 2]
-            if key in seen or arena.words[self._pin] != self._work.mine:
-                continue
-            seen.add(key)
+    def _rows(self, best: Pointer, entries: list[int]) -> list[_Row]:
+        if not best.count:
+            return []
+        arena, rows = self._arena, []
+        found = np.frombuffer(ffi.buffer(best.found, 32 * best.count), np.int64).reshape(-1, 4)
+        for rank, row, place, _ in found.tolist():
+            place = place % (1 << 64) or arena.words[row % (1 << 48) // 8 + 2]
             if place >= ON_DISK:
-                rows[at] = _Row(rank, b"", arena.folder(entries[part]).decode(errors="replace"), place - ON_DISK)
-            else:
+                rows.append(_Row(rank, b"", arena.folder(entries[row >> 48]), place - ON_DISK))
+            elif arena.words[self._pin] == self._reader.mine:
                 start, size = divmod(place, 1 << lib.HIT_BITS)
-                rows[at] = _Row(rank, bytes(arena.bytes[start : start + size]), "", 0)
+                rows.append(_Row(rank, bytes(arena.bytes[start : start + size]), b"", 0))
         return rows
 
+    # The disk
 
-def _apart(rows: list[_Row]) -> Rows:
-    on_disk = [row for row in rows if not row.hit]
-    ranks, folders = [row.rank for row in on_disk], [row.folder for row in on_disk]
-    in_memory, locators = [(row.rank, row.hit) for row in rows if row.hit], [row.locator for row in on_disk]
-    return Rows(in_memory, ranks, folders[:1] if len(set(folders)) == 1 else folders, locators)
+    def _read_hits(self, rows: list[_Row]) -> Ranking:
+        """A row that cannot be read has an empty hit."""
+        return [(row.rank, row.hit or _encode(self._read(row))) for row in rows]
+
+    def _nearest(self, found: _Found, query: Query) -> Ranking:
+        """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
+        nearest, work = self._read_hits(found.nearest), self._work
+        wanted = work.nearest.room
+        for row in found.estimates:
+            last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
+            if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
+                break
+            chunk = self._read(row)
+            if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):
+                score = lib.score_vector(self._reader, chunk.vector, len(chunk.vector) // 4)
+                if (ranked := (score << 32 | row.rank & _TIE, _encode(chunk))) not in nearest:
+                    insort(nearest, ranked, key=lambda each: -each[0])
+        return nearest[:wanted]
+
+    def _read(self, row: _Row) -> StoredChunk | None:
+        chunk = self._chunks.read(row.folder.decode(), row.locator)
+        self._missed |= chunk is None
+        return chunk
 
 
-def finished(steps: Steps[T]) -> T:
-    """Takes all the steps at once."""
-    try:
-        while True:
-            next(steps)
-    except StopIteration as end:
-        result: T = end.value
-        return result
+@lru_cache(1024)
+def _head(
+    source_bytes: int, vector_bytes: int, text_bytes: int, k: int, candidates: int, flags: int, kinds: int
+) -> bytes:
+    """How many rows a search keeps, and the least that it scans: as a share of the usual, and in rows."""
+    k, deep = max(k, 1), max(k, candidates, 1)
+    if deep > HITS:
+        raise ValueError(f"a search has at most {HITS} hits and candidates")
+    effort = max(candidates / _USUAL_CANDIDATES, math.sqrt(k / lib.REHEARSED))
+    rows = max(candidates, _ROWS_A_HIT * k)
+    usual = (0.25, rows, False) if effort <= 1 else (1.5 * effort, rows, True)
+    thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * k), True
+    depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k
+    sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes
+    return _REQUEST.pack(*sizes, k, depth, deep, flags, kinds, *usual, *thinned)
+
+
+def _address(pointer: Pointer) -> int:
+    return int(ffi.cast("uintptr_t", pointer))
+
+
+def _encode(chunk: StoredChunk | None) -> bytes:
+    return encode_hit(make_hit(chunk.label, chunk.id, chunk.version, chunk.index, chunk.text)) if chunk else b""

@@ -20,20 +20,19 @@ class _Separators(dict[int, int]):
 
 _SEPARATORS = _Separators()
 _FOLD = bytes(byte if byte >= 128 or chr(byte).isalnum() or byte == ord("_") else 0 for byte in range(256)).lower()
-END = bytes(8)  # the kernel reads eight bytes at a time
-END_OF_CHUNK = 0xFF
+_END = bytes(8)  # the kernel reads eight bytes at a time
 
 
 def query_words(text: str) -> bytes:
     """Words in lower case, each followed by a zero."""
-    return (text.encode() if text.isascii() else _delimited(text)).translate(_FOLD) + END
+    return (text.encode() if text.isascii() else _delimited(text)).translate(_FOLD) + _END
 
 
-def chunk_words(texts: list[str]) -> bytes:
-    """The same without the `END`, and with `END_OF_CHUNK` after each text. Index frames keep this on disk."""
+def batch_words(texts: list[str]) -> bytes:
+    """The same, with the byte 0xFF after each text."""
     if all(map(str.isascii, texts)):
-        return "\0\xff".join([*texts, ""]).encode("latin-1").translate(_FOLD)
-    return b"\0\xff".join([*map(_delimited, texts), b""]).translate(_FOLD)
+        return "\0\xff".join([*texts, "\0" * len(_END)]).encode("latin-1").translate(_FOLD)
+    return b"\0\xff".join([*map(_delimited, texts), _END]).translate(_FOLD)
 
 
 def _delimited(text: str) -> bytes:

@@ -5,36 +5,28 @@ from a row that was hidden before it is left in the arena. No reader can hold th
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container, Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain, compress, count, filterfalse, repeat
+from itertools import chain, count, filterfalse, repeat
 from typing import Any, TypeVar
 
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
-from efface.base.pace import at_callers_pace
-from efface.engine.heads import Heads, Keys, Rows
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
-from efface.engine.index.batch import Batch, Entry, Fine, next_batch
+from efface.engine.index.batch import Batch, Entry, MoreTags
 from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
-from efface.engine.index.inputs import MoreTags, with_inputs
 from efface.engine.index.inspection import Findings, Inspection
-from efface.engine.index.kernel import Array, ffi, lib, u32
-from efface.engine.index.lanes import Code
-from efface.engine.index.part import NO_LIST, STEP_ROWS, OnThread, Part
-from efface.engine.index.recount import MOST_EXCUSED, Recount
-from efface.engine.index.restoring import Restoring, worth_restoring
-from efface.engine.index.rows import MOST_ROWS
-from efface.engine.index.runs import tagged_rows
-from efface.engine.storage.index_frames import NO_TRAINING, IndexFrame, ListNumbers, Whereabouts
+from efface.engine.index.kernel import ffi, lib
+from efface.engine.index.part import STEP_ROWS, OnThread, Part
+from efface.engine.index.rows import MOST_ROWS, NO_ROW
+from efface.engine.index.runs import Scratch, mark_tagged
 
 T = TypeVar("T")
 
 _PART_ROWS = MOST_ROWS
 _PATIENCE_POLLS, _POLL_S = 200, 0.001  # for a reader, which then has to start its search again
 _LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE = 256, 0.3  # Past both, replaced rows are purged with no erasure asking for it.
-_PAGE_THREADS, _MOST_UNSORTED = 4, 6
 _EVICT_PAST_BYTES = 1 << 20  # over the budget
 
 
@@ -43,8 +35,7 @@ class IndexHeap:
 
     def __init__(self, arena_fd: int, slot: int, run: OnThread) -> None:
         self.arena = Arena(arena_fd)
-        self.heap, self.slot, self.run = Heap(self.arena, slot), slot, run
-        self.work = ffi.new("Work *")  # for all its slices, on its loop
+        self.heap, self.slot, self.run, self.scratch = Heap(self.arena, slot), slot, run, Scratch()
         self.generations = count(slot << 48 | 1)
         self._open: dict[tuple[int, bytes], SliceIndex] = {}
         self._closed: dict[int, dict[SliceIndex, bytes]] = {}  # by shard, with their tenants, until they hold nothing
@@ -52,11 +43,6 @@ class IndexHeap:
     @property
     def used_bytes(self) -> int:
         return self.heap.used_bytes
-
-    @property
-    def spare_bytes(self) -> int:
-        """Of the budget that all writers share."""
-        return self.arena.spare_bytes
 
     def open(self, shard: int, tenant: bytes, folder: str, more_tags: MoreTags = lambda *_: []) -> "SliceIndex":
         """`more_tags` gives an item's tags for `SliceIndex.tagged`."""
@@ -119,18 +105,18 @@ class SliceIndex:
         self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._parts: list[Part] = []
         self._more_tags, self._rowless = more_tags, _Rowless()
-        self._dim = self._expected_rows = 0
+        self._dim = 0
         self._published = True
         self._closed = False
         self._erasures = self._purged_erasures = 0
-        self._threads, self._inspecting = 0, False
+        self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
         self._add_part()
 
     def _add_part(self) -> Part:
         arena, (shard, tenant), folder = self._arena, self._name, self._folder.encode()
         entry = self._blocks.store(bytes(8 * NAME) + NAME_FORMAT.pack(tenant, shard, len(folder)) + folder)
-        self._parts.append(part := Part(self._blocks, self._writer.work, entry, len(self._parts)))
+        self._parts.append(part := Part(self._blocks, self._writer.scratch, entry))
         part.announce(next(self._writer.generations))
         if self._erasures > self._purged_erasures:
             part.count_only_live(True)
@@ -150,152 +136,51 @@ class SliceIndex:
         """Replaces by key. An item with no body or no chunks has no rows, and hides those that its key had."""
         if not self._published:
             return
+        latest = {entry[0].head.key: entry for entry in entries} if len(entries) > 1 else None
         if self._rowless.tags:
             self._rowless.remove([item.head.key for item, _ in entries])
-        if len(entries) > 1:
-            entries = list({entry[0].head.key: entry for entry in entries}.values())
-        items = with_inputs([item for item, _ in entries], self._more_tags)
-        left = ((item, locators) for item, (_, locators) in zip(items, entries, strict=True) if item.inputs)
-        while batch := next_batch(left, self._dim, self._arena.spare_bytes > 0):
-            self._add(self._part_for(batch), batch)
-        if rowless := [item for item in items if not item.inputs]:
-            self.hide([item.head.key for item in rowless])
-            for item in rowless:
+        left, is_full = iter(latest.values() if latest else entries), bool(entries)
+        while is_full:
+            batch = Batch(left, self._dim, self._arena.spare_bytes > 0, self._more_tags)
+            is_full = batch.is_full
+            if batch.rows:
+                self._add(batch)
+            if batch.rowless:
+                self.hide([item.head.key for item in batch.rowless])
+            for item in batch.rowless:
                 if item.body:
                     self._rowless.add(item.head.key, self._more_tags(item.head, item.body))
         self._reclaim_some()
 
-    async def begin_restoring(self, census: Mapping[int, Array], rows_an_item: float, dim: int) -> None:
-        """Before a start adds anything. `census` has, for each training, how many rows on disk name each list."""
-
-        def make_huge(pages: list[int]) -> None:
-            for page in pages:
-                self._arena.make_huge(page)
-
-        async def begin() -> None:
-            with self._writer.heap.putting_off_pages() as pages:
-                for number, training in sorted(chosen.items()) if self._published else ():
-                    while len(self._parts) <= number:
-                        self._add_part()
-                    part, self._dim = self._parts[number], dim
-                    part.restoring = restoring = Restoring(self._blocks, Code.of(dim), training, census[training])
-                    part.rows.reserve(restoring.expected_rows, int(restoring.expected_rows / rows_an_item))
-            shares = filter(None, [pages[first::_PAGE_THREADS] for first in range(_PAGE_THREADS)])
-            await asyncio.gather(*(self._run_holding_blocks(partial(make_huge, some)) for some in shares))
-
-        if chosen := worth_restoring(census):
-            await self._in_turn(begin)
-
-    def expect(self, rows: int) -> None:
-        """A copy says how many it will bring in all, so that the lists are trained for that many at once."""
-        self._expected_rows = rows
-
-    def add_new(self, batch_for: Callable[[int, bool], Batch]) -> None:
-        """Of keys that it does not have. It says how many dimensions it has, and whether it has room for text."""
-        if self._published:
-            batch = batch_for(self._dim, self._arena.spare_bytes > 0)
-            self._add(self._part_for(batch), batch)
-            self._reclaim_some()
-
-    def add_frames(self, heads: Heads, frames: list[IndexFrame], whereabouts: Whereabouts) -> None:
-        """Of records with distinct keys. Their text and fine vectors stay on disk."""
-        if not (self._published and frames):
-            return
-        origins, numbers = whereabouts
-        chunks, left = heads.fields["chunks"].astype(np.intp), np.ones(len(frames), bool)
-
-        def batch_of(chosen: Array) -> Batch:
-            some = list(compress(frames, chosen.tolist()))
-            if {frame.dim for frame in some} != {self._dim or some[0].dim}:
-                raise ValueError("every vector of a slice must have the same size")
-            theirs = heads if len(some) == len(frames) else heads.take(chosen.nonzero()[0])
-            return Batch.of_frames(theirs, some, origins[chosen])
-
+    def _add(self, batch: Batch) -> None:
+        self._dim, scratch = batch.dim, self._writer.scratch.rows
         for part in self._parts:
-            if numbers and (restoring := part.restoring):
-                listed = np.logical_and.reduceat(numbers.trainings == restoring.training, chunks.cumsum() - chunks)
-                homes = numbers.lists[listed.repeat(chunks)]
-                if len(homes) and restoring.has_room(homes):
-                    self._add(part, batch_of(listed), homes)
-                    left &= ~listed
-        if left.any():
-            batch = batch_of(left)
-            self._add(self._part_for(batch), batch)
-        self._reclaim_some()
-
-    async def finish_restoring(self) -> None:
-        async def restore() -> None:
-            for part in list(self._parts):
-                if part.restoring and self._published:
-                    await part.sort_runs(self._run_holding_blocks)
-                    await part.restore(self._run_holding_blocks)
-
-        if any(part.restoring for part in self._parts):
-            await self._in_turn(restore)
-
-    @property
-    def is_behind(self) -> bool:
-        """Whether a start should wait for the upkeep, which frees memory."""
-        return any(len(part.unsorted) > _MOST_UNSORTED for part in self._parts)
-
-    @property
-    def is_closed(self) -> bool:
-        return self._closed
-
-    @property
-    def trainings(self) -> set[int]:
-        """Those by which rows are in their lists now."""
-        return {part.training for part in self._parts if self._published} - {NO_TRAINING}
-
-    async def list_numbers(self) -> Callable[[Keys, Rows], ListNumbers]:
-        """What gives those of items, from their keys and chunk counts. It holds until the next upkeep or purge."""
-        homes: dict[Part, Array] = {}
-
-        async def find() -> None:
-            for part in list(self._parts):
-                if part.training and self._published:
-                    homes[part] = await part.homes(self._run_holding_blocks)
-
-        def numbers_of(keys: Keys, chunks: Rows) -> ListNumbers:
-            numbers = ListNumbers(np.zeros(count := int(chunks.sum()), np.uint32), np.zeros(count, np.uint16))
-            for part, of_rows in homes.items() if self._published else ():
-                rows = part.rows.of_items(keys.tobytes(), chunks)
-                known = np.flatnonzero(rows < len(of_rows))
-                known = known[of_rows[rows[known]] != NO_LIST]
-                numbers.trainings[known], numbers.lists[known] = part.training, of_rows[rows[known]]
-            return numbers
-
-        await self._in_turn(find)
-        return numbers_of
-
-    def _part_for(self, batch: Batch) -> Part:
-        for part in self._parts:
-            expected = part.restoring.expected_rows if part.restoring else 0
-            if part.rows.taken + expected + batch.rows <= _PART_ROWS and not part.is_closed:
-                return part
-        return self._add_part()
-
-    def _add(self, part: Part, batch: Batch, homes: Array | None = None) -> None:
-        self._dim, added = batch.dim, part.add_hidden(batch, homes)
-        replaced = [(other, old) for other in self._parts if len(old := other.rows.find(batch.keys)[1])]
+            if part.rows.taken + batch.rows <= _PART_ROWS and not part.is_closed:
+                break
+        else:
+            part = self._add_part()
+        firsts, replaced = part.add_hidden(batch), []
+        for other in self._parts:
+            if old := other.rows.find(batch.keys):
+                replaced.append((other, old))
         if replaced:
             part.count_swap()
         for other, old in replaced:
-            other.rows.hide(old)
-        part.rows.show(added, batch)
+            other.rows.hide(old, scratch)
+        part.rows.show(firsts, batch.kinds, scratch)
         if replaced:
             part.count_swap()
         self._announce()
 
     def hide(self, keys: Iterable[bytes]) -> None:
         if self._published:
-            keys = sorted(keys) if isinstance(keys, (set, frozenset)) else dict.fromkeys(keys)  # in a fixed order
+            keys = sorted(keys) if isinstance(keys, (set, frozenset)) else keys  # Sets have no repeatable order.
             packed = b"".join(keys)
             if self._rowless.tags:
                 self._rowless.remove(unpack(packed))
             for part in self._parts if packed else ():
-                if len(found := part.rows.find(packed)[1]):
-                    part.rows.hide(found)
+                if firsts := part.rows.find(packed):
+                    part.rows.hide(firsts, self._writer.scratch.rows)
                     self._announce()
 
     def note_erasure(self) -> None:
@@ -309,42 +194,13 @@ class SliceIndex:
         if not self._published:
             return []
         keys: list[bytes] = []
+        scratch = self._writer.scratch.rows
         for part in self._parts:
-            rows, listed = part.rows, np.empty(part.rows.live_count, np.uint32)
-            if rows.live_count:
-                asked = part.packed_runs(), tag, rows.live_pointer, rows.capacity
-                found = rows.table.take(listed[: tagged_rows(self._arena, *asked, None, u32(listed))])
+            marks, live = bytearray(part.rows.capacity), part.rows.live_pointer
+            if marks and (tagged := mark_tagged(self._arena, part.packed_runs(), tag, live, marks, scratch)):
+                found = part.rows.table.take(np.frombuffer(ffi.buffer(scratch, 4 * tagged), np.uint32))
                 keys += unpack(found["key"][found["chunk"] % lib.HAS_VECTOR == 0].tobytes())
         return [*keys, *self._rowless.keys.get(tag, ())]
-
-    @property
-    def rows(self) -> int:
-        return sum(part.rows.live_count for part in self._parts)
-
-    @property
-    def searches(self) -> int:
-        """About how many the tenant has had on this node."""
-        return self._arena.searches(self._name[1])
-
-    @property
-    def has_rows_on_disk(self) -> bool:
-        return self._published and any(part.payloads.any_on_disk for part in self._parts)
-
-    @property
-    def has_cached_rows(self) -> bool:
-        return self._published and any(part.payloads.pages for part in self._parts)
-
-    async def cache_some(self, read: Callable[[list[int]], Awaitable[Fine]]) -> None:
-        """Brings the text and fine vectors of some rows back into memory. `read` takes their locators."""
-
-        async def step() -> None:
-            if self.has_rows_on_disk:
-                await next(part for part in self._parts if part.payloads.any_on_disk).cache_some(read)
-
-        await self._in_turn(step)
-
-    async def evict_some(self) -> None:
-        await self._in_turn(self._evict)
 
     async def purge(self) -> None:
         await self._in_turn(self._purge)
@@ -365,7 +221,8 @@ class SliceIndex:
         """Those of the concatenated keys of which no search can find a row."""
         lacks = np.ones(len(keys) // DIGEST_BYTES, bool)
         for part in self._parts if self._published and keys else ():
-            lacks &= part.rows.find(keys)[0] == 0
+            if firsts := part.rows.find(keys):
+                lacks &= np.frombuffer(ffi.buffer(firsts), np.uint32) == NO_ROW
         places = np.flatnonzero(lacks) * DIGEST_BYTES
         return [keys[at : at + DIGEST_BYTES] for at in places.tolist()]
 
@@ -381,14 +238,12 @@ class SliceIndex:
         audit: bool = True,
         mark: Sequence[int] = (),
         has_id: Callable[[bytes], bool] | None = None,
-        died: Sequence[bytes] | None = None,
     ) -> Findings:
         """Rows hidden since the `mark` are not findings. To repair, close the slice and load it again.
 
         An item with no rows is indexed by its id alone, and is judged by `has_id` if that is given.
         Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only an audit scan checks again
         a centroid or a run's postings that an earlier scan found right, and whose rows are the same as then.
-        With `died`, the concatenated keys of all that has died since the last scan, a large part is only recounted.
         """
         findings, test = Findings(), is_live if callable(is_live) else is_live.__contains__
 
@@ -409,15 +264,9 @@ class SliceIndex:
                 for part, marked in zip(list(self._parts), chain(mark, repeat(0)), strict=False):
                     overdue = max(0, len(part.rows.hidden) - (part.rows.hides - marked))
                     part.is_frozen = True
-                    if died is not None and part.is_large and len(part.rows.hidden) <= MOST_EXCUSED:
-                        for _ in (recount := Recount(self._arena, part, overdue)).steps(not_live):
-                            await asyncio.sleep(0)
-                        if recount.is_clean:
-                            for keys in died:
-                                findings.keys += filterfalse(test, compress(unpack(keys), part.rows.find(keys)[0]))
-                                await asyncio.sleep(0)
-                            continue
-                    for _ in Inspection(self._arena, part, overdue, audit, findings).steps(not_live):
+                    for _ in Inspection(self._arena, self._writer.scratch, part, overdue, audit, findings).steps(
+                        not_live
+                    ):
                         await asyncio.sleep(0)
             finally:
                 self._inspecting = False
@@ -448,7 +297,7 @@ class SliceIndex:
             return
         self._closed = True
         self.unpublish()
-        idle = (self._latest is None or self._latest.done()) and not self._threads
+        idle = (self._latest is None or self._latest.done()) and not self._has_thread
         if idle and sum(part.rows.taken for part in self._parts) <= STEP_ROWS:
             for _ in self._wipe():
                 pass
@@ -473,43 +322,41 @@ class SliceIndex:
                 await asyncio.wait([previous])
             return await operation()
 
-        self._latest = task = asyncio.create_task(at_callers_pace(after(self._latest)))
+        self._latest = task = asyncio.create_task(after(self._latest))
         return task
 
     async def _in_turn(self, operation: Callable[[], Coroutine[Any, Any, T]]) -> T:
         return await asyncio.shield(self._start(operation))
 
     async def _run_holding_blocks(self, work: Callable[[], T]) -> T:
-        self._count_threads(1)
+        self._set_thread(True)
         try:
             result = await self._writer.run(work)
         except Exception:  # Not on cancellation, when the thread may still be running.
-            self._count_threads(-1)
+            self._set_thread(False)
             raise
-        self._count_threads(-1)
+        self._set_thread(False)
         return result
 
-    def _count_threads(self, more: int) -> None:
-        held, self._threads = self._blocks.held or [], self._threads + more
-        self._blocks.held = held if self._threads else None
-        for offset in () if self._threads else held:
+    def _set_thread(self, has_thread: bool) -> None:
+        held, self._blocks.held = self._blocks.held, [] if has_thread else None
+        self._has_thread = has_thread
+        for offset in held or ():
             self._blocks.retire(offset)
 
     def _next_chore(self, growth: float = 1) -> Callable[[], Coroutine[Any, Any, None]] | None:
         if not self._published:
             return None
         run = self._run_holding_blocks
-        if any(part.restoring for part in self._parts):
-            return next((partial(part.sort_runs, run) for part in self._parts if part.unsorted), None)
         for part in self._parts:
             if len(part.rows.hidden) > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.rows.taken):
                 return self._purge
             if part.is_settled:
                 continue
             if part.needs_training:
-                return partial(part.train, max(growth, self._expected_rows / max(1, self.rows)), run)
+                return partial(part.train, growth, run)
             if part.needs_sorting:
-                return partial(part.sort_some, run)
+                return part.sort_some
             if part.needs_merge:
                 return partial(part.merge, run)
             if part.needs_calibration:
@@ -531,9 +378,7 @@ class SliceIndex:
         return chore is not None
 
     async def _evict(self) -> None:
-        """Text and fine vectors make way, for the compact index or for a tenant that is searched more."""
-        if not self.has_cached_rows:
-            return
+        """The compact index has grown into the budget, so text and fine vectors make way."""
         part = next(part for part in self._parts if part.payloads.pages)
         part.payloads.evict_oldest(self._dim)
         part.publish()
@@ -573,14 +418,12 @@ class SliceIndex:
             await self._reclaim_all()
 
     async def _pause(self) -> None:
-        """What has been replaced is wiped first, so that the next step uses its memory, and no fresh huge pages."""
-        while self._reclaim_some():
-            await asyncio.sleep(0)
+        self._reclaim_some()
         await asyncio.sleep(0)
 
-    def _reclaim_some(self) -> bool:
-        """Whether more could be wiped now."""
-        return bool(self._blocks.retired_bytes and not self._inspecting and self._blocks.reclaim())
+    def _reclaim_some(self) -> None:
+        if self._blocks.retired_bytes and not self._inspecting:
+            self._blocks.reclaim()
 
     async def _reclaim_all(self) -> None:
         """Waits out every search now under way, and wipes everything retired so far."""
@@ -603,6 +446,6 @@ class SliceIndex:
             yield
 
     async def _wipe_in_steps(self) -> None:
-        if not self._threads and self.held_blocks:
+        if not self._has_thread and self.held_blocks:
             for _ in self._wipe():
                 await asyncio.sleep(0)

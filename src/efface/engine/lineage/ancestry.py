@@ -1,6 +1,6 @@
-"""The reverse of lineage: from record numbers to the lineages that list them. Exact at every moment.
+"""The reverse of lineage: from record numbers to the artifacts that were made from them. Exact at every moment.
 
-A lineage gets a 16-bit tag, and each record number lists the tags of its lineages, so a link costs one or two bytes.
+An artifact gets a 16-bit tag, and each record number lists the tags of its artifacts, so a link costs one or two bytes.
 The lists are kept in pages of consecutive numbers. No call rewrites more than a few pages, however large the tenant.
 """
 
@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.encoding import Numbers, decode
 
 Keys = set[bytes]
 
@@ -22,7 +22,6 @@ _IN_PAGE = (1 << _PAGE_BITS) - 1
 _SLACK = 8  # unsorted and dead links are each kept to about one in this many
 _MIN_TAIL = 256
 _FEW_PLACES = 64  # for more, the whole page is read in one go
-_FOLDS_A_FIND = 1
 _MAX_FRESH = 8192
 _INT_BYTES = 32
 
@@ -31,19 +30,6 @@ def _narrow(values: NDArray[np.integer], largest: int) -> "array[int]":
     code = np.min_scalar_type(largest).char
     # A slice is allocated exactly, where an array made from bytes has room to grow.
     return array(code, values.astype(code).tobytes())[:]
-
-
-def _by_page(numbers: Numbers | Sequence[int]) -> dict[int, list[int]]:
-    """The places of the numbers in each page. One person may have half a million."""
-    places_by_page: dict[int, list[int]] = {}
-    if len(numbers) <= _IN_PAGE:
-        for number in numbers.tolist() if isinstance(numbers, np.ndarray) else numbers:
-            places_by_page.setdefault(number >> _PAGE_BITS, []).append(number & _IN_PAGE)
-    else:
-        ordered = np.sort(np.asarray(numbers, np.uint64))
-        for some in np.split(ordered, np.flatnonzero(np.diff(ordered >> _PAGE_BITS)) + 1):
-            places_by_page[int(some[0]) >> _PAGE_BITS] = (some & _IN_PAGE).tolist()
-    return places_by_page
 
 
 class _Page:
@@ -55,22 +41,22 @@ class _Page:
         self.first = 0
         self.starts, self.tags, self.tail = array("H", [0]), array("H"), array("I")
 
-    def find(self, places: list[int], found: set[int]) -> None:
-        """Adds the tags of these places."""
+    def find(self, places: list[int], found: NDArray[np.bool_]) -> None:
+        """Sets `found` at the tags of these places."""
         starts, few = self.starts, len(places) <= _FEW_PLACES
         if few:
             for place in places:
                 if 0 <= (at := place - self.first) < len(starts) - 1:
-                    found.update(self.tags[starts[at] : starts[at + 1]])
+                    found.put(self.tags[starts[at] : starts[at + 1]], True)
             if not self.tail:
                 return
         wanted = np.zeros(_IN_PAGE + 1, bool)
         wanted.put(places, True)
         tail = np.array(self.tail)  # a view, kept by a debugger, would stop the tail from growing
-        found.update((tail[wanted.take(tail >> _TAG_BITS)] & _TAGS - 1).tolist())
+        found.put(tail[wanted.take(tail >> _TAG_BITS)] & _TAGS - 1, True)
         if not few:
             chosen = wanted[self.first : self.first + len(starts) - 1].repeat(np.diff(np.asarray(starts)))
-            found.update(np.bincount(np.asarray(self.tags)[chosen]).nonzero()[0].tolist())
+            found.put(np.asarray(self.tags)[chosen], True)
 
     def fold(self, sizes: NDArray[np.uint32]) -> None:
         """Sorts the tail in, and drops the links of tags whose size is zero."""
@@ -90,7 +76,7 @@ class _Page:
 
 
 class _Bank:
-    """As many lineages as there are tags."""
+    """As many artifacts as there are tags."""
 
     __slots__ = (
         *("_dead", "_dead_links", "_due", "_free", "_fresh", "_fresh_links", "_links", "_sizes", "_sweeping"),
@@ -135,14 +121,11 @@ class _Bank:
 
     def find(self, places_by_page: dict[int, list[int]]) -> list[bytes]:
         self._file_fresh()
-        found, folds = set[int](), _FOLDS_A_FIND
+        found = np.zeros(len(self.keys), bool)
         for number, places in places_by_page.items():
             if page := self.pages.get(number):
-                if page.tail and folds:  # it costs a few looks through the tail, and a burst looks again and again
-                    page.fold(np.array(self._sizes))
-                    folds -= 1
                 page.find(places, found)
-        return list(filter(None, map(self.keys.__getitem__, found)))
+        return [key for tag in found.nonzero()[0].tolist() if (key := self.keys[tag]) is not None]
 
     def _file_fresh(self) -> None:
         if not self._fresh:
@@ -202,8 +185,9 @@ class Ancestry:
         self._banks: list[_Bank] = []
         self._tags: dict[bytes, int] = {}  # bank and tag
 
-    def set(self, key: bytes, numbers: Numbers) -> None:
-        """Replaces what `key` was made from."""
+    def set(self, key: bytes, sources: bytes) -> None:
+        """Replaces what `key` was made from. The encoded `sources` are not kept."""
+        numbers = decode(sources)
         self.remove(key)
         if len(numbers):
             index = next((index for index, bank in enumerate(self._banks) if bank.has_room), len(self._banks))
@@ -221,7 +205,9 @@ class Ancestry:
 
     def reached(self, numbers: Numbers | Sequence[int]) -> Keys:
         """The keys whose sources hold any of these numbers."""
-        places_by_page = _by_page(numbers) if self._tags else {}
+        places_by_page: dict[int, list[int]] = {}
+        for number in numbers.tolist() if isinstance(numbers, np.ndarray) else numbers:
+            places_by_page.setdefault(number >> _PAGE_BITS, []).append(number & _IN_PAGE)
         return {key for bank in self._banks for key in bank.find(places_by_page)}
 
     @property

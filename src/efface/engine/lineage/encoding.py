@@ -4,7 +4,7 @@ The gaps between the sorted numbers are stored at one width, whichever comes out
 marked with the width's largest value and stored in full at the end. Both directions are a few array operations.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from struct import Struct
 
 import numpy as np
@@ -17,6 +17,7 @@ _HEADER = Struct("<BBI")  # format version, bits a gap, how many numbers
 _WIDTHS = (1, 8, 16, 32)
 _TYPES: dict[int, np.dtype[np.unsignedinteger]] = {bits: np.dtype(f"<u{max(1, bits // 8)}") for bits in _WIDTHS}
 _WIDE = np.dtype("<u8")
+_UNION_STEP = 1 << 21  # numbers gathered before their repeats are dropped
 
 
 def encode(numbers: Numbers | Sequence[int]) -> bytes:
@@ -63,3 +64,14 @@ def decode(encoded: bytes) -> Numbers:
     steps[marked] = np.frombuffer(encoded[wide_at:], _WIDE)
     steps[1:] += 1
     return steps.cumsum(out=steps)
+
+
+def union(sets: Iterable[bytes]) -> bytes:
+    """Takes memory by the size of the result, however many sets there are and however much they overlap."""
+    parts, gathered = [decode(b"")], 0
+    for encoded in sets:
+        parts.append(decode(encoded))
+        gathered += len(parts[-1])
+        if gathered > _UNION_STEP + len(parts[0]):
+            parts, gathered = [decode(encode(np.concatenate(parts)))], 0
+    return encode(np.concatenate(parts))

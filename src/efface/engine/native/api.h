@@ -1,100 +1,120 @@
-/* The records that Python and the loops both read. cffi reads this file too, so it has no preprocessor lines. */
+/* What Python may call, and the records that both sides read. cffi reads this file too, so it has no preprocessor
+   lines. No function keeps state or allocates. Python owns every array, and sets the numbers that steer a search. */
+
 typedef uint64_t Offset; /* from the start of the arena; 0 is "none" */
 typedef uint64_t Lanes;  /* a block's offset << 16 | a bit for each of its 16 lanes that counts */
 
-enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_CENTROIDS = 33792, MAX_TERMS = 8192, MAX_DOCS = 65536, POOL = 8192 };
-enum { GROUP_LISTS = 32, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, OPEN = 2147483647, OPEN_POSTINGS = 4096 };
-enum { ONE = 268435456, STAGED = 4096, WIDEST_NARROW = 192, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
+enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX_CANDIDATES = 16384, MAX_DOCS = 65536 };
+enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576 };
+enum { OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
 
 /* `place` is the hit's offset << HIT_BITS | its length, or else the top bit | its locator. Before a hit lie the fine
    vector, if there is one, and the locator. `next` is the item's next row, or its own number in the last. */
-typedef struct {
-    uint64_t key[2], place;
-    uint32_t next;
-    uint16_t words, chunk;
-} Row;
+typedef struct { uint64_t key[2], place; uint32_t next; uint16_t words, chunk; } Row;
+
 /* A run is its documents, `room` for its postings (document << 16 | count << 8 | length code), and its sorted terms.
    While `terms` is OPEN, rows are still appended, and there is a hash for each posting, which counts one word. */
-typedef struct {
-    Offset at;
-    uint32_t documents, postings, terms, room;
-    uint64_t serial;
-} Run;
-typedef struct {
-    uint32_t row, tie;
-} Document; /* the top bit of `row`: it has the tags of the one before */
+typedef struct { Offset at; uint32_t documents, postings, terms, room; } Run;
+typedef struct { uint32_t row, tie; } Document; /* the top bit of `row`: it has the tags of the one before */
+
 /* List `count` holds the strays, and has no centroid. The centroids of the `groups` follow those of the lists. */
+typedef struct { Offset centroids, starts, lanes; uint32_t count, groups, blocks, spare; } Lists;
 typedef struct {
-    Offset centroids, starts, lanes;
-    uint32_t count, groups, blocks, spare;
-} Lists;
-typedef struct {
-    float by_kth, by_best, constant, crowd, kept, scored, ranked;
-    uint32_t rows, lists, groups;
+    float by_kth, by_best, constant, kept, scored, ranked; /* see index/calibration.py */
+    uint32_t usual_rows, first_lists, groups, spare;
 } Rule;
-typedef struct {
-    Offset rows, live;
-    uint32_t capacity, dim, bits, runs, loose, on_disk;
-    Lists lists;
-    Rule rule;
-} Part;
+typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; } Part;
 /* A part's place in the directory. Its runs and its loose blocks follow the Part at `root`. A search is
    thinned if its filter allows fewer than `many` rows, or if it has none and `thinned` has bit number `kinds`. */
-typedef struct {
-    Offset next, root;
-    uint64_t swaps, generation, counted, live, words, only_live, thinned, many;
-} Entry;
+typedef struct { Offset next, root; uint64_t swaps, generation, counted, live, words, only_live, thinned, many; } Entry;
 
-/* Of the rule's usual rows and lists: the least share that is scanned, and the share that the first round takes. */
+typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
-    float least, first;
-    uint32_t rows, any_group;
-} Effort;
-typedef struct {
-    uint32_t sources, vector_bytes, text_bytes, k, depth, deep, flags, kinds;
-    Effort efforts[2];
+    uint32_t sources, vector_bytes, text_bytes, k, depth, estimates, flags, kinds;
+    Effort usual, thinned;
 } Request;
-/* A filter lets `count` rows pass. Either `few` lists them, or `allowed` has a byte for each of `rows` rows. */
-typedef struct {
-    Offset entry;
-    const uint8_t *allowed;
-    const uint32_t *few;
-    uint32_t rows, count;
-} Source;
-/* One part, as a search found it. A row may be returned if its byte in `allowed` shares a bit with `kinds`. */
-typedef struct {
-    Part part;
-    Source source;
-    Run *runs;
-    uint64_t number, kinds, thinned, only_live, rows, words;
-} View;
+/* With a filter, `allowed` has a byte for each of `rows` rows, of which `count` are set. If `few` lists those, nothing
+   is scanned. A byte must share a bit with the request's `kinds`. */
+typedef struct { Offset entry; const uint8_t *allowed; const uint32_t *few; uint32_t rows, count; } Source;
 
-/* The rows that may still be among the best `depth`. A rank is a score << 32 | what breaks ties on every replica. A row
-   is its source << 48 | its offset, and the origin of a match is its run << 16 | its document. */
-typedef struct {
-    int64_t floor, last, count, depth, ranks[POOL];
-    uint64_t rows[POOL], origins[POOL];
-} Pool;
-typedef struct {
-    uint64_t rows, words, count, hashes[MAX_TERMS], holders[MAX_TERMS];
-    float scale, bounds[MAX_TERMS]; /* what a score of 1 becomes, and the most that each term can add */
-    uint32_t order[MAX_TERMS];      /* rarest first */
-} Terms;
+typedef struct { int64_t rank; uint64_t row, place, origin; } Found; /* score << 32 | tie; source << 48 | offset */
+typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
+typedef struct { float scale; int32_t sum; int8_t values[MAX_DIM]; } Probe;
+typedef struct { uint64_t hash, holders; float bound; uint32_t order; } Weight;
 
-/* A reader's working memory. From `asked` on it must be zero at first, and holds what the last search found. */
+/* A reader's working memory. It must be zero at first. */
 typedef struct {
-    const char *arena;
-    const float *signs;
-    const uint64_t *pin; /* Offsets that were read from the arena are trusted only while this is still `mine`. */
-    int64_t budget;      /* Loops over runs stop once they have done the work of so many postings. */
-    uint64_t mine, seed, scanned, rescored;
-    Request asked;
-    uint64_t staged, seen, swaps, on_disk, documents[STAGED], origins[STAGED], queue[2112];
-    int64_t tops[MAX_CENTROIDS];
-    int32_t probe_sum, scores[STAGED], ranks[MAX_CENTROIDS], weights[MAX_DOCS], sums[MAX_DOCS];
-    uint32_t places[STAGED], route[2112], touched[MAX_DOCS];
-    float error, deep_error, probe_scale, turned[MAX_DIM];
-    int8_t probe[MAX_DIM]; /* the turned vector in bytes */
-    Terms terms;
-    Pool candidates, nearest, matches;
+    float turned[MAX_DIM];
+    int32_t scores[MAX_DOCS], sums[MAX_DOCS], ranks[MAX_LISTS], estimates[MAX_CANDIDATES];
+    uint32_t touched[MAX_DOCS], made[OPEN_DOCS];
+    uint64_t candidates[MAX_CANDIDATES], ids[2000];
+    Lanes route[2048], queue[QUEUE_BLOCKS];
+    Weight weights[MAX_TERMS];
+    Best nearest, on_disk, matches, fused;
+    Probe probe;
+    uint64_t rows, words;
+    uint32_t terms, sources;
+    float error, deep_error, word_scale;
 } Work;
+
+/* Offsets that were read from the arena are trusted only while `*pin` is still `mine`. */
+typedef struct { const char *arena; const float *signs; const uint64_t *pin; uint64_t mine, seed, scanned, rescored;
+                 Work *work; } Reader;
+
+/* For an inspection: a row may be named if it is live or excused. */
+typedef struct { const uint8_t *live, *excused; uint32_t rows; } Known;
+
+/* codes.c */
+int cpu_level(void);
+float squared_length(const char *vector, uint32_t bytes);
+void score_rows(const char *arena, const Offset *rows, uint32_t count, uint32_t dim, uint32_t bits, const Lanes *blocks,
+                uint32_t block_count, int32_t *scores);
+int32_t score_vector(const Reader *reader, const char *vector, uint32_t dim);
+void average(const char *arena, const Lanes *lanes, const uint32_t *starts, const uint32_t *lists, uint32_t count,
+             uint32_t dim, uint32_t bits, char *centroids);
+void place_rows(char *arena, const Offset *rows, const uint32_t *homes, uint32_t count, uint32_t lines, Lanes *lanes,
+                uint32_t *cursors);
+uint32_t zero_dead(char *arena, Lanes *lanes, uint32_t count, uint32_t lines, const uint8_t *live, uint8_t *lost);
+uint32_t check_lanes(const char *arena, const Lanes *lanes, uint32_t count, uint32_t lines, const Known *known,
+                     uint8_t *seen, uint32_t *sums);
+
+/* rows.c */
+int swap_word(uint64_t *word, uint64_t expected, uint64_t value);
+uint64_t write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
+                    const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
+                    uint32_t dim, uint32_t bits, const float *signs, const Lanes *blocks, uint32_t lane,
+                    const char *hits, uint64_t hits_bytes, Offset payload, uint32_t *firsts);
+void note_items(const Row *rows, uint32_t *slots, uint32_t slot_count, const uint32_t *firsts, uint32_t count);
+uint32_t forget_items(const Row *rows, uint32_t *slots, uint32_t slot_count, const uint32_t *numbers, uint32_t count);
+uint32_t find_items(const Row *rows, const uint8_t *live, const uint32_t *slots, uint32_t slot_count, const char *keys,
+                    uint32_t count, uint32_t *firsts);
+void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32_t count, const char *values,
+                  uint32_t *switched, int64_t *tally);
+void copy_spans(char *arena, const Offset *from, const Offset *to, const uint64_t *sizes, uint32_t count);
+uint64_t wipe_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t count, uint32_t dim);
+uint64_t check_rows(const Row *rows, uint32_t from, uint32_t to, const Known *known, char *keys);
+uint32_t check_page(const char *arena, Offset from, Offset to, const Row *rows, const uint32_t *owners,
+                       uint32_t count, uint32_t dim);
+
+/* words.c */
+void append_words(char *arena, Run *run, uint32_t document, const char *text, const char *tags,
+                  const uint32_t *tag_counts, uint64_t seed, Row *rows, const uint32_t *numbers, uint32_t count);
+void pack_run(char *arena, Run *run, const Run *open, uint64_t *order);
+void merge_runs(char *arena, Run *run, const Run *four);
+void filter_run(char *arena, Run *run, const Run *old, const uint8_t *live, uint32_t *scratch);
+uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings);
+uint32_t tagged_rows(const char *arena, const Run *runs, uint32_t run_count, const char *tags, uint32_t tag_count,
+                     uint64_t seed, const uint8_t *among, uint8_t *marks, uint32_t capacity, uint32_t *rows,
+                     uint32_t room);
+void read_counts(const Reader *reader, uint16_t *counts);
+double score_counts(Weight *weights, uint32_t terms, uint64_t rows, uint64_t words, const uint16_t *counts,
+                    uint32_t hits, int32_t *scores);
+
+/* search.c */
+void assign(Work *work, const char *arena, const Lists *lists, uint32_t groups, const Offset *rows, uint32_t count,
+            uint32_t dim, uint32_t bits, uint32_t *homes, int32_t *fits);
+void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Offset *queries, uint32_t count,
+              uint32_t *neighbours, int32_t *kth);
+int32_t less_error(int32_t score, float error);
+void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, Best *fused);
+void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends);

@@ -1,160 +1,418 @@
-/* Takes a batch of searches from their requests to their hits. What does not go smoothly here gets an empty reply, and
-   Python finishes it. */
-enum { FUSION_OFFSET = 60, SCORE_BYTES = 32 };
+/* The loops of a search: scan the nearest lists in rounds, keep the rows whose estimates are within the codes' error of
+   the best, score those in full, fuse, and write the winners. One threshold serves all of a search's parts. */
+#include "kernel.h"
 
-INLINE const Entry *entry_of(const Work *work, const char *sources, size_t number) {
-    return (const Entry *)(work->arena + eight(sources + number * sizeof(Source)));
+enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048 };
+#define CROWD                                                                                                          \
+    0.03f /* near-duplicates are split among lists at random, so lists this near the best are always scanned */
+
+typedef struct {
+    Reader *reader;
+    const View *view;
+    uint32_t depth, count, queued;
+    uint64_t seen;
+    int32_t floor;
+} Scan;
+
+INLINE const Row *row_of(const Reader *reader, uint64_t row) { return (const Row *)(reader->arena + OFFSET(row)); }
+INLINE uint64_t id_of(const Row *row) { return row->key[0] - row->chunk % HAS_VECTOR; }
+INLINE uint32_t tag_at(const char *arena, const Lanes *blocks, uint32_t place) {
+    return LOAD(((const uint32_t *)(arena + (blocks[place / LANES] >> 16)))[place % LANES]);
+}
+INLINE int32_t highest(const int32_t *values, size_t count) {
+    int32_t most = NOTHING;
+    FOR(i, count) most = MAX(most, values[i]);
+    return most;
+}
+INLINE uint32_t reaching(const int32_t *values, size_t count, int32_t floor) {
+    uint32_t n = 0;
+    FOR(i, count) n += values[i] >= floor;
+    return n;
 }
 
-void open_view(const Work *work, const char *sources, size_t number, uint32_t kinds, View *view) {
-    const Entry *shared = entry_of(work, sources, number);
-    *view = (View){.number = number, .kinds = kinds, .only_live = LOAD(shared->only_live)};
-    Entry entry = *shared; /* after `only_live`, which is cleared only once the rest is purged */
-    Offset root = LOAD(shared->root);
-    if (root && held(work)) view->part = *(const Part *)(work->arena + root);
-    if (!held(work)) view->part = (Part){0};
-    Source *source = memcpy(&view->source, sources + number * sizeof(Source), sizeof(Source));
-    view->runs = (Run *)(work->arena + root + sizeof(Part));
-    view->thinned = source->allowed ? source->count < entry.many : entry.thinned >> kinds & 1;
-    view->rows = view->only_live ? entry.live : entry.counted;
-    view->words = view->only_live ? entry.words : (double)entry.words * (uint32_t)entry.counted / MAX(1, entry.live);
-    source->rows = source->allowed ? MIN(source->rows, view->part.capacity) : view->part.capacity;
-    source->allowed = source->allowed ? source->allowed : (const uint8_t *)work->arena + view->part.live;
-}
-
-/* A count is odd while an item's old rows give way to its new ones. With `even`, such a one will never match. */
-static uint64_t swaps_of(const Work *work, const char *sources, uint64_t even) {
-    uint64_t sum = 0;
-    __atomic_thread_fence(__ATOMIC_ACQUIRE);
-    FOR(s, work->asked.sources) sum += LOAD(entry_of(work, sources, s)->swaps) & ~even;
-    return sum;
-}
-
-/* Returns whether the budget was enough. */
-static bool match_words(Work *work, const char *sources, const char *text) {
-    Terms *terms = &work->terms;
-    View view;
-    read_terms(terms, text, work->asked.text_bytes, work->seed);
-    FOR(s, terms->count ? work->asked.sources : 0) {
-        open_view(work, sources, s, work->asked.kinds, &view);
-        terms->rows += view.rows;
-        terms->words += view.words;
-        if (count_holders(work, &view, terms) < view.part.runs) return false;
+/* A floor, not below `low`, that between `least` and `most` of the values reach, if there is one, and else more. */
+int32_t floor_for(const int32_t *values, size_t count, uint32_t least, uint32_t most, int32_t low) {
+    if (count <= most || reaching(values, count, low) <= most) return low;
+    for (int64_t above = highest(values, count) + 1ll, step = ONE / 4; above - low > 1; step *= 16) {
+        int32_t middle = MAX((low + above) >> 1, above - (step = MIN(step, INT32_MAX)));
+        uint32_t reached = reaching(values, count, middle);
+        if (reached < least) above = middle;
+        else if (low = middle, reached <= most) break;
     }
-    weigh_terms(terms);
-    FOR(s, terms->count ? work->asked.sources : 0) {
-        open_view(work, sources, s, work->asked.kinds, &view);
-        if (find_matches(work, &view, terms) < view.part.runs) return false;
-    }
-    settle(&work->matches);
-    return true;
+    return low;
 }
 
-/* The best estimates are mostly too high, so their true scores set the floor for the rest. A row below the first k
-   reaches a fused answer only if the words found it too, so there only the ranks down to the last such row matter. */
-static void find_nearest(Work *work, const char *sources) {
-    const Request *asked = &work->asked;
-    Pool *pool = &work->candidates, *matches = &work->matches;
-    View view;
-    make_probe(work, asked->vector_bytes / 4);
-    FOR(s, asked->sources) {
-        open_view(work, sources, s, asked->kinds, &view);
-        if (view.part.dim != asked->vector_bytes / 4) continue;
-        work->error = view.part.rule.scored;
-        work->deep_error = view.part.rule.ranked;
-        if (view.source.few) rescore(work, LOWEST); /* to make room */
-        else scan_part(work, &view, asked->efforts[view.thinned]);
-        FOR(i, view.source.few ? view.source.count : 0)
-            put(pool, pool->count++, rank_of(ONE, 0), found_row(&view, view.source.few[i]), 0);
-        if (view.source.few) rescore(work, LOWEST);
+/* Once it is full, `best` is a heap with the worst on top. */
+INLINE void sink(Found *heap, size_t count, size_t place, Found found) {
+    for (size_t child; (child = 2 * place + 1) < count; place = child) {
+        child += heap[MIN(child + 1, count - 1)].rank < heap[child].rank;
+        if (heap[child].rank >= found.rank) break;
+        heap[place] = heap[child];
     }
-    if (asked->text_bytes && !work->nearest.count) {
-        int32_t last = kth(pool, asked->k), floor = less_error(last, work->error);
-        FOR(i, pool->count)
-            if (place_of(pool->rows[i], matches->rows, matches->count)) last = MIN(last, pool->ranks[i] >> 32);
-        rescore(work, MIN(floor, less_error(last, work->deep_error)));
-    } else {
-        rescore(work, kth(pool, pool->depth * 3 / 2));
-        rescore(work, work->on_disk ? LOWEST : less_error(kth(&work->nearest, asked->depth), work->error));
-    }
-    settle(&work->nearest);
+    heap[place] = found;
 }
 
-/* Reciprocal rank fusion of two settled pools, into the first. Ties go to the words, the more specific request. */
-void fuse(Pool *matches, const Pool *nearest, uint32_t k) {
-    size_t matched = matches->count;
-    FOR(i, matched) {
-        size_t place = place_of(matches->rows[i], nearest->rows, nearest->count);
-        float score = 1.0f / (FUSION_OFFSET + i + 1) + (place ? 1.0f / (FUSION_OFFSET + place) : 0);
-        matches->ranks[i] = rank_of(score * ONE, ~i);
-    }
-    FOR(i, MIN(nearest->count, k))
-        if (!place_of(nearest->rows[i], matches->rows, matched))
-            put(matches, matches->count++, rank_of(1.0f / (FUSION_OFFSET + i + 1) * ONE, 0), nearest->rows[i], 0);
-    matches->depth = k;
-    matches->floor = 0;
-    settle(matches);
+void offer(const Reader *reader, Best *best, Found found) {
+    if (found.rank <= bar(best)) return;
+    FOR(i, reader && reader->work->sources > 1 ? best->count
+                                               : 0) /* two slices hold the same record while it moves between them */
+        if (best->found[i].rank == found.rank &&
+            id_of(row_of(reader, best->found[i].row)) == id_of(row_of(reader, found.row)))
+            return;
+    if (best->count == best->room) return sink(best->found, best->count, 0, found);
+    best->found[best->count++] = found;
+    for (size_t place = best->count == best->room ? best->count / 2 : 0; place--;)
+        sink(best->found, best->count, place, best->found[place]);
 }
 
-/* Two slices hold the same record while it moves between them, and it then has the same rank in both. */
-static bool has_twins(const Pool *pool) {
-    int64_t twins = 0;
-    for (int64_t i = 1; i < pool->count; i++) twins += pool->ranks[i] == pool->ranks[i - 1];
-    return twins;
+/* Best first. Counting has no branch to mispredict. */
+static void sort(Best *best) {
+    int64_t ranks[MAX_HITS];
+    Found unsorted[MAX_HITS];
+    FOR(i, best->count) ranks[i] = (unsorted[i] = best->found[i]).rank, best->found[i].row = UINT64_MAX;
+    FOR(i, best->count) {
+        size_t place = 0;
+        FOR(j, best->count) place += ranks[j] > ranks[i];
+        while (best->found[place].row != UINT64_MAX) place++;
+        best->found[place] = unsorted[i];
+    }
 }
 
-/* The JSON array of hits, or nothing if one is on the disk or there is no room. Their origins become their places. */
-static char *render(const Work *work, Pool *hits, double scale, char *out, size_t room) {
-    uint64_t bytes = 2, *places = hits->origins;
-    FOR(i, hits->count) places[i] = LOAD(row_of(work, hits->rows[i])->place);
-    FOR(i, hits->count) {
-        size_t length = places[i] < ON_DISK ? places[i] % (1 << HIT_BITS) : 0;
-        fetch(work->arena + (places[i] >> HIT_BITS), MIN(length, 512));
-        bytes += length ? length + SCORE_BYTES : room;
+/* Scores the centroids of the `wanted` nearest groups, or all if that is 0, and returns how many. */
+static size_t rank_lists(Work *work, const char *arena, const Lists *lists, uint32_t wanted, uint32_t dim, bool cold) {
+    size_t size = LINE * block_lines(dim, CENTROID_BITS), blocks = lists->count / LANES;
+    bool grouped = wanted && wanted < lists->groups / 2;
+    FOR(b, grouped ? lists->groups / LANES : blocks)
+        work->route[b] = (lists->centroids + (grouped * blocks + b) * size) << 16 | ALL_LANES;
+    if (grouped) {
+        score_blocks(arena, work->route, lists->groups / LANES, dim, CENTROID_BITS, &work->probe, cold, work->ranks);
+        int32_t floor = floor_for(work->ranks, lists->groups, wanted, wanted + wanted / 8, LOWEST);
+        blocks = GROUP_LISTS / LANES * places_between(work->ranks, lists->groups, floor, INT32_MAX, work->touched);
+        FOR(b, blocks)
+            work->route[b] = (lists->centroids + (2 * work->touched[b / 2] + b % 2) * size) << 16 | ALL_LANES;
     }
-    if (bytes > room || !held(work)) return out;
+    score_blocks(arena, work->route, blocks, dim, CENTROID_BITS, &work->probe, cold, work->ranks);
+    return blocks * LANES;
+}
+
+INLINE uint32_t list_at(const Work *work, const Lists *lists, uint32_t dim, uint32_t place) {
+    return ((work->route[place / LANES] >> 16) - lists->centroids) / (LINE * block_lines(dim, CENTROID_BITS)) * LANES +
+           place % LANES;
+}
+
+/* Gives each row's nearest list, and its cosine with that centroid. */
+void assign(Work *work, const char *arena, const Lists *lists, uint32_t groups, const Offset *rows, uint32_t count,
+            uint32_t dim, uint32_t bits, uint32_t *homes, int32_t *fits) {
+    FOR(i, count) {
+        probe_of_row(arena + rows[i], dim, bits, &work->probe);
+        size_t ranked = rank_lists(work, arena, lists, groups, dim, false);
+        fits[i] = highest(work->ranks, ranked);
+        bool any = places_between(work->ranks, ranked, MAX(fits[i], LOWEST), INT32_MAX, work->touched);
+        homes[i] = any ? list_at(work, lists, dim, work->touched[0]) : lists->count;
+    }
+    memset(&work->probe, 0, sizeof work->probe);
+}
+
+/* The codes' error shrinks as vectors align. */
+int32_t less_error(int32_t score, float error) {
+    float cosine = MIN(1, fabsf((float)score / ONE));
+    return score - (int32_t)(ONE * error * sqrtf(MAX(0.02f, 1 - cosine * cosine)));
+}
+
+static void raise_floor(Scan *scan, int32_t floor) {
+    Work *work = scan->reader->work;
+    scan->floor = MAX(scan->floor, floor);
+    size_t kept = 0;
+    FOR(i, scan->count) {
+        work->candidates[kept] = work->candidates[i];
+        kept += (work->estimates[kept] = work->estimates[i]) >= scan->floor;
+    }
+    scan->count = kept;
+}
+
+INLINE int32_t kth(const Scan *scan, uint32_t k) {
+    return scan->count < k
+               ? LOWEST
+               : floor_for(scan->reader->work->estimates, scan->count, k, k - 1 + (scan->count > k), scan->floor);
+}
+
+/* Scans the queued blocks. Whether a row is allowed is asked of the best first, and of no more than need be. */
+static void scan_queue(Scan *scan) {
+    Work *work = scan->reader->work;
+    const View *view = scan->view;
+    const char *arena = scan->reader->arena;
+    size_t blocks = 0, queued = held(scan->reader) ? scan->queued : 0;
+    FOR(b, view->thinned ? queued : 0) __builtin_prefetch(arena + (work->queue[b] >> 16));
+    FOR(b, queued) {
+        Lanes lanes = work->queue[b];
+        FOR(lane, view->thinned ? LANES : 0) {
+            uint32_t row = tag_at(arena, &lanes, lane) >> 8;
+            lanes &= ~((Lanes)!is_allowed(view, row) << lane);
+        }
+        work->queue[blocks] = lanes, blocks += (uint16_t)lanes != 0, scan->seen += __builtin_popcount((uint16_t)lanes);
+    }
+    scan->queued = 0, scan->reader->scanned += blocks * LANES;
+    score_blocks(arena, work->queue, blocks, view->part.dim, view->part.bits, &work->probe, true, work->scores);
+    for (int32_t above = INT32_MAX, wanted = scan->depth + scan->depth / 2; above > scan->floor; wanted *= 4) {
+        int32_t low = floor_for(work->scores, blocks * LANES, wanted, 4 * wanted, scan->floor);
+        uint32_t *places = work->touched + MAX_LISTS, *tags = places + QUEUE_BLOCKS * LANES;
+        size_t found = places_between(work->scores, blocks * LANES, low, above, places);
+        FOR(i, found)
+            __builtin_prefetch(view->source.allowed + ((tags[i] = tag_at(arena, work->queue, places[i])) >> 8));
+        if (scan->count + found > MAX_CANDIDATES) /* a great many rows are nearly equal, and the work must be bounded */
+            raise_floor(scan, kth(scan, MAX_CANDIDATES / 2)), scan->count = MIN(scan->count, MAX_CANDIDATES / 2);
+        FOR(i, found) {
+            work->candidates[scan->count] = view->number << 48 | (view->part.rows + (tags[i] >> 8) * sizeof(Row));
+            work->estimates[scan->count] = work->scores[places[i]];
+            scan->count += tags[i] && is_allowed(view, tags[i] >> 8);
+        }
+        if (found) raise_floor(scan, less_error(kth(scan, scan->depth), view->part.rule.kept));
+        above = low;
+    }
+}
+
+static void enqueue(Scan *scan, Offset lanes, uint32_t from, uint32_t to) {
+    for (; from < to; from++) {
+        scan->reader->work->queue[scan->queued] = eight(scan->reader->arena + lanes + 8 * (size_t)from);
+        if (++scan->queued == QUEUE_BLOCKS) scan_queue(scan);
+    }
+}
+
+static void enqueue_list(Scan *scan, uint32_t list) {
+    const Lists *lists = &scan->view->part.lists;
+    const uint32_t *start = (const uint32_t *)(scan->reader->arena + lists->starts) + list;
+    uint32_t to = LOAD(start[1]);
+    if (lists->starts) enqueue(scan, lists->lanes, LOAD(start[0]), MIN(to, lists->blocks));
+}
+
+/* Each round takes more lists, down to the cosine at which the part's rule stops, given the tenth best so far. */
+static void scan_part(Scan *scan, const View *view, Effort effort) {
+    Work *work = scan->reader->work;
+    const char *arena = scan->reader->arena;
+    const Lists *lists = &view->part.lists;
+    Rule rule = view->part.rule;
+    scan->view = view, scan->seen = 0;
+    if (lists->starts) fetch(arena + lists->starts, MIN(4 * lists->count, 64 * LINE));
+    size_t ranked = rank_lists(work, arena, lists, effort.any_group ? 0 : rule.groups, view->part.dim, true);
+    enqueue(scan, view->runs + view->part.runs * sizeof(Run), 0, view->part.loose), enqueue_list(scan, lists->count);
+    float best = highest(work->ranks, ranked), least_rows = MAX(effort.share * rule.usual_rows, effort.rows);
+    for (int32_t above = INT32_MAX, wanted = rule.first_lists; ranked && above > LOWEST;
+         wanted = MIN(wanted * 3, MAX_LISTS)) {
+        float enough = rule.by_kth * kth(scan, REHEARSED) + rule.by_best * best + rule.constant * ONE;
+        int32_t low = scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
+        if (low >= above) break;
+        size_t found =
+            places_between(work->ranks, ranked, low = floor_for(work->ranks, ranked, wanted, wanted + wanted / 4, low),
+                           above, work->touched);
+        FOR(i, found) {
+            work->touched[i] = list_at(work, lists, view->part.dim, work->touched[i]);
+            __builtin_prefetch(arena + lists->lanes +
+                               8ull * ((const uint32_t *)(arena + lists->starts))[work->touched[i]]);
+        }
+        FOR(i, found) enqueue_list(scan, work->touched[i]);
+        scan_queue(scan), above = low;
+    }
+    if (scan->queued) scan_queue(scan);
+}
+
+/* Searches for stored rows, in the first lists only. Gives the ten best rows of each, and the estimate of the last. */
+void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Offset *queries, uint32_t count,
+              uint32_t *neighbours, int32_t *tenth) {
+    View view = {.part = *part, .source = {.allowed = allowed, .rows = part->capacity}, .kinds = 1};
+    FOR(q, count) {
+        Scan scan = {reader, .depth = REHEARSED, .floor = LOWEST};
+        probe_of_row(reader->arena + queries[q], part->dim, part->bits, &reader->work->probe);
+        scan_part(&scan, &view, (Effort){1, 0, true});
+        FOR(i, MIN(scan.count, REHEARSED)) neighbours[q * REHEARSED + i] = reader->work->candidates[i] / sizeof(Row);
+        tenth[q] = kth(&scan, REHEARSED);
+    }
+}
+
+/* A table of where some ids are. It has each one's place + 1, or 0. */
+INLINE uint16_t *slot_for(uint16_t *slots, const uint64_t *ids, uint64_t id) {
+    size_t slot = id * 0x9E3779B97F4A7C15 >> 53;
+    while (slots[slot] && ids[slots[slot] - 1] != id) slot = (slot + 1) % SLOTS;
+    return slots + slot;
+}
+
+/* A row below the first k reaches a fused answer only if the words found it too, so only ranks down to the last such
+   row matter, and those less than the first k. */
+static int32_t floor_to_fuse(const Scan *scan, uint32_t k) {
+    Work *work = scan->reader->work;
+    uint16_t slots[SLOTS] = {0};
+    int32_t last = kth(scan, k), floor = less_error(last, work->error);
+    FOR(i, work->matches.count)
+        work->ids[i] = work->matches.found[i].row, *slot_for(slots, work->ids, work->ids[i]) = i + 1;
+    FOR(c, scan->count) last = *slot_for(slots, work->ids, work->candidates[c]) ? MIN(last, work->estimates[c]) : last;
+    return MIN(floor, less_error(last, work->deep_error));
+}
+
+/* Scores the candidates whose estimates reach `low` by their fine vectors, and takes them off the list. */
+static void rescore(Scan *scan, int32_t low, uint32_t dim) {
+    Reader *reader = scan->reader;
+    Work *work = reader->work;
+    size_t before = fine_bytes(dim) + 8, lead = 6144 / before + 1;
+    FOR(i, -scan->count % LANES) work->estimates[scan->count + i] = NOTHING;
+    size_t count = places_between(work->estimates, scan->count + -scan->count % LANES, low, INT32_MAX, work->touched);
+    FOR(i, count) __builtin_prefetch(row_of(reader, work->candidates[work->touched[i]]));
+    FOR(i, count + lead) {
+        uint64_t coming = i < count ? row_of(reader, work->candidates[work->touched[i]])->place : 0;
+        if (coming && coming < ON_DISK) fetch(reader->arena + (coming >> HIT_BITS) - before, before);
+        if (i < lead) continue;
+        uint32_t at = work->touched[i - lead];
+        const Row *row = row_of(reader, work->candidates[at]);
+        Found found = {rank_of(work->estimates[at], tie_of(row)), work->candidates[at], LOAD(row->place), 0};
+        work->estimates[at] = NOTHING;
+        if (!(row->chunk & HAS_VECTOR) || !held(reader)) continue;
+        if (found.place < ON_DISK)
+            found.rank =
+                rank_of(fine_score(reader->arena + (found.place >> HIT_BITS) - before, work->turned, dim), found.rank);
+        offer(reader, found.place < ON_DISK ? &work->nearest : &work->on_disk, found);
+    }
+    reader->rescored += count;
+}
+
+/* Reciprocal rank fusion of two rankings, whose ids follow each other. Ties go to the words, the more specific request.
+   Each `origin` is a place among the ids. */
+void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, Best *fused) {
+    bool matched[MAX_HITS + 1] = {0};
+    uint16_t slots[SLOTS] = {0};
+    fused->count = 0, fused->room = k;
+    FOR(j, nearest) *slot_for(slots, ids + matches, ids[matches + j]) = j + 1;
+    FOR(i, matches + MIN(nearest, k)) {
+        uint32_t other = i < matches ? *slot_for(slots, ids + matches, ids[i]) : 0,
+                 rank = i < matches ? i + 1 : i + 1 - matches;
+        float score = 1.0f / (FUSION_OFFSET + rank) + (other ? 1.0f / (FUSION_OFFSET + other) : 0);
+        matched[other] = true;
+        if (i < matches || !matched[rank]) offer(0, fused, (Found){rank_of(score * PRECISE, ~i), .origin = i});
+    }
+    sort(fused);
+}
+
+/* The JSON array of hits, or nothing if a hit is on the disk or there is no room. */
+static char *render(const Reader *reader, const Best *best, double scale, char *out, size_t room) {
+    uint64_t places[MAX_HITS], bytes = 2;
+    char *start = out;
+    FOR(i, best->count) {
+        if ((places[i] = LOAD(row_of(reader, best->found[i].row)->place)) >= ON_DISK || !places[i]) return start;
+        bytes += places[i] % (1 << HIT_BITS) + SCORE_BYTES,
+            fetch(reader->arena + (places[i] >> HIT_BITS), MIN(places[i] % (1 << HIT_BITS), 512));
+    }
+    if (bytes > room || !held(reader)) return start;
     *out++ = '[';
-    FOR(i, hits->count) {
-        double score = (hits->ranks[i] >> 32) / scale;
-        uint64_t millionths = fabs(score) * 1e6 + 0.5, digits = 8;
-        out = mempcpy(out, work->arena + (places[i] >> HIT_BITS), places[i] % (1 << HIT_BITS) - 1);
-        out = (char *)mempcpy(out, ",\"score\":-", 10) - (score >= 0);
+    FOR(i, best->count) {
+        size_t length = places[i] % (1 << HIT_BITS) - 1, digits = 7;
+        double score = (best->found[i].rank >> 32) / scale;
+        uint64_t millionths = fabs(score) * 1e6 + 0.5;
+        out = mempcpy(mempcpy(out, reader->arena + (places[i] >> HIT_BITS), length), ",\"score\":-", 10),
+        out -= score >= 0;
         for (uint64_t rest = millionths / 10000000; rest; rest /= 10) digits++;
-        for (size_t d = 0; d < digits; millionths /= d++ == 6 ? 1 : 10)
-            out[digits - 1 - d] = d == 6 ? '.' : '0' + millionths % 10;
-        out = mempcpy(out + digits, "},", 2);
+        FOR(d, digits + 1) out[digits - d] = d == 6 ? '.' : '0' + millionths % 10, millionths /= d == 6 ? 1 : 10;
+        out = mempcpy(out + digits + 1, "},", 2);
     }
-    return mempcpy(out - (hits->count > 0), "]", 1);
+    return mempcpy(out - (best->count > 0), "]", 1);
 }
 
-static char *search_one(Work *work, const char *sources, char *out, size_t room) {
-    const Request *asked = &work->asked;
-    const char *vector = sources + asked->sources * sizeof(Source);
-    uint32_t dim = asked->vector_bytes / 4;
-    work->swaps = swaps_of(work, sources, 1);
-    work->on_disk = false;
-    empty(&work->candidates, MAX(asked->depth, REHEARSED), LOWEST);
-    empty(&work->nearest, asked->depth, LOWEST);
-    empty(&work->matches, asked->depth, 1);
-    if (!asked->sources || dim > MAX_DIM || (dim && !rotate(vector, dim, work->signs, work->turned))) return out;
-    if (asked->text_bytes && !match_words(work, sources, vector + asked->vector_bytes)) return out;
-    if (dim) find_nearest(work, sources);
-    if (work->on_disk || asked->flags & FOR_MERGE) return out;
-    if (asked->sources > 1 && (has_twins(&work->nearest) || has_twins(&work->matches))) return out;
-    if (!(asked->flags & DESPITE_SWAPS) && work->swaps != swaps_of(work, sources, 0)) return out;
-    if (dim && asked->text_bytes) fuse(&work->matches, &work->nearest, asked->k);
-    return render(work, asked->text_bytes ? &work->matches : &work->nearest, dim ? ONE : work->terms.scale, out, room);
+static View view_of(const Reader *reader, const char *sources, size_t number, uint8_t kinds, Entry *entry) {
+    View view = {.number = number, .kinds = kinds};
+    memcpy(&view.source, sources + number * sizeof(Source), sizeof(Source));
+    const Entry *shared = (const Entry *)(reader->arena + view.source.entry);
+    view.only_live = LOAD(shared->only_live), *entry = *shared; /* first: it is cleared only once the rest is purged */
+    Offset root = LOAD(shared->root);
+    copy_held(reader, &view.part, held(reader) ? root : 0, sizeof(Part));
+    view.runs = root + sizeof(Part),
+    view.thinned = view.source.allowed ? view.source.count < entry->many : entry->thinned >> kinds & 1;
+    view.source.rows = view.source.allowed ? MIN(view.source.rows, view.part.capacity) : view.part.capacity;
+    if (!view.source.allowed) view.source.allowed = (const uint8_t *)reader->arena + view.part.live;
+    return view;
 }
 
-/* Each request is followed by its sources, its vector and its words, and may use the whole budget. `ends` gets where
-   each reply ends. */
-void search(Work *work, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends) {
-    const Request *asked = &work->asked;
-    for (int64_t budget = work->budget, end = 0; count--; *ends++ = end) {
-        const char *sources = requests + sizeof(Request);
-        memcpy(&work->asked, requests, sizeof(Request));
-        requests = sources + asked->sources * sizeof(Source) + asked->vector_bytes + asked->text_bytes;
-        work->budget = budget;
-        end = search_one(work, sources, replies + end, room - end) - replies;
+/* Odd while an item's old rows give way to its new ones, when a search could see both or neither. */
+static uint64_t swaps_of(const Reader *reader, const char *sources, size_t count) {
+    uint64_t sum = 0, odd = 0;
+    __atomic_thread_fence(__ATOMIC_ACQUIRE);
+    FOR(s, count) {
+        uint64_t swaps = LOAD(((const Entry *)(reader->arena + eight(sources + s * sizeof(Source))))->swaps);
+        sum += swaps, odd |= swaps % 2;
+    }
+    return sum << 1 | odd;
+}
+
+static char *search_one(Reader *reader, Request asked, const char *sources, char *out, size_t room) {
+    Work *work = reader->work;
+    const char *vector = sources + asked.sources * sizeof(Source);
+    uint64_t swaps = swaps_of(reader, sources, asked.sources);
+    Best *matches = &work->matches, *nearest = &work->nearest;
+    uint32_t dim = asked.vector_bytes / 4 <= MAX_DIM ? asked.vector_bytes / 4 : 0;
+    Entry entry;
+    matches->count = nearest->count = work->on_disk.count = 0;
+    matches->room = nearest->room = asked.depth, work->on_disk.room = asked.estimates;
+    read_terms(reader, vector + asked.vector_bytes, asked.text_bytes);
+    FOR(s, work->terms ? asked.sources : 0) {
+        View view = view_of(reader, sources, s, asked.kinds, &entry);
+        work->rows += view.only_live ? entry.live : entry.counted;
+        work->words += view.only_live
+                           ? entry.words
+                           : (double)MIN(entry.words, 1ull << 40) * (uint32_t)entry.counted / MAX(1, entry.live);
+        count_holders(reader, &view);
+    }
+    if (work->terms) weigh_terms(work);
+    if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
+    Scan scan = {reader, .depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1), .floor = LOWEST};
+    work->sources = asked.sources;
+    FOR(s, asked.sources) {
+        View view = view_of(reader, sources, s, asked.kinds, &entry);
+        if (work->terms) find_matches(reader, &view);
+        if (!dim || view.part.dim != dim) continue;
+        if (!view.source.few)
+            scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual),
+                work->error = view.part.rule.scored, work->deep_error = view.part.rule.ranked;
+        FOR(i, view.source.few ? MIN(view.source.count, MAX_CANDIDATES - scan.count) : 0) /* these are scored at once */
+            work->candidates[scan.count] = view.number << 48 | (view.part.rows + view.source.few[i] * sizeof(Row)),
+            work->estimates[scan.count++] = LOWEST;
+        if (view.source.few) rescore(&scan, LOWEST, dim), raise_floor(&scan, LOWEST);
+    }
+    bool hybrid = dim && asked.text_bytes;
+    FOR(i, matches->count) __builtin_prefetch(row_of(reader, matches->found[i].row));
+    if (hybrid && !(asked.flags & FOR_MERGE) && !nearest->count) scan.floor = floor_to_fuse(&scan, asked.k);
+    else if (scan.count >
+             2 * asked.depth) { /* The best estimates are mostly too high, so their true scores set the floor. */
+        rescore(&scan, kth(&scan, asked.depth + asked.depth / 2), dim);
+        if (nearest->count == nearest->room)
+            scan.floor = less_error((bar(nearest) >> 32) / (PRECISE / ONE), work->error);
+    }
+    rescore(&scan, MAX(scan.floor, LOWEST), dim), sort(matches), sort(nearest), sort(&work->on_disk);
+    if (asked.flags & FOR_MERGE || work->on_disk.count) return out;
+    if (!(asked.flags & DESPITE_SWAPS) && (swaps % 2 || swaps != swaps_of(reader, sources, asked.sources))) return out;
+    if (!hybrid)
+        return render(reader, dim ? nearest : matches, dim || !matches->count ? PRECISE : work->word_scale, out, room);
+#define NTH(i) ((i) < matches->count ? matches->found[i].row : nearest->found[(i) - matches->count].row)
+    FOR(i, matches->count + nearest->count) work->ids[i] = asked.sources > 1 ? id_of(row_of(reader, NTH(i))) : NTH(i);
+    fuse(work->ids, matches->count, nearest->count, asked.k, &work->fused);
+    FOR(i, work->fused.count) work->fused.found[i].row = NTH(work->fused.found[i].origin);
+    return render(reader, &work->fused, PRECISE, out, room);
+}
+
+INLINE const char *read_request(const char *at, Request *asked, const char *arena, const Entry **first) {
+    memcpy(asked, at, sizeof *asked);
+    *first = (const Entry *)(arena + (asked->sources ? eight(at + sizeof *asked) : 0));
+    return at + sizeof *asked + asked->sources * sizeof(Source) + asked->vector_bytes + asked->text_bytes;
+}
+
+/* Each request is followed by its sources, its vector and its words. An empty reply is left for Python to finish. */
+void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends) {
+    const char *at = requests;
+    const Entry *entry;
+    Request asked;
+    char *out = replies;
+    FOR(i, count) at = read_request(at, &asked, reader->arena, &entry), fetch((const char *)entry, LINE);
+    FOR(i, count) {
+        const char *sources = requests + sizeof asked;
+        Request next;
+        requests = read_request(requests, &asked, reader->arena, &entry);
+        if (i + 1 < count)
+            read_request(requests, &next, reader->arena, &entry), fetch(reader->arena + entry->root, 5 * LINE);
+        if (asked.sources) out = search_one(reader, asked, sources, out, replies + room - out);
+        ends[i] = out - replies;
     }
 }

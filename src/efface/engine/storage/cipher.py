@@ -3,36 +3,22 @@
 import hmac
 import os
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from itertools import count, islice, repeat
+from collections.abc import Callable, Iterator
+from itertools import count
 from zlib import crc32
 
-import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import ciphers
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from numpy.typing import NDArray
 
 NONCE_BYTES = 12
-
-Buffer = bytes | memoryview
-
-
-def at_any_byte(data: bytes | bytearray, size: int) -> NDArray[np.void]:
-    """Its item `n` is the `size` bytes from byte `n` on, so that many nonces can be picked at once."""
-    return np.ndarray(max(0, len(data) - size + 1), (np.void, size), data, strides=1)
-
-
-def tag_bytes_of(is_encrypted: bool) -> int:
-    """What sealing adds."""
-    return 16 if is_encrypted else 4
 
 
 class _Checksummed:
     """AESGCM's interface over plain bytes."""
 
-    def encrypt(self, nonce: bytes, data: Buffer, _: None) -> bytes:
-        return b"".join((data, crc32(data, crc32(nonce)).to_bytes(4, "little")))
+    def encrypt(self, nonce: bytes, data: bytes, _: None) -> bytes:
+        return data + crc32(data, crc32(nonce)).to_bytes(4, "little")
 
     def decrypt(self, nonce: bytes, data: bytes, _: None) -> bytes:
         plain = data[:-4]
@@ -59,19 +45,14 @@ class Cipher:
     def __init__(self, key: bytes | None, entropy: Callable[[int], bytes] = os.urandom) -> None:
         scheme = _Checksummed() if key is None else AESGCM(key)
         # Bound methods, not wrappers: a search opens a block for every hit.
-        self.seal: Callable[[bytes, Buffer, None], bytes] = scheme.encrypt
+        self.seal: Callable[[bytes, bytes, None], bytes] = scheme.encrypt
         self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
         self.digests = DigestCipher(hmac.digest(key, b"efface-slot-key-v1", "sha256")) if key else None
-        self.entropy, self.tag_bytes = entropy, tag_bytes_of(key is not None)
+        self.entropy = entropy
         # Tells a wrong key from damage, which would be shredded.
         self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
 
     def nonces(self) -> Iterator[bytes]:
         """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""
         start = int.from_bytes(self.entropy(NONCE_BYTES)) >> 1
-        return map(int.to_bytes, count(start), repeat(NONCE_BYTES))
-
-    def seal_all(self, plain: Sequence[Buffer]) -> tuple[list[bytes], list[bytes]]:
-        """Their nonces, and each of them sealed."""
-        nonces = list(islice(self.nonces(), len(plain)))
-        return nonces, list(map(self.seal, nonces, plain, repeat(None)))
+        return (number.to_bytes(NONCE_BYTES) for number in count(start))

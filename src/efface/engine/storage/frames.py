@@ -6,7 +6,6 @@ between chunks, so that a search hit costs the same in a record of any size.
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -17,15 +16,11 @@ from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import (
-    IN_SLOT,
-    INDEXED,
     MORE_SUBJECTS,
     OFFSET_BITS,
     PURGED,
-    SEALED,
     SLOT,
     SLOT_BYTES,
-    VERSION_BITS,
     is_sound,
     opened,
     slots_needed,
@@ -64,62 +59,28 @@ class _FirstBlock(Block, array_like=True, gc=False):
 
 _encode = msgspec.msgpack.Encoder().encode
 decode_block = msgspec.msgpack.Decoder(Block).decode
-_decode_blocks = msgspec.msgpack.Decoder(list[Block]).decode
 _decode_first = msgspec.msgpack.Decoder(_FirstBlock).decode
-
-
-def as_array(encoded: list[bytes]) -> bytes:
-    """One call decodes it, for half of what a call for each costs."""
-    return b"".join([b"\xdd" + len(encoded).to_bytes(4), *encoded])
-
-
-def decode_blocks(plain: list[bytes]) -> list[Block]:
-    return _decode_blocks(as_array(plain))
-
-
-def origin_of(segment: Any, offset: Any) -> Any:
-    """The locator of a frame's first byte, for one frame or for arrays."""
-    return segment << SEGMENT_SHIFT | offset << PLACE_BITS
-
-
-def plain_blocks(item: Item) -> tuple[list[bytes], list[int]]:
-    """Its blocks before they are sealed, and how many chunks each has."""
-    head, body = item.head, item.body
-    name, label, chunks, detail = (body.id, body.label, body.chunks, body.detail) if body else (None, "", [], b"")
-    block = _FirstBlock(
-        name, label, head.version, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
-    )
-    least_bytes = len(chunks) * len(chunks[0].vector or b"") if chunks else 0  # spares encoding a wide record twice
-    if len(chunks) <= _BLOCK_CHUNKS and least_bytes <= BLOCK_BYTES and len(plain := _encode(block)) <= BLOCK_BYTES:
-        return [plain], [len(chunks)]
-    blocks: list[bytes] = []
-    counts = []
-    for first, end in _cut(chunks, len(detail) + len(head.sources)):
-        block.chunks = chunks[first:end]
-        blocks.append(_encode(Block(name, label, head.version, first, block.chunks) if blocks else block))
-        counts.append(end - first)
-    return blocks, counts
-
-
-def first_block_of(plain: list[bytes]) -> _FirstBlock:
-    """Of an item's blocks, holding the chunks of them all."""
-    block = _decode_first(plain[0])
-    for more in plain[1:]:
-        block.chunks += decode_block(more).chunks
-    return block
 
 
 def pack_frame(
     item: Item, cipher: Cipher, nonces: Iterator[bytes], segment: int, offset: int
 ) -> tuple[bytes, Locators]:
-    (plain, counts), locator = plain_blocks(item), origin_of(segment, offset)
-    if len(plain) == 1:
-        return _seal(plain[0], cipher, next(nonces)), range(locator, locator + counts[0])
+    head, body = item.head, item.body
+    name, label, chunks, detail = (body.id, body.label, body.chunks, body.detail) if body else (None, "", [], b"")
+    block = _FirstBlock(
+        name, label, head.version, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
+    )
+    locator = segment << SEGMENT_SHIFT | offset << PLACE_BITS
+    if len(chunks) <= _BLOCK_CHUNKS and len(plain := _encode(block)) <= BLOCK_BYTES:
+        return _seal(plain, cipher, next(nonces)), range(locator, locator + len(chunks))
+
     blocks: list[bytes] = []
     locators: list[int] = []
-    for block, count in zip(plain, counts, strict=True):
-        blocks.append(sealed := _seal(block, cipher, next(nonces)))
-        locators += range(locator, locator + count)
+    for first, end in _cut(chunks, len(detail) + len(head.sources)):
+        block.chunks = chunks[first:end]
+        plain = _encode(Block(name, label, head.version, first, block.chunks) if blocks else block)
+        blocks.append(sealed := _seal(plain, cipher, next(nonces)))
+        locators += range(locator, locator + end - first)
         locator += len(sealed) << PLACE_BITS
     return b"".join(blocks), locators
 
@@ -143,19 +104,14 @@ def _seal(plain: bytes, cipher: Cipher, nonce: bytes) -> bytes:
 
 
 def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tuple[Item, Locators]:
-    """The item that these slots and this frame hold. Raises Corrupt on any wrong byte, but in an index frame's slot."""
-    if len(slots) > SLOT_BYTES and slots[SLOT.size - 1] & INDEXED:
-        slots = slots[:-SLOT_BYTES]
+    """The item that these slots and this frame hold. Every byte of both is checked; raises Corrupt."""
     if not slots or not is_sound(slots):
         raise Corrupt("a slot fails its checksum")
     slots = opened(slots, cipher)
     key, subjects, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
     if count != 1 or len(slots) != SLOT_BYTES:
         subjects = _all_subjects(slots, subjects, count) if count else b""
-    if flags & ~SEALED == IN_SLOT | PURGED and kind in _KINDS:
-        chunks, version = divmod(length << 32 | offset, 1 << VERSION_BITS)
-        return Item(Head(key, _KINDS[kind], seqno, version, number, subjects, chunks=chunks, purged=True), None), ()
-    block, locators = _open_blocks(frame, cipher, key, origin_of(segment, offset))
+    block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
     if length != len(frame) or block.seqno != seqno or kind not in _KINDS:
         raise Corrupt("a slot does not match its frame")
     purged = flags & PURGED != 0
@@ -165,17 +121,9 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     return Item(head, None if block.id is None else Body(block.id, block.label, block.chunks, block.detail)), locators
 
 
-def unpack_contents(frames: list[bytes], cipher: Cipher, keys: list[bytes]) -> Sequence[Block]:
-    """For each frame of these keys, which needs no slot, one block with all its chunks. Raises Corrupt."""
-    return [_open_blocks(frame, cipher, key, 0)[0] for frame, key in zip(frames, keys, strict=True)]
-
-
-def unpack_body(frame: bytes, cipher: Cipher, head: Head) -> Body:
-    """The body in the frame of this very version, which needs no slot. Raises Corrupt."""
-    block = _open_blocks(frame, cipher, head.key, 0)[0]
-    if block.seqno != head.seqno or block.id is None:
-        raise Corrupt("a frame does not match its head")
-    return Body(block.id, block.label, block.chunks, block.detail)
+def unpack_chunks(frame: bytes, cipher: Cipher, key: bytes) -> list[Chunk]:
+    """The chunks in the frame of this key, which needs no slot. Raises Corrupt."""
+    return _open_blocks(frame, cipher, key, 0)[0].chunks
 
 
 def unpack_id(read: Callable[[int], bytes], length: int, cipher: Cipher, key: bytes) -> str:

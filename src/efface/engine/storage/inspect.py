@@ -16,14 +16,12 @@ from numpy.typing import NDArray
 
 from efface.base.disk import Disk, is_zero
 from efface.base.items import Item, Kind
-from efface.engine.heads import KEY
-from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.storage import layout, sieves
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.index_frames import IndexRegion
 from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
-from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, read_frame
+from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
 from efface.engine.storage.sieves import Digests, Runs, ShortHashes
 
 _GAPS_A_STEP = 256
@@ -103,15 +101,14 @@ def _used_slots(front: bytes) -> int:
 
 def _owners(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.intp]:
     """For each slot, the last at or before it that begins an item, or -1."""
-    return np.maximum.accumulate(np.where(sound & (slots["kind"] < layout.INDEX_FRAME), np.arange(len(slots)), -1))
+    return np.maximum.accumulate(np.where(sound & (slots["kind"] < layout.MORE_SUBJECTS), np.arange(len(slots)), -1))
 
 
 def _exposed(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """The slots, of further subjects too, of the items that are more than a stub."""
     owners = _owners(slots, sound)
     is_stub = slots["flags"][owners] & (layout.PURGED | layout.HAS_BODY) == layout.PURGED
-    names = (slots["kind"] != layout.SHREDDED) & (slots["kind"] != layout.INDEX_FRAME)
-    exposed: NDArray[np.bool_] = sound & names & (owners >= 0) & ~is_stub
+    exposed: NDArray[np.bool_] = sound & (slots["kind"] != layout.SHREDDED) & (owners >= 0) & ~is_stub
     return exposed
 
 
@@ -128,7 +125,7 @@ class _Scan:
         self._usable: Runs = sieves.joined([])
         self._segments, strays, _ = layout.sort_names(disk.listdir(folder))
         self._later: list[int] = []
-        self._before, self.known = known.segments, Known(lineages=known.lineages)
+        self._before, self.known = known.segments, Known(uses=known.uses)
         self.findings = Findings(leftovers=len(strays), full=not known.segments)
         if upto is not None:
             first_later = upto.serial + (upto.slots > 0)
@@ -158,8 +155,8 @@ class _Scan:
             await in_steps(self._check_lineage, table.segment, table.artifacts, FRAMES_A_STEP)
             await in_steps(self._check_frames, table.segment, table.others, FRAMES_A_STEP)
         if not found.full:
-            found.leftovers += await run(partial(self.known.lineages.uses.any_outside, self._usable))
-        found.erased = list(dict.fromkeys(found.erased + await run(self.known.lineages.untraceable)))
+            found.leftovers += await run(partial(self.known.uses.any_outside, self._usable))
+        found.erased = list(dict.fromkeys(found.erased))
 
     def _path(self, segment: int) -> str:
         return f"{self._folder}/{layout.segment_name(segment)}"
@@ -187,55 +184,40 @@ class _Scan:
         upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
         file_version = None if upto else self._disk.file_version(path)
         size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
-        room = upto.index_room if upto else (0, 0)
-        is_filled = found.full and not is_zero(self._disk, path, *room)  # seldom, and stripping is slow
-        filled = self._disk.read(path, room[0], room[1] - room[0]).rstrip(b"\0") if is_filled else b""
         front = self._disk.read(path, 0, start).ljust(start, b"\0")
         found.bytes_read += start
         synced = self._synced_slots(path, front)
         slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
         if upto:
-            claimed = layout.ranges_of(slots)[1]
-            found.leftovers += size > int(claimed.max(initial=upto.end))
-            found.leftovers += room[0] + len(filled) > int(claimed[claimed <= room[1]].max(initial=room[0]))
+            claimed = int((slots["offset"].astype(np.int64) + slots["length"]).max())
+            found.leftovers += size > max(claimed, upto.end)
             self._check_later_slots(path, front, slot_offset(upto.slots))
             used, size = upto.slots, min(size, upto.end)
         else:
             used = max(min(synced, len(slots)), _used_slots(front))
         slots, words, sound = self._open(front[SLOT_BYTES : slot_offset(used)])
         found.corrupt += int(used - sound.sum())
-        kinds = slots["kind"].copy()
-        rows = np.flatnonzero(sound & (kinds < layout.INDEX_FRAME))
-        heads = slots.take(rows)  # indexing copies a structure field by field, which is twenty times as slow
-        counts = layout.slot_counts(heads)
+        kinds = slots["kind"]
+        rows = np.flatnonzero(sound & (kinds < layout.MORE_SUBJECTS))
+        counts = 1 + slots["subjects"][rows] // 2
         more = sound & (kinds == layout.MORE_SUBJECTS)
-        found.leftovers += abs(int(more.sum()) - int((heads["subjects"] // 2).sum()))
-        indexed = heads["flags"] & (layout.INDEXED | layout.PURGED) == layout.INDEXED
-        lasts = np.flatnonzero(sound & (kinds == layout.INDEX_FRAME))
-        if not np.array_equal(lasts, (rows + counts - 1)[indexed]):
-            found.leftovers += 1
-        elif audit and len(lasts):
-            self._check_index_frames(segment, heads.compress(indexed), slots.take(lasts), size)
-        shredded = words.compress(sound & (kinds == layout.SHREDDED), axis=0)
-        found.leftovers += int((shredded != _SHREDDED_WORDS).any(axis=1).sum())
+        found.leftovers += abs(int(more.sum()) - int((counts - 1).sum()))
+        found.leftovers += int((words[sound & (kinds == layout.SHREDDED)] != _SHREDDED_WORDS).any(axis=1).sum())
 
-        offsets, ends = layout.ranges_of(heads)
-        lengths, (index_starts, index_ends) = ends - offsets, layout.ranges_of(slots.take(lasts))
-        spared = np.array([room] * (room[0] < room[1]), np.int64).reshape(-1, 2)
-        gap_starts = np.concatenate([[start], index_ends, spared[:, 1], ends[ends > 0]])
-        gap_ends = np.concatenate([index_starts, spared[:, 0], offsets[ends > 0], [max(size, start)]])
+        offsets = slots["offset"][rows].astype(np.int64)
+        lengths = slots["length"][rows]
+        gap_starts, gap_ends = np.append(start, offsets + lengths), np.append(offsets, max(size, start))
         found.corrupt += int((gap_starts > gap_ends).sum())
         gaps = np.column_stack([gap_starts, np.minimum(gap_ends, size)])
-        gaps = gaps.compress(gaps[:, 0] < gaps[:, 1], axis=0)
+        gaps = gaps[gaps[:, 0] < gaps[:, 1]]
         frames, inside = np.column_stack([rows, counts, offsets, lengths]), offsets + lengths <= size
-        is_artifact = kinds[rows] == Kind.ARTIFACT  # a stub may keep the lineages of its earlier versions
-        artifacts, others = (frames.compress(inside & some, axis=0) for some in (is_artifact, ~is_artifact & audit))
+        is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
+        artifacts, others = frames[inside & is_artifact], frames[inside & ~is_artifact & audit]
 
         usable = sieves.runs_of(self._check_heads(slots, words, rows, sound))
         if audit:
             found.named.append(words[_exposed(slots, sound), :4].tobytes())
-        naming = words.compress(sound & (kinds != layout.SHREDDED) & (kinds != layout.INDEX_FRAME), axis=0)
-        short_hashes = sieves.short_hashes_of(naming.view(KEY)[:, :2].copy().view(np.uint64).reshape(-1, 2))
+        short_hashes = sieves.short_hashes_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
         self.known.segments[segment] = Noted(file_version, short_hashes, len(rows), usable, gaps, artifacts)
         before = self._before.get(segment)
         if not found.full:
@@ -244,17 +226,6 @@ class _Scan:
         if before:
             gaps, artifacts = _unread(gaps, before.gaps), _unread(artifacts, before.artifacts)
         return _Table(segment, gaps, artifacts, others)
-
-    def _check_index_frames(self, segment: int, owners: layout.Slots, slots: layout.Slots, size: int) -> None:
-        """Each must be its owner's, so that none outlives its record under the slot of another."""
-        end = int(layout.ranges_of(slots)[1].max())
-        if end > size or not IndexRegion.can_hold(slots).all():
-            self.findings.corrupt += 1
-            return
-        frames = IndexRegion(self._disk.read(self._path(segment), 0, end), segment, slots, self._cipher).each_frame()
-        self.findings.bytes_read += end
-        for frame, owner in zip(frames, owners, strict=True):
-            self.findings.corrupt += not frame or (frame.key, frame.seqno) != (owner["key"].tobytes(), owner["seqno"])
 
     def _synced_slots(self, path: str, front: bytes) -> int:
         synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, path)
@@ -289,9 +260,9 @@ class _Scan:
     def _covered(self, slots: NDArray[Any], words: NDArray[np.uint64], sound: NDArray[np.bool_]) -> list[int]:
         """Notes and returns the first slot of each item that a tombstone covers, and that is more than a stub."""
         # A slot of further subjects has one where a head has its key, so the two are searched alike.
-        exposed = _exposed(slots, sound)
+        exposed, owners = _exposed(slots, sound), _owners(slots, sound)
         hits = self._tombstones.rows_of(words[:, :2], exposed) + self._tombstones.rows_of(words[:, 2:4], exposed)
-        rows: list[int] = _owners(slots, sound)[hits].tolist() if hits else []
+        rows: list[int] = owners[hits].tolist()
         self.findings.erased += [words[row, :2].tobytes() for row in rows]
         return rows
 
@@ -299,21 +270,19 @@ class _Scan:
         self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], sound: NDArray[np.bool_]
     ) -> Numbers:
         """Returns the numbers of the records and remote records that artifacts may use."""
-        flags, kinds = slots["flags"].copy(), slots["kind"].copy()
-        unpurged = sound & (kinds < layout.INDEX_FRAME) & (flags & layout.PURGED == 0)
+        flags, kinds, keys = slots["flags"], slots["kind"], words[:, :2]
+        unpurged = sound & (kinds < layout.MORE_SUBJECTS) & (flags & layout.PURGED == 0)
         unpurged[self._covered(slots, words, sound)] = False
         usable = unpurged & (kinds <= Kind.REMOTE_RECORD) & (kinds != Kind.ARTIFACT)
         living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != Kind.REMOTE_RECORD)
-        keys, is_living = words.view(KEY)[:, 0].take(rows), living.take(rows)
-        self._keys.append(keys.view(np.uint64).reshape(-1, 2))
-        self.findings.living.append(keys.compress(is_living).tobytes())
-        self.findings.dead.append(keys.compress(~is_living).tobytes())
+        self._keys.append(keys.take(rows, axis=0))
+        self.findings.living.append(self._keys[-1].compress(living[rows], axis=0).tobytes())
+        self.findings.dead.append(self._keys[-1].compress(~living[rows], axis=0).tobytes())
         numbers: Numbers = slots["number"][usable]
         return numbers
 
     def _check_gaps(self, segment: int, gaps: Rows) -> None:
         path = self._path(segment)
-        self._disk.prefetch(path, gaps.tolist())
         for start, end in gaps.tolist():
             self.findings.leftovers += not is_zero(self._disk, path, start, end)
             self.findings.bytes_read += end - start
@@ -334,7 +303,6 @@ class _Scan:
 
     def _check_frames(self, segment: int, frames: Rows) -> list[Item]:
         items, path = [], self._path(segment)
-        self._disk.prefetch(path, [(offset, offset + length) for _, _, offset, length in frames.tolist()])
         for frame in frames.tolist():
             self.findings.bytes_read += frame[-1]
             try:
@@ -344,4 +312,18 @@ class _Scan:
         return items
 
     def _check_lineage(self, segment: int, artifacts: Rows) -> None:
-        self.known.lineages.add(self._check_frames(segment, artifacts), self._usable)
+        lineages = []
+        for item in filter(has_content, self._check_frames(segment, artifacts)):
+            numbers = _numbers_in(item.head.sources)
+            if numbers is not None and sieves.all_within(numbers, self._usable):
+                lineages.append(numbers)
+            else:  # lineage that cannot be read may hide anything
+                self.findings.erased.append(item.head.key)
+        self.known.uses.change(lineages, 1)
+
+
+def _numbers_in(sources: bytes) -> Numbers | None:
+    try:
+        return decode(sources)
+    except ValueError:
+        return None

@@ -1,8 +1,8 @@
-"""Where things lie in a segment file: a header, a table of 64-byte slots, index frames, frames. See docs/formats.md.
+"""Where things lie in a segment file: a header, a table of 64-byte slots, then frames. See docs/formats.md.
 
 A slot is an item's head and the range of its frame. Slots have one size and never cross a sector, so a bad one hides no
 other, a power loss never tears one, and a whole table can be judged as an array. Every byte after the table that no
-slot claims is zero. An item with an index frame has one more slot, its last, for that range.
+slot claims is zero.
 
 A slot's two digests are sealed under the node's key, so a revoked disk pairs no person with a record. Its checksum is
 of the sealed form, or it would confirm a guess. Each slot says whether it is sealed, which those of version 1 are not.
@@ -19,13 +19,11 @@ from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Head
-from efface.engine.heads import KEY, Heads, Rows, spans
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 
 FORMAT_VERSION = 2
 SLOT_BYTES = 64
-DIGESTS_A_SLOT = SLOT_BYTES // DIGEST_BYTES
 OFFSET_BITS = 29
 MAX_FILE_BYTES = 1 << OFFSET_BITS
 MAX_SUBJECTS = 0xFFFF
@@ -36,15 +34,11 @@ SERIAL_BITS = 26
 _NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
 
 # Besides the item kinds, a slot's kind can be one of these.
-INDEX_FRAME = 0xFD  # its number is the item's count of chunks
 MORE_SUBJECTS = 0xFE
 SHREDDED = 0xFF
-PURGED, HAS_BODY, SEALED, INDEXED = 1, 2, 4, 8
-IN_SLOT = 16  # a stub with no frame: its offset and length are one number, its chunks << VERSION_BITS | its version
-VERSION_BITS = 48
+PURGED, HAS_BODY, SEALED = 1, 2, 4
 
-_KIND_AT, _FLAGS_AT = 58, 59
-_SEALED_AT_ONCE = 16  # slots; fewer are quicker one by one
+_FLAGS_AT = 59
 _MAGIC = b"effaceSG"
 _HEADER = Struct("<8sII8s36x")  # magic, format version, synced slots, key fingerprint
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
@@ -67,11 +61,6 @@ class Extent(NamedTuple):
     slots: int
     end: int
     items: int  # how many were live in all
-    index_room: tuple[int, int] = (0, 0)  # the range before its first frame that later index frames may fill
-
-
-Slots = NDArray[np.void]  # of SLOT_FIELDS
-Ranges = tuple[NDArray[np.int64], NDArray[np.int64]]  # starts and ends
 
 
 def with_checksum(fields: bytes) -> bytes:
@@ -95,81 +84,23 @@ def sound_slots(table: bytes) -> NDArray[np.bool_]:
 
 
 def slots_needed(subjects: int) -> int:
-    """Without the slot of an index frame."""
     return 1 + subjects // 2
 
 
-def slot_counts(firsts: Slots) -> NDArray[np.intp]:
-    """How many slots each item has, from its first."""
-    counts: NDArray[np.intp] = 1 + firsts["subjects"].astype(np.intp) // 2 + (firsts["flags"] & INDEXED != 0)
-    return counts
-
-
-def ranges_of(slots: Slots) -> Ranges:
-    """What each slot claims. A stub with no frame has an empty range at 0."""
-    claims = slots["flags"] & IN_SLOT == 0
-    starts = slots["offset"].astype(np.int64) * claims
-    return starts, starts + slots["length"] * claims
-
-
-def index_range(last_slot: bytes) -> tuple[int, int] | None:
-    """The offset and length of an item's index frame, if its last slot is a sound one that names any."""
-    if last_slot[_KIND_AT : _KIND_AT + 1] != bytes([INDEX_FRAME]) or not is_sound(last_slot):
-        return None
-    return SLOT.unpack_from(last_slot)[4:6]
-
-
-def slot_fields(head: Head, has_body: bool, offset: int, length: int, index: tuple[int, int] | None) -> list[bytes]:
-    """An item's slot, which holds its first subject; one more for each further two; and one for its index frame."""
+def pack_slots(head: Head, has_body: bool, offset: int, length: int, cipher: Cipher) -> bytes:
+    """An item's slot, which holds its first subject, and one more slot for each further two."""
     subjects = head.subjects
-    count, flags = len(subjects) // DIGEST_BYTES, head.purged | has_body << 1 | (INDEXED if index else 0)
-    slots = [SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)]
-    for at in range(16, len(subjects), 32) if count > 1 else ():
-        slots.append(SLOT.pack(subjects[at : at + 16], subjects[at + 16 : at + 32], 0, 0, 0, 0, 0, MORE_SUBJECTS, 0))
-    if index:
-        slots.append(SLOT.pack(b"", b"", head.chunks, 0, *index, 0, INDEX_FRAME, 0))
-    return slots
-
-
-def slots_of(heads: Heads, lengths: Rows, index_lengths: Rows) -> Slots:
-    """As `slot_fields`, for living records, and with no offsets yet. A length is 0 where there is no index frame."""
-    fields, indexed = heads.fields, index_lengths != 0
-    counts = 1 + fields["subjects"].astype(np.intp) // 2 + indexed
-    firsts, slots = counts.cumsum() - counts, np.zeros(int(counts.sum()), SLOT_FIELDS)
-    slots["kind"] = MORE_SUBJECTS
-    for name in "number", "seqno", "subjects", "kind":
-        slots[name][firsts] = fields[name]
-    slots["length"][firsts], slots["flags"][firsts] = lengths, HAS_BODY + INDEXED * indexed
-    digests = slots.view(KEY)
-    digests[firsts * DIGESTS_A_SLOT], digests[subject_places(firsts, fields["subjects"])] = heads.keys, heads.subjects
-    lasts = (firsts + counts - 1)[indexed]
-    slots["kind"][lasts], slots["length"][lasts] = INDEX_FRAME, index_lengths[indexed]
-    slots["number"][lasts] = fields["chunks"][indexed]
-    return slots
-
-
-def subject_places(firsts: Rows, counts: Rows) -> Rows:
-    """Among a table's digests. The first subject is a slot's second digest, and further slots begin with two."""
-    nth = spans(np.zeros_like(firsts), counts) + 1
-    places: Rows = DIGESTS_A_SLOT * (firsts.astype(np.intp).repeat(counts) + nth // 2) + nth % 2
-    return places
-
-
-def pack_slots(fields: list[bytes], cipher: Cipher) -> bytes:
-    """Seals them and adds their checksums."""
-    if cipher.digests and len(fields) >= _SEALED_AT_ONCE:
-        table = np.frombuffer(bytearray().join(fields), np.uint8).reshape(-1, SLOT.size)
-        naming = np.flatnonzero(table[:, _KIND_AT] != INDEX_FRAME)
-        digests = table[naming, :32].view(np.uint64)
-        digests[:, 2:] ^= digests[:, :2]
-        table[naming, :32] = np.frombuffer(cipher.digests.seal(digests.tobytes()), np.uint8).reshape(-1, 32)
-        table[naming, _FLAGS_AT] |= SEALED
-        return b"".join(map(with_checksum, table.view(f"V{SLOT.size}").ravel().tolist()))
-    return b"".join([_finished(each, cipher) for each in fields])
+    count, flags = len(subjects) // DIGEST_BYTES, head.purged | has_body << 1
+    first = SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
+    if count < 2:
+        return _finished(first, cipher)
+    pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
+    more = (SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0) for pair in pairs)
+    return b"".join(_finished(fields, cipher) for fields in (first, *more))
 
 
 def _finished(fields: bytes, cipher: Cipher) -> bytes:
-    if cipher.digests and fields[_KIND_AT] != INDEX_FRAME:
+    if cipher.digests:
         fields = cipher.digests.seal(_mixed(fields)) + fields[32:_FLAGS_AT] + bytes([fields[_FLAGS_AT] | SEALED])
     return with_checksum(fields)
 
@@ -186,19 +117,16 @@ def opened(slots: bytes, cipher: Cipher) -> bytes:
     if len(slots) == SLOT_BYTES:
         return _mixed(cipher.digests.open(slots[:32])) + slots[32:] if slots[_FLAGS_AT] & SEALED else slots
     table = np.frombuffer(slots, np.uint64).reshape(-1, SLOT_BYTES // 8).copy()
-    sealed, pairs = np.flatnonzero(np.frombuffer(slots, SLOT_FIELDS)["flags"] & SEALED), table.view("V32")[:, 0]
-    digests = np.frombuffer(cipher.digests.open(pairs[sealed].tobytes()), np.uint64).reshape(-1, 4).copy()
-    digests[:, 2] ^= digests[:, 0]
-    digests[:, 3] ^= digests[:, 1]
-    pairs[sealed] = digests.view("V32")[:, 0]
+    sealed = np.frombuffer(slots, SLOT_FIELDS)["flags"] & SEALED != 0
+    digests = np.frombuffer(cipher.digests.open(table[sealed, :4].tobytes()), np.uint64).reshape(-1, 4)
+    table[sealed, :2], table[sealed, 2:4] = digests[:, :2], digests[:, :2] ^ digests[:, 2:]
     return table.tobytes()
 
 
 def unsealed_slots(table: bytes, cipher: Cipher) -> list[int]:
     """The sound slots that show their digests, though there is a key."""
     fields = np.frombuffer(table, SLOT_FIELDS)
-    naming = (fields["kind"] != SHREDDED) & (fields["kind"] != INDEX_FRAME)
-    places = np.flatnonzero((fields["flags"] & SEALED == 0) & naming) if cipher.digests else ()
+    places = np.flatnonzero((fields["flags"] & SEALED == 0) & (fields["kind"] != SHREDDED)) if cipher.digests else ()
     return [slot for slot in map(int, places) if is_sound(table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES])]
 
 

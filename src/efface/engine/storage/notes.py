@@ -4,7 +4,7 @@ All of it was read from the files by verification itself. The store can only say
 and a lie or a silence about that costs a full scan, never a wrong verdict.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,14 +14,12 @@ from numpy.typing import NDArray
 
 from efface.base.disk import Disk
 from efface.base.items import Item
-from efface.engine.lineage.encoding import Numbers
-from efface.engine.lineage.sources import Lineage, Ref, key_of, unpack
-from efface.engine.lineage.tracing import Tracing
+from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import unpack_frame
-from efface.engine.storage.sieves import Runs, ShortHashes, all_within
+from efface.engine.storage.sieves import Runs, ShortHashes
 
 Rows = NDArray[np.int64]  # ranges as (start, end), or frames as (slot, slot count, offset, length)
 
@@ -29,7 +27,6 @@ FRAMES_A_STEP = 64
 
 _PLACE_BITS = 32  # below these, the numbers of one term are dense
 _MANY = 255
-_FEW = 16  # artifacts
 
 
 def read_frame(disk: Disk, cipher: Cipher, path: str, segment: int, frame: Sequence[int]) -> Item:
@@ -44,7 +41,7 @@ def has_content(artifact: Item) -> bool:
 
 
 class Uses:
-    """For each record number, how many lineages list it. A count that reaches 255 stays there."""
+    """For each record number, how many artifacts with content name it. A count that reaches 255 stays there."""
 
     def __init__(self) -> None:
         self._counts: dict[int, NDArray[np.uint8]] = {}  # by term and place, each with a spare zero at its end
@@ -77,50 +74,6 @@ def _tally(lineages: list[Numbers]) -> Iterator[tuple[int, NDArray[np.int64], ND
             yield int(some[0]) >> _PLACE_BITS, (some & (1 << _PLACE_BITS) - 1).astype(np.int64), theirs
 
 
-class Lineages:
-    """Those of the artifacts' frames that have been read."""
-
-    def __init__(self) -> None:
-        self._tracing, self.uses = Tracing(), Uses()
-        self._shown: set[Ref] = set()  # of the artifacts with content
-
-    def add(self, artifacts: Iterable[Item], usable: Runs) -> None:
-        relied = []
-        for item in artifacts:
-            key, lineages = item.head.key, _unpurged(item)
-            with suppress(ValueError):  # what cannot be read cannot be traced
-                relied += self._tracing.add(key, lineages, partial(all_within, runs=usable))
-            if has_content(item):
-                self._shown.add(_current(item))
-        self.uses.change(relied, 1)
-
-    def remove(self, artifacts: Iterable[Item]) -> None:
-        relied = []
-        for item in artifacts:
-            relied += self._tracing.remove(item.head.key, _unpurged(item))
-            self._shown.discard(_current(item))
-        self.uses.change(relied, -1)
-
-    def untraceable(self) -> list[bytes]:
-        """The artifacts with content that do not lead back to living records alone."""
-        return sorted(map(key_of, self._shown - self._tracing.traceable()))
-
-
-def _lineages_of(artifact: Item) -> list[Lineage]:
-    try:
-        return unpack(artifact.head.sources)
-    except ValueError:
-        return []
-
-
-def _unpurged(artifact: Item) -> list[Lineage]:
-    return _lineages_of(artifact)[artifact.head.purged :]
-
-
-def _current(artifact: Item) -> Ref:
-    return (_lineages_of(artifact) or [Lineage()])[0].ref(artifact.head.key)
-
-
 @dataclass(slots=True)
 class Noted:
     """One segment."""
@@ -130,13 +83,13 @@ class Noted:
     items: int
     usable: Runs  # the numbers of its records and remote records that are alive
     gaps: Rows  # found blank
-    artifacts: Rows  # frames that are among the lineages
+    artifacts: Rows  # frames that are counted in the uses
 
 
 @dataclass(slots=True)
 class Known:
     segments: dict[int, Noted] = field(default_factory=dict)
-    lineages: Lineages = field(default_factory=Lineages)
+    uses: Uses = field(default_factory=Uses)
 
 
 class Notes:
@@ -159,16 +112,13 @@ class Notes:
 
         def discount(segment: int, frames: Rows) -> None:
             read = partial(read_frame, disk, cipher, f"{folder}/{layout.segment_name(segment)}", segment)
-            known.lineages.remove(map(read, frames.tolist()))
+            items = map(read, frames.tolist())
+            known.uses.change([decode(item.head.sources) for item in items if has_content(item)], -1)
 
-        changing = sorted(offsets.keys() & known.segments.keys())
-        masks = [np.isin(known.segments[segment].artifacts[:, 2], offsets[segment]) for segment in changing]
-        all_artifacts = sum(len(noted.artifacts) for noted in known.segments.values())
-        if 2 * len(changing) > len(known.segments) and 2 * sum(map(np.count_nonzero, masks)) > all_artifacts + _FEW:
-            return  # as after a burst: a full scan is cheaper than keeping the notes
         with suppress(Corrupt):
-            for segment, going in zip(changing, masks, strict=True):
+            for segment in sorted(offsets.keys() & known.segments.keys()):
                 noted = known.segments[segment]
+                going = np.isin(noted.artifacts[:, 2], offsets[segment])
                 frames, noted.artifacts, noted.file_version = noted.artifacts[going], noted.artifacts[~going], None
                 for at in range(0, len(frames), FRAMES_A_STEP):
                     await disk.run(partial(discount, segment, frames[at : at + FRAMES_A_STEP]))

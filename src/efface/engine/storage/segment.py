@@ -1,17 +1,22 @@
-"""One segment file: what its owner remembers of it, and how it is overwritten."""
+"""One segment file: what its owner remembers of it, how it is overwritten, and how it is read back at a start."""
 
-import threading
 from collections.abc import Callable, Iterable, Iterator
 
-from efface.base.disk import Disk, write_zeros
+from efface.base.digests import DIGEST_BYTES
+from efface.base.disk import Disk, is_zero, write_zeros
+from efface.base.items import Item
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.layout import SHREDDED_SLOT, SLOT_BYTES, slot_offset
-from efface.engine.table import Place as Place
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.frames import Locators, unpack_frame
+from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, slot_offset
+
+Place = tuple[int, int, int, int, int]
+"""Where an item lies: segment, first slot, slot count, and its frame's offset and length."""
 
 Range = tuple[int, int]
 
-_SHORT_BYTES = 16 << 10  # quicker to read whole than in two requests
+_READ_AHEAD_BYTES = 1 << 18
 
 
 def coalesce(ranges: Iterable[Range]) -> list[Range]:
@@ -25,21 +30,15 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
 
 
 class Segment:
-    __slots__ = (
-        *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
-        "syncing",
-    )
+    __slots__ = ("capacity", "end", "id", "live_bytes", "path", "slots")
 
-    def __init__(self, folder: str, segment: int, index_bytes: int = 0) -> None:
+    def __init__(self, folder: str, segment: int) -> None:
         self.id = segment
         self.path = f"{folder}/{layout.segment_name(segment)}"
         self.capacity = layout.capacity_of(segment)
         self.slots = 0  # how many are used
-        self.index_end = self.start  # the next index frame goes here, if it fits before the content
-        self.end = self.content_start = self.start + index_bytes
-        self.live_bytes = 0  # of content, and one for each stub that has none
-        self.listed_by: set[int] | None = None  # the trainings that its list numbers are of; None with no index frame
-        self.syncing = threading.Lock()  # the kernel reports a lost write to only one of two concurrent callers
+        self.end = self.start
+        self.live_bytes = 0
 
     @property
     def start(self) -> int:
@@ -49,34 +48,121 @@ class Segment:
         table = layout.opened(disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES), cipher)
         return filter(is_live, (table[at : at + 16] for at in range(0, len(table), SLOT_BYTES)))
 
-    def index_places(self, disk: Disk, places: Iterable[Place]) -> list[Place]:
-        """The index frames of these items. Only their slots know them, so ask before those are shredded."""
-        lasts = [slot + slots - 1 for _, slot, slots, _, _ in places if slots > 1]
-        if not lasts or self.listed_by is None:
-            return []
-        first = min(lasts)
-        table = disk.read(self.path, slot_offset(first), (max(lasts) + 1 - first) * SLOT_BYTES)
-        starts = [(last - first) * SLOT_BYTES for last in lasts]
-        ranges = filter(None, [layout.index_range(table[at : at + SLOT_BYTES]) for at in starts])
-        return [(self.id, 0, 0, *found) for found in ranges]
-
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
         """Returns the bytes written, as does `zero`."""
         runs = coalesce((slot, slot + slots) for _, slot, slots, _, _ in places)
-        self._prefetch_edges(disk, [(slot_offset(first), slot_offset(end)) for first, end in runs])
         for first, end in runs:
             disk.write(self.path, slot_offset(first), SHREDDED_SLOT * (end - first))
         return sum(end - first for first, end in runs) * SLOT_BYTES
 
     def zero(self, disk: Disk, places: Iterable[Place]) -> int:
         runs = coalesce((offset, offset + length) for _, _, _, offset, length in places)
-        self._prefetch_edges(disk, runs)
         for start, end in runs:
             write_zeros(disk, self.path, start, end)
         return sum(end - start for start, end in runs)
 
-    def _prefetch_edges(self, disk: Disk, runs: list[Range]) -> None:
-        """To overwrite part of a page, the kernel must read it first, and would do so a page at a time."""
-        short = [(start, end) for start, end in runs if end - start <= _SHORT_BYTES]
-        edges = [(at, at + 1) for start, end in runs if end - start > _SHORT_BYTES for at in (start, end - 1)]
-        disk.prefetch(self.path, short + edges)
+
+class Recovery:
+    """Reads a segment back and tells what a crash can leave from damage.
+
+    The header counts the slots that are known to have been synced. A bad slot or frame among those is damage, and a
+    later one is a torn append. A frame is zeroed only after its slot is durably shredded, so half a shred is neither.
+    """
+
+    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment) -> None:
+        self._disk, self._cipher, self._segment = disk, cipher, segment
+        front = disk.read(segment.path, 0, segment.start).ljust(segment.start, b"\0")
+        header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
+        synced = layout.unpack_header(header, cipher, segment.path)
+        self._size = disk.size(segment.path)
+        if self._size >= layout.MAX_FILE_BYTES:  # no store wrote that far
+            self._size = layout.MAX_FILE_BYTES - 1
+            disk.truncate(segment.path, self._size)
+        self._synced = min(synced or 0, segment.capacity)
+        self._window, self._window_offset = b"", 0
+        # A new file can be left with no header by a power loss, or with part of one by a full disk.
+        self.damaged = synced is None and header != EMPTY_SLOT and self._size >= SLOT_BYTES
+        self.junk: list[Place] = []  # slots and bytes that belong to no item
+        self.appendable = synced is not None and self._size >= segment.start
+        segment.slots = max(self._synced, -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES))
+        segment.end = max(self._size, segment.start)
+        self._seal_old_slots(synced)
+
+    def _seal_old_slots(self, synced: int | None) -> None:
+        """Takes a segment of version 1 to version 2, where it lies.
+
+        A slot is never torn, and is valid in either form, so after a crash the next start just does the rest.
+        """
+        used = self._segment.slots * SLOT_BYTES
+        if (sealed := layout.with_all_sealed(self._table[:used], self._cipher)) != self._table[:used]:
+            if synced is not None:
+                self._disk.write(self._segment.path, 0, layout.pack_header(self._cipher, synced))
+            self._disk.write(self._segment.path, slot_offset(0), sealed)
+            self._table = sealed + self._table[used:]
+
+    def frames(self) -> Iterator[tuple[bytes, Place, tuple[Item, Locators] | None]]:
+        """Each frame's key, place and content, newest first. A frame without content still outranks older ones."""
+        segment, table = self._segment, self._table
+        claimed_from = self._size
+        next_slot = segment.slots  # the first that has been accounted for
+        unclaimed: list[int] = []
+        for slot in reversed(range(segment.slots)):
+            at = slot * SLOT_BYTES
+            _, _, _, _, offset, length, subjects, kind, _ = SLOT.unpack_from(table, at)
+            count = layout.slots_needed(subjects)
+            if (
+                kind >= layout.MORE_SUBJECTS
+                or not layout.is_sound(table[at : at + SLOT_BYTES])
+                or not segment.start <= offset < offset + length <= claimed_from
+                or slot + count > next_slot
+            ):
+                unclaimed.append(slot)
+                continue
+            slots = table[at : at + count * SLOT_BYTES]
+            try:
+                content = unpack_frame(slots, self._read(offset, length), self._cipher, segment.id)
+            except Corrupt:
+                content = None
+                if slot >= self._synced:
+                    unclaimed.append(slot)
+                    continue
+                self.damaged |= SHREDDED_SLOT not in slots
+            if count > 1:
+                del unclaimed[1 - count :]
+            if offset + length < claimed_from:
+                self._check_gap(offset + length, claimed_from)
+            claimed_from, next_slot = offset, slot
+            key = content[0].head.key if content else layout.opened(slots, self._cipher)[:DIGEST_BYTES]
+            yield key, (segment.id, slot, count, offset, length), content
+        self._check_gap(segment.start, claimed_from)
+        self._check_slots(unclaimed)
+
+    def _read(self, offset: int, length: int) -> bytes:
+        """Frames are asked for from the end of the file backwards."""
+        if not self._window or offset < self._window_offset:
+            self._window_offset = max(0, min(offset, offset + length - _READ_AHEAD_BYTES))
+            self._window = self._disk.read(
+                self._segment.path, self._window_offset, offset + length - self._window_offset
+            )
+        at = offset - self._window_offset
+        return self._window[at : at + length]
+
+    def _check_gap(self, start: int, end: int) -> None:
+        if not is_zero(self._disk, self._segment.path, start, end):
+            self.junk.append((self._segment.id, 0, 0, start, end - start))
+
+    def _check_slots(self, unclaimed: list[int]) -> None:
+        torn = []
+        for slot in unclaimed:
+            raw = self._table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES]
+            if raw == SHREDDED_SLOT:
+                continue
+            place = (self._segment.id, slot, 1, 0, 0)
+            self.junk.append(place)
+            if slot >= self._synced:
+                torn.append(place)
+            elif not layout.is_sound(raw) or SLOT.unpack_from(raw)[-2] != layout.MORE_SUBJECTS:
+                self.damaged = True
+        # At once, or the next sync would count them as synced and the next start would call them damage.
+        self._segment.shred_slots(self._disk, torn)
+        self.appendable &= not self.junk and not self.damaged

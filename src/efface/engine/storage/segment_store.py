@@ -6,43 +6,25 @@ that was dropped since the last `shred`, but never one older than that. Corrupt 
 
 import asyncio
 import errno
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain
 
-import numpy as np
-
 from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import Disk
-from efface.base.items import Item
-from efface.base.pace import without_rests
-from efface.base.room import room_on
-from efface.engine.heads import KEY, Heads, Keys, Mask, Rows, distinct, keys_in
-from efface.engine.storage import layout, shredding
+from efface.base.items import Chunk, Item
+from efface.engine.native.columns.table import Table
+from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.frames import Locators, origin_of, pack_frame, unpack_frame, unpack_id
-from efface.engine.storage.index_frames import (
-    IndexRegion,
-    ListNumbers,
-    Whereabouts,
-    most_bytes,
-    pack_index_frame,
-    wants_index_frame,
-)
-from efface.engine.storage.layout import SLOT_BYTES, Extent, slot_offset
+from efface.engine.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame, unpack_id
+from efface.engine.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_offset
 from efface.engine.storage.notes import Notes
-from efface.engine.storage.parcels import Parcel, Resealed, read_parcels
-from efface.engine.storage.recovery import Loaded, Recovery, Stored, indexed_items, origins_of, read_front
-from efface.engine.storage.segment import Range, Segment, coalesce
-from efface.engine.table import PLACE, Place, Table
+from efface.engine.storage.segment import Place, Recovery, Segment
 
 SEGMENT_BYTES = 32 << 20
 _MIN_SLOTS, _MAX_SLOTS = 64, 8192
 _WORTH_MOVING_BYTES = 64 << 10
 _PLACES_A_STEP = 512
-_PAGE_BYTES = 4096
-_RENEWED_AT_ONCE = 8  # segments, between two shreds
-_INDEX_ROOM = 1.125  # times what a segment's index frames are expected to take
 
 
 class _Append:
@@ -50,15 +32,8 @@ class _Append:
 
     def __init__(self, segment: Segment) -> None:
         self.segment, self.slots, self.end = segment, segment.slots, segment.end
-        self.index_end = segment.index_end
-        self.table: list[bytes] = []  # the fields of each slot
+        self.table: list[bytes] = []
         self.frames: list[bytes] = []
-        self.index_frames: list[bytes] = []
-
-    def has_room(self, slots: int, index_bytes: int) -> bool:
-        segment = self.segment
-        fits = self.slots + slots <= segment.capacity and self.index_end + index_bytes <= segment.content_start
-        return fits and self.end - segment.content_start <= SEGMENT_BYTES
 
 
 async def _by_segment(places: Iterable[Place]) -> dict[int, list[Place]]:
@@ -93,9 +68,7 @@ class SegmentStore:
             False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
         )
         self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
-        self.unframed: list[bytes] = []  # keys that were loaded with a bad index frame, and should be put again
-        self._unindexed: list[Segment] = []  # with wide records that version 1 wrote
-        self._usual_bytes = 0, 1  # of a recent index frame, and of its content
+        self.loaded_share = 1.0  # about how far `load` has come
         self.notes = Notes()  # verification's
 
     def __len__(self) -> int:
@@ -114,128 +87,31 @@ class SegmentStore:
         """Whether anything awaits `shred`."""
         return bool(self._replaced or self._dropped or self._strays or self._emptied) or self._shredding.locked()
 
-    def load(self) -> Iterator[Stored]:
-        """The last-written item of each key, read from its content. Raises Unreadable on another key or format."""
-        for segment in self.begin_load():
-            for loaded in self.load_segment(segment, b"", lambda heads: np.ones(len(heads), bool)):
-                yield from loaded.items
-                yield from ((self.get(key), ()) for key in loaded.heads.keys.tolist())
-
-    def begin_load(self) -> list[Segment]:
-        """A quicker `load`, in parts: each of these must then go to `load_segment`, in turn."""
+    def load(self) -> Iterator[tuple[Item, Locators]]:
+        """The last-written item of each key. Raises Unreadable on another key or format."""
         ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
         self._serial = serial or self._serial
-        return [Segment(self._folder, number) for number in reversed(ids)]
-
-    def load_segment(
-        self, segment: Segment, front: bytes, stops: Callable[[Heads], Mask] | None = None, is_doubted: bool = False
-    ) -> Iterator[Loaded]:
-        """Items whose heads `stops` picks are read from their content, as are those that have no index frame.
-
-        If the files are doubted, the content of the others is checked too.
-        """
-        recovery, is_newest = Recovery(self._disk, self._cipher, segment, front), not self._segments
-        # What a killed process wrote can be read, and yet not be on the disk.
-        self._segments[segment.id] = self._unsynced[segment.id] = segment
-        self._changes = self._names_changed_at = 1
-        for items in recovery.steps(is_doubted):
-            if is_doubted:
-                recovery.check_content(items)
-            loaded = self._load_step(recovery, items, stops)
-            is_unindexed = segment.listed_by is None and any(wants_index_frame(item) for item, _ in loaded.items)
-            if is_unindexed and segment not in self._unindexed[-1:]:
-                self._unindexed.append(segment)
-            if loaded.items or len(loaded.heads):
-                yield loaded
-        self._replaced += recovery.junk
-        if not segment.live_bytes:
-            self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
-        self.damaged |= recovery.damaged
-        if is_newest and recovery.appendable and not recovery.damaged:
-            self._active = segment
-
-    def _load_step(self, recovery: Recovery, items: Rows, stops: Callable[[Heads], Mask] | None) -> Loaded:
-        items, rows = self._place_newest(recovery, items)
-        framed = np.flatnonzero(recovery.is_framed[items])
-        if stops and len(framed):
-            framed = framed[~stops(recovery.heads(items[framed]))]
-        frames, sound = recovery.frames(items[framed])
-        recovery.is_framed[items[framed[~sound]]] = False
-        in_columns = np.append(framed[sound], np.flatnonzero(recovery.is_stub[items]))
-        heads = recovery.heads(items[in_columns])
-        heads.fields["version"][: len(frames)] = [frame.version for frame in frames]
-        stored, others = [], np.delete(items, in_columns)
-        lacks_frame = recovery.should_have_frame[others] & ~recovery.is_framed[others]
-        columns = recovery.keys[others].tolist(), recovery.places[others].tolist(), lacks_frame.tolist()
-        for key, place, is_unframed in zip(*columns, strict=True):
-            if content := recovery.content(place):
-                stored.append(content)
-                if is_unframed:
-                    self.unframed.append(key)
-            else:
-                self._table.pop_place(key)
-                self._dropped[key] = self._retire(place)
-        origins, region = origins_of(recovery.places[items[framed[sound]]]), recovery.region(items[framed[sound]])
-        return Loaded(stored, heads, rows[in_columns], frames, Whereabouts(origins, region.list_numbers()))
-
-    def _place_newest(self, recovery: Recovery, items: Rows) -> tuple[Rows, Rows]:
-        """Of items that come newest first, those whose keys were not met before, and their rows in the table."""
-        table, places = self._table, recovery.places.take(items)
-        keys, rows = recovery.keys.take(items), np.zeros(len(items), np.intp)
-        wanted = np.array([key not in self._dropped for key in keys.tolist()]) if self._dropped else slice(None)
-        rows[wanted] = table.add(keys[wanted])
-        order = rows.argsort(kind="stable")
-        newest = (rows != 0) & ~table.placed_at(rows)
-        newest[order[1:][rows[order[1:]] == rows[order[:-1]]]] = False
-        self._replaced += places[~newest].tolist()
-        table.set_places(rows[newest], places[newest])
-        recovery.segment.live_bytes += int(places["length"][newest].clip(1).sum())
-        return items[newest], rows[newest]
-
-    def index_frames_in(self, segment: Segment, front: bytes, most: int | None = None) -> IndexRegion:
-        """Before the segment is loaded, so replaced ones too."""
-        return IndexRegion(front, segment.id, indexed_items(front, segment)[1][:most], self._cipher)
-
-    def reserve(self, keys: int) -> None:
-        self._table.reserve(keys)
-
-    @property
-    def serial(self) -> int:
-        """Of the newest segment."""
-        return self._serial
-
-    @property
-    def segment_count(self) -> int:
-        return len(self._segments)
-
-    @property
-    def has_index_frames(self) -> bool:
-        return any(segment.listed_by is not None for segment in self._segments.values())
-
-    def unlisted(self, trainings: set[int]) -> list[Segment]:
-        """The closed segments whose list numbers are missing, or are not of these trainings."""
-        return [
-            segment
-            for segment in self._segments.values()
-            if segment.listed_by is not None and segment.listed_by != trainings and segment is not self._active
-        ]
-
-    async def write_list_numbers(self, segment: Segment, numbers_of: Callable[[Keys, Rows], ListNumbers]) -> None:
-        """Of its items, given their keys and chunk counts. They are only hints, so nothing waits for a sync."""
-        async with self._shredding:  # or this could write a frame back that was zeroed meanwhile
-            if segment.id not in self._segments:
-                return
-            await self.notes.before_shredding(self._disk, self._cipher, self._folder, {segment.id: []})
-            before = await self._disk.run(partial(read_front, self._disk, segment, or_all=False))
-            self._refuse_if_failed()
-            firsts, slots = indexed_items(before, segment)
-            table = layout.opened(before[SLOT_BYTES : slot_offset(segment.slots)], self._cipher)
-            keys = np.frombuffer(table, KEY)[:: SLOT_BYTES // DIGEST_BYTES].take(firsts[firsts >= 0])
-            front, slots = bytearray(before), slots[firsts >= 0]
-            region = IndexRegion(front, segment.id, slots, self._cipher)
-            region.set_list_numbers(numbers_of(keys, slots["number"].astype(np.intp)))
-            if front != before:  # on the loop, since a thread would outlive the lock if this were cancelled
-                self._disk.write(segment.path, segment.start, bytes(memoryview(front)[segment.start :]))
+        for done, segment in enumerate(reversed([Segment(self._folder, number) for number in ids]), 1):
+            self.loaded_share = done / len(ids)
+            recovery = Recovery(self._disk, self._cipher, segment)
+            for key, place, content in recovery.frames():
+                if self._table.place(key) or key in self._dropped:
+                    self._replaced.append(place)
+                elif content is None:
+                    self._dropped[key] = place
+                else:
+                    self._table.set_place(key, place)
+                    segment.live_bytes += place[4]
+                    yield content
+            self._replaced += recovery.junk
+            if not segment.live_bytes:
+                self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
+            self.damaged |= recovery.damaged
+            if recovery.appendable and segment.id == ids[-1]:
+                self._active = segment
+            # What a killed process wrote can be read, and yet not be on the disk.
+            self._segments[segment.id] = self._unsynced[segment.id] = segment
+            self._changes = self._names_changed_at = 1
 
     def get(self, key: bytes) -> Item:
         """Raises KeyError or Corrupt."""
@@ -250,28 +126,10 @@ class SegmentStore:
     def get_many(self, keys: Sequence[bytes]) -> list[Item]:
         return [self.get(key) for key in keys]
 
-    async def warm(self, keys: Sequence[bytes], with_frames: bool) -> None:
-        """Has a thread read these items' slots, and perhaps their frames, so that the loop waits for no disk."""
-        disk, pages = self._disk, dict[str, list[Range]]()
-        for segment, slot, slots, offset, length in self._table.places_at(
-            self._table.find(keys_in(b"".join(keys)))
-        ).tolist():
-            if slots and segment in self._segments:
-                ranges = pages.setdefault(self._segments[segment].path, [])
-                ranges.append((slot_offset(slot) & -_PAGE_BYTES, -(-slot_offset(slot + slots) & -_PAGE_BYTES)))
-                if with_frames:
-                    ranges.append((offset, offset + length))
-
-        def read() -> None:
-            runs = {path: coalesce(ranges) for path, ranges in pages.items()}
-            for path, some in runs.items():
-                disk.prefetch(path, some)
-            for path, some in runs.items():
-                for _, end in some:
-                    disk.read(path, end - 1, 1)
-
-        if pages:
-            await disk.run(read)
+    def get_chunks(self, key: bytes) -> list[Chunk]:
+        """Only an item's chunks, for one read in place of two. Raises KeyError or Corrupt."""
+        segment, _, _, offset, length = self._place(key)
+        return unpack_chunks(self._disk.read(self._segments[segment].path, offset, length), self._cipher, key)
 
     def get_id(self, key: bytes) -> str:
         """Only an item's id, at the same cost whatever its size. Raises KeyError or Corrupt."""
@@ -282,83 +140,18 @@ class SegmentStore:
         """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
         self._refuse_if_failed()
         appends, places, locators = self._lay_out(items)
-        self._append(appends)
-        for item, place in zip(items, places, strict=True):
-            if old := self._table.set_place(item.head.key, place):
-                self._replaced.append(self._retire(old))
-        return locators
-
-    def put_resealed(self, records: Resealed) -> Loaded:
-        """As `put`, for keys that it does not have."""
-        self._refuse_if_failed()
-        count, slots, index_bytes = len(records.heads), len(records.slots), len(records.index_frames)
-        self._usual_bytes = index_bytes // count, len(records.content) // count
-        if not (self._active and (append := _Append(self._active)).has_room(slots, index_bytes)):
-            append = _Append(self._new_segment(self._serial + 1, slots, index_bytes, count))
-        append.table = records.placed_at(append.end, append.index_end)
-        append.frames, append.index_frames = [records.content], [records.index_frames] if index_bytes else []
-        firsts, places = records.slots.take(records.firsts), np.empty(count, PLACE)
-        places["segment"], places["offset"], places["length"] = append.segment.id, firsts["offset"], firsts["length"]
-        places["slot"], places["slots"] = append.slots + records.firsts, layout.slot_counts(firsts)
-        append.slots, append.index_end = append.slots + slots, append.index_end + index_bytes
-        append.end += len(records.content)
-        self._append([append])
-        self._table.set_places(rows := self._table.add(records.heads.keys), places)
-        return Loaded([], records.heads, rows, records.frames, Whereabouts(origins_of(places), None))
-
-    async def parcels(self) -> AsyncIterator[Parcel]:
-        """Of the records that have an index frame, oldest first. Each holds only what is live as it is yielded."""
-
-        def are_live(segment: int, keys: Keys, slots: Rows) -> Mask:
-            places = self._table.places_at(rows := self._table.find(keys))
-            live: Mask = (places["segment"] == segment) & (places["slot"] == slots) & ~self._table.dead_at(rows)
-            return live
-
-        for segment in sorted(self._segments.values(), key=lambda each: each.id):
-            if segment.listed_by is not None:
-                async for parcel in read_parcels(self._disk, self._cipher, segment, partial(are_live, segment.id)):
-                    yield parcel
-
-    def _append(self, appends: list[_Append]) -> None:
         self._write(appends)
         for append in appends:
             segment = self._active = self._segments[append.segment.id] = self._unsynced[append.segment.id] = (
                 append.segment
             )
             segment.live_bytes += append.end - segment.end
-            segment.slots, segment.end, segment.index_end = append.slots, append.end, append.index_end
-            if append.index_frames:
-                segment.listed_by = set()
+            segment.slots, segment.end = append.slots, append.end
             self._serial = layout.serial_of(segment.id)
-
-    async def put_stubs(self, take: Callable[[], tuple[Rows, Heads]]) -> tuple[Rows, Heads, int]:
-        """Writes stubs over their records' slots. Durable after the next `shred`.
-
-        `take` gives distinct rows of the table with their stubs, and nothing else runs from then until this returns.
-        Returns those that fit, and the bytes of the frames that they replace.
-        """
-        async with self._shredding:  # or this could write a slot back that was shredded meanwhile
-            self._refuse_if_failed()
-            rows, stubs = take()
-            places = self._table.places_at(rows)
-            order = np.lexsort((places["slot"], places["segment"]))
-            order = order[shredding.fit_in_slots(stubs)[order]]
-            rows, stubs, places = rows[order], stubs.take(order), places[order]
-            slots, numbers = shredding.pack_stubs(stubs, self._cipher), places["segment"]
-            self._changes += 1
-            for number in distinct(numbers).tolist():
-                some = slice(*numbers.searchsorted([number, number + 1]).tolist())
-                segment = self._unsynced[number] = self._segments[number]
-                try:
-                    self._replaced += shredding.write_stubs(self._disk, segment, places[some], slots[some])
-                except OSError:
-                    self.failed = True  # the table no longer says what is stored
-                    raise
-                segment.live_bytes -= int(places["length"][some].clip(1).sum()) - (some.stop - some.start)
-            replaced_bytes = int(places["length"].sum())
-            places["slots"], places["offset"], places["length"] = 1, 0, 0
-            self._table.set_places(rows, places)
-            return rows, stubs, replaced_bytes
+        for item, place in zip(items, places, strict=True):
+            if old := self._table.set_place(item.head.key, place):
+                self._replaced.append(self._retire(old))
+        return locators
 
     def drop(self, keys: Iterable[bytes]) -> None:
         """Durable after the next `shred`. Unknown keys are ignored."""
@@ -372,13 +165,10 @@ class SegmentStore:
         """Makes all earlier puts durable. Concurrent callers share the work."""
         wanted = self._changes
         if self._synced_changes < wanted:
-            await without_rests(self._sync_through(wanted))
+            async with self._syncing:
+                if self._synced_changes < wanted:
+                    await self._sync_now()
         self._refuse_if_failed()
-
-    async def _sync_through(self, changes: int) -> None:
-        async with self._syncing:
-            if self._synced_changes < changes:
-                await self._sync_now()
 
     async def shred(self) -> int:
         """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written."""
@@ -395,30 +185,23 @@ class SegmentStore:
                 self._dropped = dropped | self._dropped
                 raise
             if emptied or self._emptied or self._strays:
-                await without_rests(self._remove(emptied))
+                async with self._syncing:
+                    for segment in emptied:
+                        self._emptied.append(self._segments.pop(segment.id).path)
+                        self._unsynced.pop(segment.id, None)
+                    await self._disk.run(partial(self._delete, self._emptied, self._strays))
+                self._emptied, self._strays = [], []
             self.shredded = extent
             return written
 
-    async def _remove(self, emptied: list[Segment]) -> None:
-        async with self._syncing:  # no sync that names them is then under way, and no later one will
-            for segment in emptied:
-                self._emptied.append(self._segments.pop(segment.id).path)
-                self._unsynced.pop(segment.id, None)
-            self._unindexed = [segment for segment in self._unindexed if segment.id in self._segments]
-            await self._disk.run(partial(self._delete, self._emptied, self._strays))
-        self._emptied, self._strays = [], []
-
     def sparse_keys(self, limit: int) -> list[bytes]:
-        """Live keys of mostly dead files, and of a few that lack index frames. Once the caller has put them again,
-        `shred` deletes those files."""
+        """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files."""
         sparse = [
             segment
             for segment in self._segments.values()
-            if 0 < 2 * segment.live_bytes < segment.end - segment.content_start
-            and (segment is not self._active or segment.end - segment.content_start > _WORTH_MOVING_BYTES)
+            if 0 < 2 * segment.live_bytes < segment.end - segment.start
+            and (segment is not self._active or segment.end - segment.start > _WORTH_MOVING_BYTES)
         ]
-        if self._unindexed and room_on(self._disk).spare_bytes > 2 * _RENEWED_AT_ONCE * SEGMENT_BYTES:
-            sparse += [segment for segment in self._unindexed[:_RENEWED_AT_ONCE] if segment.live_bytes]
         if self._active in sparse:
             self._active = None
         keys: dict[bytes, None] = {}
@@ -435,7 +218,7 @@ class SegmentStore:
         async with self._shredding, self._syncing:
             self._table, self._segments, self._unsynced, self._active = Table(), {}, {}, None
             self._replaced, self._dropped, self._strays, self._emptied = [], {}, [], []
-            self._synced_changes, self._serial, self._unindexed = self._changes, self._first_serial(), []
+            self._synced_changes, self._serial = self._changes, self._first_serial()
             self.failed = True  # until the files are gone, a put would be destroyed with them
             await self._disk.run(self._destroy_files)
             self.damaged = self.failed = False
@@ -449,10 +232,7 @@ class SegmentStore:
         """How much has been written."""
         if self._active is None:
             return Extent(self._serial + 1, 0, 0, self._table.places)
-        active = self._active
-        return Extent(
-            self._serial, active.slots, active.end, self._table.places, (active.index_end, active.content_start)
-        )
+        return Extent(self._serial, self._active.slots, self._active.end, self._table.places)
 
     def _place(self, key: bytes) -> Place:
         if place := self._table.place(key):
@@ -464,7 +244,7 @@ class SegmentStore:
 
     def _retire(self, place: Place) -> Place:
         segment, _, _, _, length = place
-        self._segments[segment].live_bytes -= length or 1
+        self._segments[segment].live_bytes -= length
         return place
 
     def _refuse_if_failed(self) -> None:
@@ -480,23 +260,18 @@ class SegmentStore:
             subjects, odd_bytes = divmod(len(head.subjects), DIGEST_BYTES)
             if len(head.key) != DIGEST_BYTES or odd_bytes or subjects > layout.MAX_SUBJECTS:
                 raise ValueError(f"an item needs a key and at most {layout.MAX_SUBJECTS} subjects, each of 16 bytes")
-            is_indexed = item.inputs is not None and wants_index_frame(item)
-            slots, index_bytes = layout.slots_needed(subjects) + is_indexed, most_bytes(item) if is_indexed else 0
-            if append is None or not append.has_room(slots, index_bytes):
+            slots = layout.slots_needed(subjects)
+            if append is None or append.slots + slots > append.segment.capacity or append.end > SEGMENT_BYTES:
                 serial += 1
-                appends.append(append := _Append(self._new_segment(serial, slots, index_bytes, len(items))))
-            segment, offset, index = append.segment.id, append.end, None
+                # Tables grow with the slice, so a small tenant stays small and a large one has few files.
+                capacity = max(slots, _MIN_SLOTS, min(_MAX_SLOTS, 2 * (self._table.places + len(items))))
+                appends.append(append := _Append(Segment(self._folder, layout.segment_id(serial, capacity))))
+            segment, offset = append.segment.id, append.end
             frame, locators = pack_frame(item, cipher, nonces, segment, offset)
             length = len(frame)
             if offset + length >= layout.MAX_FILE_BYTES:
                 raise ValueError(f"an item of {length} bytes is too large to store")
-            if is_indexed:
-                index_frame = pack_index_frame(item, locators, origin_of(segment, offset), cipher, next(nonces))
-                append.index_frames.append(index_frame)
-                index = append.index_end, len(index_frame)
-                append.index_end += len(index_frame)
-                self._usual_bytes = len(index_frame), length
-            append.table += layout.slot_fields(head, item.body is not None, offset, length, index)
+            append.table.append(pack_slots(head, item.body is not None, offset, length, cipher))
             append.frames.append(frame)
             places.append((segment, append.slots, slots, offset, length))
             all_locators.append(locators)
@@ -504,22 +279,11 @@ class SegmentStore:
             append.end = offset + length
         return [append for append in appends if append.frames], places, all_locators
 
-    def _new_segment(self, serial: int, slots: int, index_bytes: int, coming: int) -> Segment:
-        """Tables grow with the slice, so a small tenant stays small and a large one has few files."""
-        usual, content_bytes = self._usual_bytes
-        slots_an_item = 2 if usual or index_bytes else 1
-        wanted = max(slots, _MIN_SLOTS, min(_MAX_SLOTS, 2 * slots_an_item * (self._table.places + coming)))
-        number = layout.segment_id(serial, wanted)
-        items = min(
-            layout.capacity_of(number) // 2, SEGMENT_BYTES // max(content_bytes, 1 if usual else 4 * index_bytes)
-        )
-        return Segment(self._folder, number, index_bytes + int(_INDEX_ROOM * items * (usual or index_bytes)))
-
     def _write(self, appends: list[_Append]) -> None:
         disk = self._disk
         self._changes += 1
         for count, append in enumerate(appends, 1):
-            segment, table = append.segment, layout.pack_slots(append.table, self._cipher)
+            segment, table = append.segment, b"".join(append.table)
             try:
                 # Slots before frames: `inspect` may be looking, and takes bytes without a slot for leftovers.
                 if segment is self._active:
@@ -532,8 +296,6 @@ class SegmentStore:
                         segment.path, 0, (layout.pack_header(self._cipher, 0) + table).ljust(segment.start, b"\0")
                     )
                 disk.write(segment.path, segment.end, b"".join(append.frames))
-                if append.index_frames:
-                    disk.write(segment.path, segment.index_end, b"".join(append.index_frames))
             except OSError:
                 self._take_back(appends[:count])
                 raise
@@ -548,9 +310,6 @@ class SegmentStore:
                 self._disk.write(
                     segment.path, slot_offset(segment.slots), bytes((append.slots - segment.slots) * SLOT_BYTES)
                 )
-                # Not further than was written, since that would need the space that is lacking.
-                written = self._disk.read(segment.path, segment.index_end, append.index_end - segment.index_end)
-                self._disk.write(segment.path, segment.index_end, bytes(len(written.rstrip(b"\0"))))
                 self._unsynced[segment.id] = segment
             else:
                 self._disk.remove(segment.path)
@@ -558,6 +317,7 @@ class SegmentStore:
         self.failed = False
 
     def _durably(self, sync: Callable[[str], None], path: str) -> None:
+        """Runs under `_syncing`: the kernel reports a lost write to only one of two concurrent callers."""
         self._refuse_if_failed()
         try:
             sync(path)
@@ -565,13 +325,9 @@ class SegmentStore:
             self.failed = True
             raise
 
-    def _sync_file(self, segment: Segment) -> None:
-        with segment.syncing:
-            self._durably(self._disk.sync, segment.path)
-
     async def _sync_now(self) -> None:
         changes, segments, self._unsynced = self._changes, self._unsynced, {}
-        slots = {segment: segment.slots for segment in segments.values()}
+        slots = {segment.path: segment.slots for segment in segments.values()}
         try:
             await self._disk.run(partial(self._flush, slots, self._names_changed_at > self._synced_changes))
         except BaseException:
@@ -579,21 +335,17 @@ class SegmentStore:
             raise
         self._synced_changes = changes
 
-    def _flush(self, slots: dict[Segment, int], names_changed: bool) -> None:
-        for segment in slots:
-            self._sync_file(segment)
+    def _flush(self, slots: dict[str, int], names_changed: bool) -> None:
+        for path in slots:
+            self._durably(self._disk.sync, path)
         if names_changed:
             self._durably(self._disk.sync_folder, self._folder)
         # The count is not synced itself. If it is lost it is too low, which is safe.
-        for segment, count in slots.items():
+        for path, count in slots.items():
             if count:
-                self._disk.write(segment.path, 0, layout.pack_header(self._cipher, count))
+                self._disk.write(path, 0, layout.pack_header(self._cipher, count))
 
-    async def _shred_places(self, replaced: list[Place], dropped: Iterable[Place]) -> int:
-        for number, places in (await _by_segment([*replaced, *dropped])).items():
-            if (segment := self._segments[number]).listed_by is not None and any(place[2] > 1 for place in places):
-                # Kept for another try, if this one fails.
-                replaced += await self._disk.run(partial(segment.index_places, self._disk, places))
+    async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
         older, newest = await _by_segment(replaced), await _by_segment(dropped)
         frames = {segment: older.get(segment, []) + newest.get(segment, []) for segment in older | newest}
         if newest:  # a key that goes with no stub is beyond an incremental scan
@@ -603,24 +355,19 @@ class SegmentStore:
         # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old frame
         # nor its new one, an old frame in the place of a dropped one, or a live slot over a zeroed frame.
         await self.sync()
-        slots = {segment: [place for place in places if place[2]] for segment, places in older.items()}
-        frames = {segment: [place for place in places if place[4]] for segment, places in frames.items()}
-        written = await self._overwrite(Segment.shred_slots, slots)
+        written = await self._overwrite(Segment.shred_slots, older)
         written += await self._overwrite(Segment.shred_slots, newest)
         return written + await self._overwrite(Segment.zero, frames)
 
     async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], work: dict[int, list[Place]]) -> int:
-        disk, segments, written = self._disk, {number: self._segments[number] for number in work}, 0
-
-        def do(step: shredding.Step) -> int:
-            size = sum(write(segments[number], disk, places) for number, places, _ in step)
-            for number, _, is_last in step:
-                if is_last:
-                    self._sync_file(segments[number])
-            return size
-
-        for step in shredding.in_steps(work):
-            written += await disk.run(partial(do, step))
+        disk, written = self._disk, 0
+        for number, places in work.items():
+            segment = self._segments[number]
+            places.sort()  # so that neighbours fall into the same step
+            for at in range(0, len(places), _PLACES_A_STEP):
+                written += await disk.run(partial(write, segment, disk, places[at : at + _PLACES_A_STEP]))
+            async with self._syncing:
+                await disk.run(partial(self._durably, disk.sync, segment.path))
         return written
 
     def _delete(self, emptied: list[str], strays: list[str]) -> None:

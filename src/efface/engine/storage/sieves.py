@@ -33,9 +33,7 @@ def meet(some: ShortHashes, others: ShortHashes) -> bool:
 
 
 def runs_of(numbers: Numbers) -> Runs:
-    jumps = np.flatnonzero(numbers[1:] != numbers[:-1] + 1)  # a file's records are mostly numbered in turn
-    firsts, lasts = np.append(numbers[:1], numbers[jumps + 1]), np.append(numbers[jumps], numbers[-1:])
-    return joined([np.column_stack([firsts, lasts + 1])])
+    return joined([np.column_stack([numbers, numbers + 1])])
 
 
 def joined(parts: list[Runs]) -> Runs:

@@ -20,14 +20,14 @@ from typing import NamedTuple, Protocol
 from efface.base.counters import ServerLoad, SharedCounters
 from efface.base.tasks import now_s
 
-FILL = 0.75  # of a process's time
-OVERHEAD = 0.13  # what one pays for searching at all
-TOO_FULL = 0.85
+FILL = 0.7  # of a process's time
+OVERHEAD = 0.1  # the least that one pays for searching at all
+TOO_FULL = 0.8
 SATURATED = 0.95  # it cannot tell how much more is wanted
 WORTH_NARROWING = 300  # searches a second, on the node
 # In looks at the load, of which there are five a second:
 CALM_LOOKS = 5
-CALM_LOOKS_AFTER_WIDENING = 25
+CALM_LOOKS_AFTER_WIDENING = 50
 SETTLING_LOOKS = 3
 SILENT_S = 0.7  # a process that has not reported for so long is given nothing, and decides nothing
 
@@ -74,15 +74,14 @@ class Width:
         self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (FILL - OVERHEAD))
         busiest, searches = max(load.busy for load in loads[: self.value]), sum(load.searches_per_s for load in loads)
         stays_too_full, self._was_too_full = self._was_too_full and busiest > TOO_FULL, busiest > TOO_FULL
-        if busiest >= SATURATED:  # once, it is as likely a pause of the machine
-            self._change(self._processes if stays_too_full else self.value + 1, CALM_LOOKS_AFTER_WIDENING)
+        if busiest >= SATURATED:
+            self._change(self._processes, CALM_LOOKS_AFTER_WIDENING)
         elif stays_too_full and len(self._needs) >= SETTLING_LOOKS:
             self._change(max(self.value + 1, math.ceil(need)), CALM_LOOKS_AFTER_WIDENING)
         elif searches < WORTH_NARROWING / (1 if self.value == self._processes else 3):
             self._change(self._processes, CALM_LOOKS)
         elif len(self._needs) >= self._calm_looks:
-            needs = sorted(list(self._needs)[-self._calm_looks :])
-            needed = max(1, math.ceil(needs[len(needs) * 4 // 5]))  # a few busy looks are the machine's doing
+            needed = max(1, math.ceil(max(list(self._needs)[-self._calm_looks :])))
             if needed < self.value:
                 self._change(needed, CALM_LOOKS)
         return self.value

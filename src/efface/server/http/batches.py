@@ -1,40 +1,36 @@
-"""Searches go through each stage together: tokens, decoding, the service with its one round, and the replies.
+"""Searches go through each stage together: one freshness round, then tokens, decoding, the service and the replies.
 
 The code and data of a stage so stay in the processor's caches. A batch only ever says yes: a search that fails a stage,
-or that the service hands back, goes on as an ordinary exchange, which finds out why. The figures are in
+or that the service cannot answer at once, goes on as an ordinary exchange, which finds out why.
+
+Searches are served in slices of bounded time, and the rest of the process has its turn between them. While there are
+more than it can serve, the newest go first and those that have waited too long are refused. The figures are in
 journal/search-path.md.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections import Counter, deque
+from collections.abc import Callable
 from functools import partial
-from typing import Any, Protocol
+from typing import NamedTuple, Protocol, TypeAlias
 
 from msgspec import Struct
 
-from efface.api.service import Grant, Service
-from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.api.service import Service
+from efface.base import tasks
+from efface.base.errors import Overloaded
+from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
+from efface.server.http.capacity import Capacity
 from efface.server.http.router import SEARCH, Match
 
-Grants = dict[bytes, Grant | None]  # by token
+_WIDEST_SLICE = 64
+_TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
 
 
-class Head(Struct, gc=False):
-    """What a request's line and headers say. All requests that repeat them byte for byte share one."""
-
-    match: Match
-    token: bytes
-    body_bytes: int
-    tenant: str
-    is_search: bool
-    decode: Callable[[bytes | bytearray], Any]
-    grant: Grant | bool = False  # the last that was found to permit it
-
-    @classmethod
-    def of(cls, match: Match, token: bytes, body_bytes: int) -> "Head":
-        return cls(match, token, body_bytes, match.tenant, match.route is SEARCH and body_bytes > 0, match.decode)
+class Clocks(NamedTuple):
+    now_s: Callable[[], float] = tasks.now_s
+    cpu_s: Callable[[], float] = tasks.now_s
 
 
 class Single(Protocol):
@@ -42,12 +38,10 @@ class Single(Protocol):
 
     def run(self, at: ReadIndex | None) -> None: ...
 
-    def run_when_fresh(self) -> None: ...
-
     def answer(self, reply: bytes | None) -> bool: ...
 
 
-class Caller(Protocol):
+class Asker(Protocol):
     abandoned: bool
 
     def answer(self, reply: bytes | None) -> bool:
@@ -56,89 +50,156 @@ class Caller(Protocol):
     def single(self, match: Match, token: bytes, body: bytes | bytearray) -> Single: ...
 
 
-class Search(Struct, gc=False):
-    caller: Caller
-    head: Head
-    body: bytes | bytearray
+Search: TypeAlias = tuple[Asker, Match, bytes, bytes | bytearray]  # with its token and body
 
-    @property
-    def abandoned(self) -> bool:
-        return self.caller.abandoned
 
-    def single(self) -> Single:
-        return self.caller.single(self.head.match, self.head.token, self.body)
+class _Cleared(Struct):
+    """Searches whose round has ended."""
+
+    at: ReadIndex
+    since_s: float
+    searches: list[Search]
+    singles: deque[Single]
 
 
 class Batches:
-    def __init__(self, service: Service) -> None:
-        self._service = service
+    def __init__(self, service: Service, capacity: Capacity, clocks: Clocks) -> None:
+        self._now_s, self._cpu_s = clocks
+        self._service, self._capacity = service, capacity
         self._arrived: list[Search] = []
-        self.is_gathering = False  # whoever sets it will call `begin`
+        self._cleared: deque[_Cleared] = deque()
+        self._is_serving = False
+        self._cost_s = capacity.slice_s / _WIDEST_SLICE  # CPU of one search, lately
+        self._late_since_s: float | None = None
+        self._cutting_until_s = 0.0
 
     def add(self, search: Search) -> None:
-        if not self._arrived and not self.is_gathering:
-            asyncio.get_running_loop().call_soon(self.begin)
+        if not self._arrived:
+            asyncio.get_running_loop().call_soon(self.begin_round)
         self._arrived.append(search)
 
-    def begin(self) -> None:
+    def begin_round(self) -> None:
         """For those that have arrived. One that arrives later needs a later round."""
-        self.is_gathering = False
-        if not self._arrived:
-            return
         searches, self._arrived = self._arrived, []
-        grants = self._grants({search.head.token for search in searches})
-        if denied := _denied(searches, grants):  # by state that may be stale, so the round decides
-            for place in denied:
-                searches[place].single().run_when_fresh()
-            searches = [search for place, search in enumerate(searches) if place not in denied]
-        try:
-            requests = [search.head.decode(search.body) for search in searches]
-        except Exception:  # the exchange meets it again, and answers for it
-            searches, requests = _decoded(searches)
         if searches:
-            deliver = partial(self._deliver, grants)
             try:
-                self._service.search_many([search.head.tenant for search in searches], requests, searches, deliver)
+                self._service.when_fresh(partial(self._round_ended, searches), False)
             except Overloaded:
-                deliver(searches, [None] * len(searches), None)
+                _refuse(searches)
 
-    def _grants(self, tokens: Iterable[bytes]) -> Grants:
+    def _round_ended(self, searches: list[Search], at: ReadIndex | None) -> None:
+        if not at:
+            for search in searches:
+                _single(search).run(None)
+        elif self._cleared and self._cleared[-1].at is at:
+            self._cleared[-1].searches += searches
+        else:
+            searches = _in_turns(searches) if self._cleared else searches
+            self._cleared.append(_Cleared(at, self._now_s(), searches, deque()))
+            if not self._is_serving:
+                self._is_serving = True
+                asyncio.get_running_loop().call_soon(self._serve)
+
+    def _serve(self, turns_to_wait: int = 0) -> None:
         try:
-            return {token: self._service.grant(token) for token in tokens}
-        except Unavailable:
-            return dict.fromkeys(tokens)
+            if not turns_to_wait:
+                self._serve_slice()
+        finally:
+            if self._cleared:
+                turns = turns_to_wait - 1 if turns_to_wait else _TURNS_BETWEEN_SLICES
+                asyncio.get_running_loop().call_soon(self._serve, turns)
+            else:
+                self._is_serving, self._late_since_s = False, None
 
-    def _deliver(
-        self, before: Grants, searches: Sequence[Search], replies: Sequence[bytes | None], at: ReadIndex | None
-    ) -> None:
-        if at and (grants := self._grants(before)) != before:  # after the round, so that a revocation is seen
-            denied = _denied(searches, grants)
-            replies = [b"" if place in denied else reply for place, reply in enumerate(replies)]
-        for search, reply in zip(searches, replies, strict=True):
-            if not reply and reply is not None:
-                search.single().run(at)
-            elif not search.caller.answer(reply):
-                search.single().answer(reply)
+    def _serve_slice(self) -> None:
+        self._cut(keep=1)  # or refusals could take all of its time
+        now_s, slice_s = self._now_s(), self._capacity.slice_s
+        ends_s = now_s + slice_s
+        place = -1 if now_s < self._cutting_until_s else 0
+        while self._cleared and now_s < ends_s:
+            batch = self._cleared[place]
+            if batch.searches:
+                width = max(1, int(slice_s / max(self._cost_s, slice_s / _WIDEST_SLICE)))
+                width = len(batch.searches) // -(-len(batch.searches) // width)  # no small remainder
+                searches, batch.searches = batch.searches[:width], batch.searches[width:]
+                began_s = self._cpu_s()
+                self._answer(searches, batch.at, batch.singles.append)
+                self._cost_s += ((self._cpu_s() - began_s) / width - self._cost_s) / 4
+                ends_s = min(ends_s, now_s + slice_s / 2)  # another of this width would not fit
+            else:
+                batch.singles.popleft().run(batch.at)
+            if not batch.searches and not batch.singles:
+                del self._cleared[place]
+            now_s = self._now_s()
+        self._cut(keep=0)
 
+    def _cut(self, keep: int) -> None:
+        """Refuses the batches that are overdue, but for the newest few."""
+        while len(self._cleared) > keep and self._is_overdue(self._now_s(), self._cleared[0].since_s):
+            overdue = self._cleared.popleft()
+            _refuse(overdue.searches)
+            for single in overdue.singles:
+                single.answer(None)
 
-def _denied(searches: Sequence[Search], grants: Grants) -> set[int]:
-    """The places of those whose tokens do not permit them."""
-    denied = set()
-    for place, search in enumerate(searches):
-        if (head := search.head).grant is not grants[head.token]:
+    def _is_overdue(self, now_s: float, since_s: float) -> bool:
+        """A queue that a stall or a burst has left is worked off. Only one that stands is cut, as in CoDel."""
+        capacity = self._capacity
+        if now_s - since_s < capacity.queue_s:
+            if now_s - since_s < capacity.queue_s / 2:
+                self._late_since_s = None
+            return False
+        if self._late_since_s is None:
+            self._late_since_s = now_s
+        if now_s < self._cutting_until_s or now_s - self._late_since_s >= capacity.standing_queue_s:
+            self._cutting_until_s = now_s + capacity.standing_queue_s
+            return True
+        return False
+
+    def _answer(self, searches: list[Search], at: ReadIndex, set_aside: Callable[[Single], None]) -> None:
+        service, permitted = self._service, set()
+        passed, tenants, requests = [], [], []
+        for search in searches:
+            asker, match, token, body = search
             try:
-                head.grant = SEARCH.authorize(grants[head.token], head.tenant)
-            except Refused:
-                denied.add(place)
-    return denied
+                if (token, tenant := match.tenant) not in permitted:
+                    SEARCH.authorize(service.grant(token), tenant)
+                    permitted.add((token, tenant))
+                if not asker.abandoned:
+                    requests.append(match.decode(body))
+                    tenants.append(tenant)
+                    passed.append(search)
+                    continue
+            except Exception:  # the exchange meets it again, and answers for it
+                pass
+            set_aside(_single(search))
+        try:
+            replies = service.search_many(tenants, requests, at)
+        except Exception as error:
+            failure_of(error, "a batch of searches")
+            replies = [b""] * len(passed)
+        for search, reply in zip(passed, replies, strict=True):
+            if not reply:
+                set_aside(_single(search))
+            elif not search[0].answer(reply):
+                _single(search).answer(reply)
 
 
-def _decoded(searches: list[Search]) -> tuple[list[Search], list[Any]]:
-    sound, requests = [], []
+def _in_turns(searches: list[Search]) -> list[Search]:
+    """Each tenant's first, then each one's second. A batch loses its end, so the busiest tenant is refused first."""
+    counts: Counter[str] = Counter()
+
+    def turn(search: Search) -> int:
+        counts[tenant := search[1].tenant] += 1
+        return counts[tenant]
+
+    return sorted(searches, key=turn)
+
+
+def _single(search: Search) -> Single:
+    return search[0].single(*search[1:])
+
+
+def _refuse(searches: list[Search]) -> None:
     for search in searches:
-        with suppress(Exception):
-            requests.append(search.head.decode(search.body))
-            sound.append(search)
-            continue
-        search.single().run_when_fresh()
-    return sound, requests
+        if not search[0].answer(None):
+            _single(search).answer(None)

@@ -15,7 +15,6 @@ def _connections() -> int:
 class Capacity:
     connections: int = field(default_factory=_connections)
     waiting_handshakes: int = 1024
-    slow_start_gap_s: float = 0.03  # between handshakes, just after a stall
     handshake_gap_s: float = 0.003  # about three times what one takes
     moves: int = 256  # of connections to a busier process, five times a second
     tls_moves: int = 4  # each costs its client a handshake
@@ -36,7 +35,10 @@ class Capacity:
     idle_s: float = 300.0
     linger_s: float = 10.0  # for a refused client to finish sending, so that it can read why
     drain_s: float = 10.0
-    beat_s: float = 0.0055  # under load, requests are taken up this often
+    beat_s: float = 0.006  # under load, requests are taken up this often
+    slice_s: float = 0.003  # of searches, before the rest of the process has its turn
+    queue_s: float = 0.025  # a search that has waited longer for its slice is refused...
+    standing_queue_s: float = 0.25  # ...once searches have been that late for so long
     tick_s: float = 1.0  # how exact the times above are
 
 

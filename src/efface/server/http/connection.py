@@ -8,14 +8,11 @@ import asyncio
 import socket
 from collections import deque
 from collections.abc import Callable
-from functools import cache
 from typing import cast
 
 from efface.api.routes import JSON
-from efface.api.service import Directed
-from efface.server.http.batches import Search
 from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState
-from efface.server.http.intake import END_OF_HEAD, Intake
+from efface.server.http.intake import Intake
 from efface.server.http.responses import failure
 from efface.server.http.router import SEARCH, Match
 
@@ -24,19 +21,10 @@ _HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
 _NOTHING = memoryview(b"")
 _PIECE_BYTES = 256 << 10  # a transport copies all that it is given
 _FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
-
-
-@cache  # only small replies come here
-def _found_head(size: int) -> bytes:
-    return _FRAMED % (OK[JSON], b"", size, b"")
+_FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
 
 
 class Connection(asyncio.Protocol):
-    # What a lone search touches comes first, and so lies in one or two cache lines.
-    __slots__ = (
-        *("_active_s", "_desk", "_is_searching", "_is_simple", "_transport", "has_searched"),
-        "__dict__",
-    )
     _transport: asyncio.Transport
 
     def __init__(self, desk: ServerState, peers: dict["Connection", None]) -> None:
@@ -45,8 +33,7 @@ class Connection(asyncio.Protocol):
         self._held: deque[Exchange] = deque()
         self._running: deque[Exchange] = deque()
         self._intake = Intake(desk, self._held, self._advance)
-        # Nothing is under way, or else only a search that has no exchange. Then `_running` is empty too.
-        self._is_simple, self._is_searching = True, False
+        self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
         self._exclusive = self._advancing = self.abandoned = self.has_searched = False
         self._hand_over: Callable[[socket.socket], bool] | None = None  # set while it is to leave this process
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
@@ -64,7 +51,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         if self.abandoned:  # `eof_received` was ahead of the transport
             return
-        self.abandoned, self._is_simple, self._is_searching = True, False, False
+        self.abandoned = True
         self._peers.pop(self, None)
         self._intake.close()
         self._drop_held()
@@ -74,15 +61,13 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         desk = self._desk
-        if self._is_simple and not self._is_searching:
-            start, _, body = data.partition(END_OF_HEAD)
-            head = desk.known_heads.get(start)
-            if head and head.is_search and head.body_bytes == len(body) and desk.ordinary.requests > 0:
-                desk.ordinary.requests -= 1
-                self._is_searching = self.has_searched = True
-                desk.batches.add(Search(self, head, body))
-                return
-        self._leave_simple()
+        is_at_rest = not (self._running or self._held or self._stalled_bytes)
+        if is_at_rest and desk.ordinary.requests > 0 and (search := self._intake.lone_search(data)):
+            desk.ordinary.requests -= 1
+            self._exclusive, self.has_searched = False, True
+            self._running.append(self._in_batch)
+            desk.batches.add((self, *search))
+            return
         self._intake.feed(data)
         self._advance()
         if self._held and not self._transport.is_closing():
@@ -95,33 +80,27 @@ class Connection(asyncio.Protocol):
 
     def answer(self, reply: bytes | None) -> bool:
         """Ends the search that has no exchange, unless more is to be done than to send a small reply or a refusal."""
-        desk = self._desk
-        if not self._is_simple or (reply and len(reply) > desk.capacity.small_reply_bytes):
+        desk, running = self._desk, self._running
+        head, body, outcome = (OK[JSON], reply, _FOUND) if reply else (OVERLOADED.head, OVERLOADED.body, _REFUSED)
+        is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
+        if not is_alone or self._hand_over or len(body) > desk.capacity.small_reply_bytes:
             return False
-        self._is_searching, self._active_s = False, desk.now_s
+        running.clear()
         desk.ordinary.requests += 1
-        if reply:
-            desk.found += 1
-            if type(reply) is Directed:
-                self._transport.write(_FRAMED % (OK[JSON], reply.header, len(reply), reply))
-            else:
-                self._transport.write(_found_head(len(reply)) + reply)
-        else:
-            desk.replies[SEARCH.name, OVERLOADED.status] += 1
-            self._transport.write(_FRAMED % (OVERLOADED.head, b"", len(OVERLOADED.body), OVERLOADED.body))
+        desk.replies[outcome] += 1
+        self._active_s = desk.now_s
+        self._transport.write(_FRAMED % (head, b"", len(body), body))
         return True
 
     def single(self, match: Match, token: bytes, body: bytes | bytearray) -> Exchange:
         """Gives that search an exchange after all."""
         exchange = Exchange(self._desk, match, token, self._advance, body, abandoned=self.abandoned).single()
         if not self.abandoned:
-            self._leave_simple()
             self._running[0] = exchange
         return exchange
 
     def eof_received(self) -> bool:
         """A client that has given up on a write looks no different from one that only has no more to say."""
-        self._leave_simple()
         self._intake.end()
         if any(type(each.match) is Match and each.match.route.overwrites for each in (*self._running, *self._held)):
             self.abort()
@@ -133,7 +112,6 @@ class Connection(asyncio.Protocol):
         return True
 
     def pause_writing(self) -> None:
-        self._leave_simple()
         self._stalled_bytes = self._transport.get_write_buffer_size()
         self._active_s = self._desk.now_s
 
@@ -149,7 +127,7 @@ class Connection(asyncio.Protocol):
                 self._stalled_bytes, self._active_s = unsent, now_s
             elif quiet_s > capacity.stall_s:
                 self.abort()
-        elif self._running or self._is_searching:
+        elif self._running:
             return
         elif intake.began_s is not None:
             # Time spent waiting for earlier replies is not the client's fault.
@@ -180,7 +158,6 @@ class Connection(asyncio.Protocol):
         if self._advancing:
             return
         self._advancing = True
-        self._leave_simple()
         desk, held, running, transport, intake = self._desk, self._held, self._running, self._transport, self._intake
         while not transport.is_closing():
             if running and not self._stalled_bytes and (response := running[0].response):
@@ -222,17 +199,8 @@ class Connection(asyncio.Protocol):
                     hand_over, self._hand_over = self._hand_over, None
                     if not transport.get_write_buffer_size() and hand_over(transport.get_extra_info("socket")):
                         self.abort()  # this closes only its own copy
-                self._is_simple = self._is_between_requests() and not (
-                    self._hand_over or self._stalled_bytes or intake.owes_continue or self.abandoned
-                )
                 break
         self._advancing = False
-
-    def _leave_simple(self) -> None:
-        if self._is_searching:
-            self._running.append(Exchange(self._desk, OVERLOADED, b"", lambda: None))  # until `single` replaces it
-            self._exclusive = False
-        self._is_simple = self._is_searching = False
 
     def _when_answered(self) -> None:
         if self._intake.owes_continue:
@@ -249,7 +217,7 @@ class Connection(asyncio.Protocol):
         return len(self._running) == answering and not self._held and intake.began_s is None and not intake.ended
 
     def _is_busy(self) -> bool:
-        is_answered = (bool(self._running) or self._is_searching) and not self._stalled_bytes
+        is_answered = bool(self._running) and not self._stalled_bytes
         return is_answered or len(self._intake.body) > self._desk.capacity.unchecked_body_bytes
 
     def _drop_held(self) -> None:

@@ -6,7 +6,6 @@ goes wrong, the exchange ends with a response, which is a 500 for a bug of ours 
 
 import asyncio
 import contextlib
-import inspect
 from collections import Counter
 from collections.abc import Callable
 from types import CoroutineType
@@ -15,13 +14,12 @@ from typing import Any
 import msgspec
 
 from efface.api.routes import HTML, JSON, PROMETHEUS, Call
-from efface.api.service import Directed, Grant, Service
+from efface.api.service import Grant, Service
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
-from efface.server.http.batches import Batches, Head, Search
+from efface.server.http.batches import Batches, Clocks
 from efface.server.http.capacity import Allowance, Capacity
-from efface.server.http.piecemeal import decode_batch, is_long_batch
 from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
 
@@ -42,24 +40,17 @@ _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
 class ServerState:
     """What all connections and exchanges of a process share."""
 
-    def __init__(self, service: Service, router: Router, capacity: Capacity) -> None:
+    def __init__(self, service: Service, router: Router, capacity: Capacity, clocks: Clocks | None = None) -> None:
         self.service, self.router, self.capacity = service, router, capacity
-        self.batches = Batches(service)
+        self.batches = Batches(service, capacity, clocks or Clocks())
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.backlog_bytes = self.reply_bytes = 0
-        self.known_heads: dict[bytes, Head] = {}
+        self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
-        self.found = 0  # searches that were answered with no exchange, and are not yet among those
         self.tasks: set[asyncio.Task[None]] = set()
         self.now_s = 0.0  # a coarse clock
         self.draining = False
-
-    def counted_replies(self) -> Counter[tuple[str, int]]:
-        if self.found:
-            self.replies[SEARCH.name, 200] += self.found
-            self.found = 0
-        return self.replies
 
     def has_room_for_reply(self, size: int) -> bool:
         """A reply that is larger than the whole allowance fits while no other large one waits."""
@@ -78,7 +69,7 @@ class Exchange(msgspec.Struct, eq=False):
     response: Response | None = None
     reply_bytes: int = 0  # its part of the desk's, until it is sent or abandoned
     abandoned: bool = False
-    _work: asyncio.Future[Any] | None = None  # a write or a search, which ends if its client goes
+    _write: asyncio.Task[Any] | None = None
     _allowance: Allowance | None = None
     _reserved_bytes: int = 0
 
@@ -115,8 +106,8 @@ class Exchange(msgspec.Struct, eq=False):
         """Its client has gone."""
         self.desk.reply_bytes -= self.reply_bytes
         self.reply_bytes, self.abandoned = 0, True
-        if self._work:
-            self._work.cancel()
+        if self._write:
+            self._write.cancel()
 
     def start(self) -> None:
         """Works out `response`, then calls `done`."""
@@ -134,15 +125,12 @@ class Exchange(msgspec.Struct, eq=False):
         elif allowance.requests < 0:
             self._finish(OVERLOADED)
         elif match.route is SEARCH and self.body is not None:
-            self.desk.batches.add(Search(self, Head.of(match, self.token, len(self.body)), self.body))
+            self.desk.batches.add((self, match, self.token, self.body))
         else:
-            self.run_when_fresh()
-
-    def run_when_fresh(self) -> None:
-        try:
-            self.desk.service.when_fresh(self.run, self._allowance is self.desk.urgent)
-        except Exception as error:
-            self._finish(_response_to(error))
+            try:
+                self.desk.service.when_fresh(self.run, allowance is self.desk.urgent)
+            except Exception as error:
+                self._finish(_response_to(error))
 
     def answer(self, reply: bytes | None) -> bool:
         """Ends a search with what its batch has found, or for None with a refusal."""
@@ -173,17 +161,13 @@ class Exchange(msgspec.Struct, eq=False):
                 response = _NEW_TOKEN
             else:
                 body, self.body = self.body, b""
-                if is_long_batch(match, body):
-                    answer: Any = _act_on_batch(service, grant, match, body, at)
-                else:
-                    answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body), at))
+                answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body), at))
                 if type(answer) is CoroutineType:
                     answer = asyncio.create_task(answer)
+                    self._write = answer if route.overwrites else None
                     self.desk.tasks.add(answer)
                     answer.add_done_callback(self.desk.tasks.discard)
                 if isinstance(answer, asyncio.Future):
-                    is_write = route.overwrites and isinstance(answer, asyncio.Task)
-                    self._work = answer if is_write or route is SEARCH else None
                     answer.add_done_callback(self._answered)
                     return
                 response = _success(answer, route.media)
@@ -200,7 +184,7 @@ class Exchange(msgspec.Struct, eq=False):
         return _response_to(error)
 
     def _answered(self, answer: asyncio.Future[Any]) -> None:
-        self._work = None
+        self._write = None
         try:
             response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in run
         except asyncio.CancelledError:
@@ -230,18 +214,8 @@ class Exchange(msgspec.Struct, eq=False):
         self.done()
 
 
-async def _act_on_batch(
-    service: Service, grant: Grant, match: Match, body: bytes | bytearray, at: ReadIndex | None
-) -> Any:
-    answer = match.route.act(service, Call(grant, match.tenant, match.id, await decode_batch(match, body), at))
-    del body
-    return await answer if inspect.isawaitable(answer) else answer
-
-
 def _success(answer: Any, media: str) -> Response:
     if type(answer) is not bytes:
-        if type(answer) is Directed:
-            return Response(200, OK[media] + answer.header, answer)
         answer = _encode(answer) if media is JSON else answer.encode()
     return Response(200, OK[media], answer)
 

@@ -6,7 +6,6 @@ wait here: those whose clients have gone are closed unanswered, and the newest o
 """
 
 import asyncio
-import math
 import select
 import socket
 import ssl
@@ -19,9 +18,6 @@ from efface.server.http.sockets import Plain, Sockets, Tls
 _ACCEPTS_A_TURN = 256
 _HANDSHAKES_A_TURN = 2
 _NO_DESCRIPTORS_S = 0.1
-# A caller that is answered on all its dials at once spends so long on the handshakes that it gives them all up again.
-# The slow start is brief and seldom, since a proxy that keeps no connections could never catch up while it lasts.
-_STALL_PILE, _SLOW_START_S, _BETWEEN_SLOW_STARTS_S = 64, 2.0, 30.0
 
 
 class Greeter:
@@ -82,13 +78,9 @@ class Greeter:
 
     async def _greet(self) -> None:
         """While kept connections bring more requests than new ones do, handshakes get only a share of the time."""
-        replies, stalled_s = self._replies(), -math.inf
+        replies = self._replies()
         while True:
             await self._arrived.wait()
-            now_s = self._loop.time()
-            is_piled_up = len(self._waiting) >= _STALL_PILE and _has_gone(self._waiting[0])
-            if is_piled_up and now_s > stalled_s + _BETWEEN_SLOW_STARTS_S:
-                stalled_s = now_s
             begun = 0
             while self._waiting and begun < _HANDSHAKES_A_TURN:
                 if _has_gone(client := self._waiting.pop()):
@@ -99,9 +91,7 @@ class Greeter:
             if not self._waiting:
                 self._arrived.clear()
             before, replies = replies, self._replies()
-            gap_s = self._capacity.handshake_gap_s if replies - before > 2 * begun else 0
-            is_starting = now_s < stalled_s + _SLOW_START_S
-            await asyncio.sleep(begun * (self._capacity.slow_start_gap_s if is_starting else gap_s))
+            await asyncio.sleep(begun * self._capacity.handshake_gap_s if replies - before > 2 * begun else 0)
 
     def _shake_hands(self, client: socket.socket) -> None:
         try:

@@ -10,12 +10,11 @@ from typing import cast
 import httptools
 
 from efface.api import limits
-from efface.server.http.batches import Head
 from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.responses import Response, failure
-from efface.server.http.router import Match
+from efface.server.http.router import SEARCH, Match
 
-END_OF_HEAD = b"\r\n\r\n"
+_END_OF_HEAD = b"\r\n\r\n"
 _KNOWN_HEADS = 1 << 15
 _KNOWN_HEAD_BYTES = 1024
 _HEAD_TOO_LARGE = failure(431, "too_large", f"the URL and headers are larger than {limits.HEAD_BYTES} bytes")
@@ -44,17 +43,27 @@ class Intake:
         self._unparsed_bytes = 0
         self._new_head = b""
 
+    def lone_search(self, data: bytes) -> tuple[Match, bytes, bytes] | None:
+        """Its match, token and body, if these bytes are exactly one search with a known head. Else `feed` them."""
+        head, _, body = data.partition(_END_OF_HEAD)
+        if self.began_s is None and not self.ended and (known := self._desk.known_heads.get(head)):
+            match, token, body_bytes = known
+            if match.route is SEARCH and 0 < body_bytes == len(body):
+                return match, token, body
+        return None
+
     def feed(self, data: bytes) -> None:
         if self.ended:
             return
         at, size = 0, len(data)
         # A client's searches repeat the same head byte for byte, so the parser's verdict on it is reused.
-        while self.began_s is None and (end := data.find(END_OF_HEAD, at, at + _KNOWN_HEAD_BYTES)) >= 0:
+        while self.began_s is None and (end := data.find(_END_OF_HEAD, at, at + _KNOWN_HEAD_BYTES)) >= 0:
             head = data[at:end]
             if not (known := self._desk.known_heads.get(head)):
                 self._new_head = head
                 break
-            match, token, stop = known.match, known.token, end + 4 + known.body_bytes
+            match, token, body_bytes = known
+            stop = end + 4 + body_bytes
             if stop > size:
                 break
             self._arrived.append(Exchange(self._desk, match, token, self._done, body=data[end + 4 : stop]))
@@ -103,7 +112,7 @@ class Intake:
             lines = [b"%b %b HTTP/1.1" % (self._parser.get_method(), bytes(self._url))]
             lines += [b"%b: %b" % header for header in self._headers.items() if header[0].lower() != b"upgrade"]
             self._parser = httptools.HttpRequestParser(self)
-            self._parser.feed_data(b"\r\n".join(lines) + END_OF_HEAD)
+            self._parser.feed_data(b"\r\n".join(lines) + _END_OF_HEAD)
 
     # The parser's callbacks
 
@@ -169,11 +178,7 @@ class Intake:
             known = self._desk.known_heads
             if len(known) >= _KNOWN_HEADS:
                 known.clear()
-            known[head] = new = Head.of(match, token, body_bytes)
-            if (
-                new.is_search and match.decoder
-            ):  # its body is small and it has no query, so the rest has nothing to check
-                new.decode = match.decoder.decode
+            known[head] = match, token, body_bytes
 
     def _admit(self, exchange: Exchange, size: int) -> None:
         """Lets a large body be read, or answers without reading it."""

@@ -8,7 +8,6 @@ from functools import cache
 from typing import Any
 
 import msgspec
-import numpy as np
 from msgspec import Raw, ValidationError, inspect
 
 from efface.api import limits
@@ -20,12 +19,7 @@ _ABSENT = Raw()
 
 def values_in(json: bytes | bytearray) -> tuple[int, int]:
     """Commas and opening brackets. Those in strings count too."""
-    counts, letters = [0, 0], np.frombuffer(json, np.uint8)
-    for at in range(0, len(letters), _SMALL_BYTES):  # `bytes.count` goes a byte at a time
-        some = letters[at : at + _SMALL_BYTES]
-        counts[0] += int(np.count_nonzero(some == ord(",")))
-        counts[1] += int(np.count_nonzero(some == ord("[")) + np.count_nonzero(some == ord("{")))
-    return counts[0], counts[1]
+    return json.count(b","), json.count(b"[") + json.count(b"{")
 
 
 def check_outline(body: bytes | bytearray, kind: Any) -> None:
@@ -43,7 +37,7 @@ def _check(part: Raw, kind: inspect.Type, path: str) -> None:
         for each in kind.types:
             _check(part, each, path)
     elif isinstance(kind, inspect.ListType) and kind.max_length and opening == b"[":
-        items = _pieces(part, list_cutter(kind.max_length))
+        items = _pieces(part, _list_cutter(kind.max_length))
         if len(items[-1]):
             raise ValidationError(f"Expected `array` of length <= {kind.max_length} - at `{path}`")
         for number, item in enumerate(items):
@@ -76,7 +70,7 @@ def _object_cutter(names: tuple[str, ...]) -> msgspec.json.Decoder[Any]:
 
 
 @cache
-def list_cutter(most: int) -> msgspec.json.Decoder[Any]:
+def _list_cutter(most: int) -> msgspec.json.Decoder[Any]:
     """It keeps one item more than is allowed, and skips the rest."""
     places = [(f"item{number}", Raw, _ABSENT) for number in range(most + 1)]
     return msgspec.json.Decoder(msgspec.defstruct("Items", places, array_like=True))

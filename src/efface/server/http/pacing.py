@@ -5,16 +5,14 @@ beat shares one of each. Clients that each wait for a reply before they ask agai
 no beats while most connections are in use, or if the rate falls when they begin. See journal/search-path.md.
 """
 
-_WORTH_A_BEAT = 2.2  # requests in the time of one
-_FEW, _MANY = 6, 50
-_STRETCH = 0.45  # a beat with few is so much longer, for the same latency, since they are soon served
+_WORTH_A_BEAT = 2.5  # requests in the time of one
 _BEATS_A_COUNT = 5
 _SHY_S = 1.0  # after beats that slowed the clients
 
 
 class Pacer:
     def __init__(self, beat_s: float) -> None:
-        self._beat_s, self._is_beating, self._rest_s = beat_s, False, 0.0
+        self._beat_s, self._is_beating = beat_s, False
         self._counted_from_s, self._requests = 0.0, 0
         self._rate_before = self._shy_until_s = 0.0
 
@@ -28,6 +26,4 @@ class Pacer:
             self._rate_before = 0.0 if self._is_beating else rate
             least = _WORTH_A_BEAT / 2 if self._is_beating else _WORTH_A_BEAT
             self._is_beating = least <= rate < connections / 2 and now_s >= self._shy_until_s
-            fewness = min(max((_MANY - rate) / (_MANY - _FEW), 0.0), 1.0)
-            self._rest_s = self._beat_s * (1 + _STRETCH * fewness) * self._is_beating
-        return self._rest_s
+        return self._beat_s if self._is_beating else 0.0

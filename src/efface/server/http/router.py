@@ -15,7 +15,7 @@ import msgspec
 from efface.api import limits, schemas
 from efface.api.routes import ROUTES, Route
 from efface.base.errors import Refused
-from efface.base.strict_json import most_keys, repeated_key
+from efface.base.strict_json import repeated_key
 from efface.server.http.outline import check_outline, values_in
 from efface.server.http.responses import Response, failure
 
@@ -45,7 +45,7 @@ class Match(msgspec.Struct, frozen=True, gc=False):
                 _check_density(body, self.route.body)
             request = self.decoder and self.decoder.decode(body or b"{}")
             if body and self.decoder and self.route.body not in _MAY_REPEAT_KEYS:
-                _check_keys(body, request)
+                _check_keys(body)
             return request
         except msgspec.ValidationError as error:
             raise Refused(400, "invalid_request", str(error)[:_MESSAGE_CHARS]) from None
@@ -110,33 +110,16 @@ def _tenant(segment: bytes, query: bytes) -> tuple[str, bytes]:
     return _id("tenant", segment), query
 
 
-def _least_keys(request: schemas.WriteRecords) -> int:
-    """That its body must have had."""
-    count = 1 + (request.seen is not None)
-    for record in request.records:
-        count += 2 + bool(record.chunks) + bool(record.suggest) + (record.if_version is not None) + record.merge
-        count += len(record.meta) + bool(record.meta) + len(record.chunks)
-        count += len([chunk for chunk in record.chunks if chunk.vector is not None])
-    return count
-
-
-def _check_keys(body: bytes | bytearray, request: object) -> None:
-    """Counting nearly always spares a batch of records from being decoded again."""
-    if isinstance(request, schemas.WriteRecords) and most_keys(body) <= _least_keys(request):
-        return
+def _check_keys(body: bytes | bytearray) -> None:
     if (key := repeated_key(body)) is not None:
         raise Refused(400, "repeated_key", f"the key `{key[:_MESSAGE_CHARS]}` is given twice in one object")
 
 
-def check_counts(commas: int, brackets: int) -> None:
+def _check_density(body: bytes | bytearray, kind: Any) -> None:
+    commas, brackets = values_in(body)
     if commas > limits.BODY_COMMAS or brackets > limits.BODY_BRACKETS:
         excess = f"more than {limits.BODY_COMMAS} commas or {limits.BODY_BRACKETS} opening brackets"
         raise Refused(413, "too_large", f"the body has {excess}; send smaller batches")
-
-
-def _check_density(body: bytes | bytearray, kind: Any) -> None:
-    commas, brackets = values_in(body)
-    check_counts(commas, brackets)
     if commas > _FEW_NUMBERS or brackets + body.count(b":") > _FEW_OBJECTS:
         check_outline(body, kind)
 

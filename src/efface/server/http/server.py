@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 from collections.abc import Mapping
 from functools import partial
 
@@ -9,9 +10,9 @@ import msgspec
 
 from efface.api.routes import JSON
 from efface.api.service import Service
-from efface.base.tasks import to_tick_s
 from efface.server.http import openapi
 from efface.server.http.balancing import Balancer, Siblings
+from efface.server.http.batches import Clocks
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
@@ -41,10 +42,10 @@ class Server:
 
     def reply_counts(self) -> dict[tuple[str, int], int]:
         """How many replies this process has given, by route name and status."""
-        return dict(self._desk.counted_replies())
+        return dict(self._desk.replies)
 
     def report_load(self, busy: float, over_s: float) -> None:
-        before, self._searches = self._searches, self._desk.counted_replies()[SEARCH.name, 200]
+        before, self._searches = self._searches, self._desk.replies[SEARCH.name, 200]
         if self._balancer:
             self._balancer.look(busy, (self._searches - before) / over_s)
 
@@ -71,10 +72,9 @@ class Server:
     async def _watch(self) -> None:
         tick_s = self._desk.capacity.tick_s
         while True:
-            await asyncio.sleep(to_tick_s(tick_s))
+            await asyncio.sleep(tick_s)
             # Counting ticks, not reading the clock: time that this process spent frozen is not the clients' fault.
             self._desk.now_s += tick_s
-            self._clients.wipe()
             for connection in list(self._connections):
                 connection.check_patience()
 
@@ -93,11 +93,10 @@ async def serve(
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
     router = Router({"/openapi.json": description, **(pages or {})})
     connections: dict[Connection, None] = {}
-    desk = ServerState(service, router, capacity)
+    desk = ServerState(service, router, capacity, Clocks(time.monotonic, time.thread_time))  # the loop's is coarse
     listeners = await listen_on(host, port, _BACKLOG)
-    clients = Sockets(Pacer(capacity.beat_s), desk.batches)
-    connect = partial(Connection, desk, connections)
-    greeter = Greeter(listeners, connect, clients, tls, capacity, lambda: desk.counted_replies().total())
+    clients = Sockets(Pacer(capacity.beat_s), desk.batches.begin_round)
+    greeter = Greeter(listeners, partial(Connection, desk, connections), clients, tls, capacity, desk.replies.total)
     balancer = siblings and Balancer(siblings, connections, capacity.tls_moves if tls else capacity.moves)
     if balancer:
         balancer.listen(greeter.take)

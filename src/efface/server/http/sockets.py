@@ -5,39 +5,30 @@ all clients until the next beat, while its loop goes on answering other processe
 """
 
 import asyncio
-import mmap
 import select
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
-from typing import Any, Protocol
+from typing import Any
 
 from efface.base.failures import failure_of
 from efface.server.http.pacing import Pacer
 
 _SOCKETS_A_TURN = 256
 _FULL_TURN_REST_S = 0.004
-_READ_BYTES = 64 << 10
+_READ_BYTES = 64 << 10  # the allocator serves this much without asking the kernel
 _READS_A_TURN = 16  # of one socket
 _HIGH_WATER_BYTES = 64 << 10
 _GOODBYE_S = 1.0
 
 
-class Gathering(Protocol):
-    """Takes up what one turn of reading has brought."""
-
-    is_gathering: bool
-
-    def begin(self) -> None: ...
-
-
 class Sockets:
-    def __init__(self, pacer: Pacer, batches: Gathering) -> None:
-        self._pacer, self._batches = pacer, batches
+    def __init__(self, pacer: Pacer, all_read: Callable[[], None]) -> None:
+        self._pacer, self._all_read = pacer, all_read
         self._loop, self._epoll = asyncio.get_running_loop(), select.epoll()
         self._watched: dict[int, Plain] = {}
-        self.scratch = mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE)  # a slice of it is bytes, with one copy
         self._beat: asyncio.Handle | None = None
         self._loop.add_reader(self._epoll.fileno(), self._read)
 
@@ -50,10 +41,6 @@ class Sockets:
         if self._watched.pop(fd, None):
             self._epoll.unregister(fd)
 
-    def wipe(self) -> None:
-        """The end of a long request would otherwise stay in memory until another as long came."""
-        self.scratch[:] = bytes(_READ_BYTES)
-
     def close(self) -> None:
         if self._beat:
             self._beat.cancel()
@@ -65,11 +52,12 @@ class Sockets:
     def _read(self) -> None:
         began_s, ready = monotonic(), self._epoll.poll(0, _SOCKETS_A_TURN)
         transports = [self._watched[fd] for fd, _ in ready]
-        has_more, self._batches.is_gathering = False, True
+        has_more = False
         # Going in and out of the kernel evicts the interpreter from the caches, so all the reads come first.
         for transport, data in zip(transports, list(map(Plain.receive, transports)), strict=True):
             if data is not None and transport.deliver(data):
                 has_more = True
+        self._all_read()
         rest_s = self._pacer.rest_s(began_s, len(ready), len(self._watched))
         if len(ready) == _SOCKETS_A_TURN:  # reading without a pause would leave no time for serving
             began_s, rest_s, has_more = monotonic(), _FULL_TURN_REST_S, False
@@ -81,17 +69,13 @@ class Sockets:
             self._beat = self._loop.call_later(0 if has_more else began_s + rest_s - monotonic(), self._read)
         else:
             self._beat = None
-        self._batches.begin()
 
 
 class Plain(asyncio.Transport):
-    # What each request touches comes first, and so lies in one or two cache lines.
-    __slots__ = ("__dict__", "_is_closing", "_scratch", "_socket", "_take", "_unsent")
-
     def __init__(self, sockets: Sockets, client: socket.socket, protocol: asyncio.Protocol) -> None:
         self._sockets, self._socket, self._fd, self._protocol = sockets, client, client.fileno(), protocol
         self._loop = asyncio.get_running_loop()
-        self._unsent, self._scratch = bytearray(), sockets.scratch
+        self._unsent = bytearray()
         self._is_reading = True
         self._is_closing = self._has_ended = self._owes_eof = self._is_stalled = False
         self._take = protocol.data_received
@@ -103,7 +87,7 @@ class Plain(asyncio.Transport):
 
     def receive(self) -> bytes | None:
         try:
-            return self._scratch[: self._socket.recv_into(self._scratch)]
+            return self._socket.recv(_READ_BYTES)
         except BlockingIOError:
             pass
         except OSError:

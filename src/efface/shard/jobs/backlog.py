@@ -48,9 +48,7 @@ async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
         catalog = slice_.catalog
         keys = [key for key in _set_aside_in(slice_) if wanted is None or key in wanted]
         # What went on without an artifact is rebuilt with it.
-        children = {
-            child: None for key in keys if not catalog.readable(key) for child in catalog.declared.children(key)
-        }
+        children = {child: None for key in keys if not catalog.readable(key) for child in catalog.children.get(key, ())}
         queued += await changes.change_all(primary, slice_.tenant, keys, lambda _, item: changes.taken_back(item))
         await changes.change_all(primary, slice_.tenant, list(children), changes.to_refresh)
     return queued

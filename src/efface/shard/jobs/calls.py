@@ -35,8 +35,8 @@ class Input(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     version: int
     text: str
     vector: bytes | None
-    whole_bytes: int  # of the text before it was cut; 0 for a chunk
-    id: str = ""  # empty for a probe
+    whole_bytes: int  # of the text before it was cut; 0 in the built-in summary's form, and for a chunk
+    id: str = ""  # empty in the built-in summary's form, and for a probe
     label: str = ""
     chunk: int | None = None  # its place, if it is one chunk of a record
 
@@ -58,7 +58,6 @@ class LeaseJobs(Call[list[Leased]]):
     count: int
     lease_s: float
     holder: str  # the id of the worker's token
-    worker: str  # the name that it gives itself
     is_first: bool  # the worker has been given no job yet
 
 
@@ -76,7 +75,7 @@ class Condense(ToPrimary[int]):
 
 
 class QueueRefresh(ToPrimary[int]):
-    """Text of these records has changed. The reply counts the artifacts queued."""
+    """To the tenant's first shard: text of these records has changed. The reply counts the artifacts queued."""
 
     records: list[bytes]
 
@@ -137,6 +136,13 @@ class ReembedArtifacts(ToPrimary[tuple[int, bytes | None]]):
     rebuild: bool
 
 
+class Form(Struct, array_like=True, frozen=True):
+    """What a job needs of its parents."""
+
+    text_bytes: int | None  # None: only the words that the built-in summary takes
+    vectors: bool = True
+
+
 class ReadAnswer(Struct, array_like=True):
     described: Described
     inputs: list[Input | None]  # one for each key that is described
@@ -148,7 +154,7 @@ class ReadInputs(ToPrimary[ReadAnswer]):
 
     keys: list[bytes]
     versions: list[int]
-    text_bytes: int  # the most of each
+    form: Form
 
 
 class StillUnembedded(ToPrimary[list[bytes]]):

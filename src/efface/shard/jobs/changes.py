@@ -89,11 +89,8 @@ async def change_all(
         del some[primary.replica.peer_view(tenant).batch_length(some) :]
         at += len(some)
         heads = [head for head in map(catalog.heads.get, some) if head and not catalog.is_dead(head)]
-        if any(head.kind is Kind.POINTER for head in heads):
-            raise Unavailable("some of the tenant's artifacts have just moved to its first shard")
-        records = (head.key for head in heads if head.kind is not Kind.ARTIFACT)
-        if any(known.writer_of(key) != slice_.shard for key in records) or catalog.leaving.keys() & some:
-            raise Unavailable("some of the tenant's items are being moved between its shards")
+        if any(head.kind is not Kind.ARTIFACT and known.writer_of(head.key) != slice_.shard for head in heads):
+            raise Unavailable("some of the tenant's records are being moved between its shards")
         changed = list(filter(None, [change(slice_, slice_.stored(head.key)) for head in heads]))
         store(primary, slice_, changed)
         count += len(changed)

@@ -1,21 +1,21 @@
 """When the rebuilds that erasures have caused may start. journal/rebuild-holds.md has the reasons for the numbers.
 
 A rebuild that the next erasure undoes is wasted, and one that is held back keeps a summary from its bystanders. So the
-hold follows the waste: how many rebuilds erasures call for, times how often erasures come. They do not wait for
-a purge: a certificate has minutes, and a bystander is without her summary meanwhile.
+hold follows the waste: how many rebuilds erasures call for, times how often erasures come.
 """
 
 import math
+from collections.abc import Callable
 
 from efface.base.tasks import now_s
 
 QUIET_S = 1.0
 TENANT_QUIET_S = 30.0  # a burst reaches a small tenant only now and then
 SHORTEST_HOLD_S = 0.1
-SETTLING_S = 0.3  # the rates need so long to show a burst that has just begun
 LONGEST_HOLD_S = 120.0
 MEMORY_S = 2.0
 WASTE = 60.0  # rebuilds a second times erasures a second, at which the hold is one second
+PURGE_HOLD_S = 0.1  # for each rebuild that is held, while they would slow a purge
 OPEN_SHARE = 0.1  # of a hold, for which none follows it: a roll-up needs all its parents back at once
 
 
@@ -33,7 +33,8 @@ class _Rate:
 
 
 class Holds:
-    def __init__(self) -> None:
+    def __init__(self, purging: Callable[[], bool]) -> None:
+        self._purging = purging
         self._erasures, self._rebuilds = _Rate(), _Rate()
         self._erased_s: dict[bytes, float] = {}  # of each tenant with held jobs, the earliest first
         self._held_s: dict[bytes, float] = {}  # the same, of when its hold began
@@ -62,21 +63,23 @@ class Holds:
         self._erased_s.pop(tenant, None)
         self._held_s.pop(tenant, None)
 
-    def due(self) -> list[bytes]:
-        """The tenants whose holds may end."""
+    def due(self, held: int) -> list[bytes]:
+        """The tenants whose holds may end. `held` counts the jobs of all."""
         if not self._held_s:
             return []
-        now = now_s()
+        now, is_purging = now_s(), self._purging()
         waited_s = now - next(iter(self._held_s.values()))
         hold_s = max(
-            SETTLING_S if now < self._last_erasure_s + SHORTEST_HOLD_S else SHORTEST_HOLD_S,
+            SHORTEST_HOLD_S,
             (self._rebuilds.now() * self._erasures.now() / WASTE) ** 2,
+            is_purging * held * PURGE_HOLD_S,
         )
-        if now >= self._last_erasure_s + QUIET_S:
+        is_quiet = now >= self._last_erasure_s + QUIET_S
+        if is_quiet and not is_purging:
             return list(self._held_s)
         if waited_s >= min(hold_s, LONGEST_HOLD_S):
-            self._open_until_s = now + OPEN_SHARE * min(hold_s, LONGEST_HOLD_S)
+            self._open_until_s = now if is_quiet else now + OPEN_SHARE * min(hold_s, LONGEST_HOLD_S)
             return list(self._held_s)
-        if now < next(iter(self._erased_s.values())) + TENANT_QUIET_S + QUIET_S:
+        if is_purging or now < next(iter(self._erased_s.values())) + TENANT_QUIET_S + QUIET_S:
             return []  # the extra second lets several share one scan
         return [tenant for tenant, at_s in self._erased_s.items() if now >= at_s + TENANT_QUIET_S]

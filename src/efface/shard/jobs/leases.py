@@ -5,36 +5,31 @@ stored only if their text still stands; it then passes the door like any other w
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass, field
 
-import numpy as np
 from msgspec.structs import replace
 
 from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Chunk, Item, Kind
-from efface.base.tasks import attempt, now_s, paced
+from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
 from efface.engine.door import artifact_stub
-from efface.engine.lineage.encoding import Numbers
-from efface.engine.lineage.sources import unpack
 from efface.engine.slice import Slice
-from efface.engine.steps import STEP_BYTES, size_of
 from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft
 from efface.shard.jobs import changes, recipes
 from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Input, Ticket
-from efface.shard.jobs.failures import Course, Failures, Standing
-from efface.shard.jobs.inputs import Found, Inputs
-from efface.shard.jobs.opened import OpenedInputs
+from efface.shard.jobs.failures import Course, Failures
+from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.deriving import derive, draft_of
+from efface.shard.writes.artifacts import derive, draft_of
 from efface.shard.writes.updates import body_of, rewritten_in
 
 PREPARE_S = 30.0
@@ -46,8 +41,6 @@ BATCH_INPUTS = 8192  # of the jobs that are leased together, and share one call 
 BATCH_VECTOR_BYTES = 16 << 20
 RETRIES_KEPT = 4096  # for each tenant: records whose leases came to nothing, and that keep their places and strikes
 JOBS_A_STEP = 256
-RESULTS_A_STEP = 16
-_NO_NUMBERS = np.empty(0, np.uint64)
 
 
 @dataclass(frozen=True)
@@ -57,7 +50,6 @@ class Ask:
     lease_s: float
     holder: str | None  # the id of the worker's token; None for the built-in workers
     alone: bool = False  # for a job that must be the only one of its lease
-    worker: str = ""  # the name that it gives itself
 
 
 @dataclass
@@ -68,15 +60,12 @@ class Lease:
     seqno: int  # of the item that waits, when the lease was last found to stand
     version: int  # of that item, and then of the result
     course: Course
-    worker: Standing | None  # None for the built-in workers
-    is_fair_trial: bool  # a failure counts against the job
     lease_s: float = 0.0
     expires_s: float = 0.0
     places: list[int] = field(default_factory=list)  # of the chunks to embed
     declared: int = 0  # a hash of an artifact's kind, recipe and parents
     draft: ArtifactDraft | None = None  # None for an embedding
     versions: list[int] = field(default_factory=list)  # of the draft's records
-    numbers: Numbers = field(default_factory=lambda: _NO_NUMBERS)  # likewise
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
@@ -96,9 +85,8 @@ class Work:
 
 
 class Jobs:
-    def __init__(self, primary: Primary, opened: OpenedInputs) -> None:
-        self._opened = opened
-        self.primary, self.queue, self.failures = primary, JobQueue(), Failures()
+    def __init__(self, primary: Primary, purging: Callable[[], bool]) -> None:
+        self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self.queue)
         self._leases: dict[int, Lease] = {}
         self._outcomes = Outcomes()
@@ -139,9 +127,6 @@ class Jobs:
         catalog, job = slice_.catalog, (slice_.tenant, key)
         head, lease = catalog.heads[key], self._holder.get(job)
         hidden = key in catalog.hidden
-        if head.job == EMBED and head.kind is Kind.RECORD and not (lease or hidden or job in self.queue):
-            self.queue.add_records(slice_.tenant, catalog, head.number)  # each record of an import comes by here
-            return
         if lease and not hidden and not lease.outcome and self._stands(slice_, lease):
             return
         if lease:
@@ -159,8 +144,8 @@ class Jobs:
                 self.queue.add(job, recipe, hold=catalog.is_dead(head))
         else:
             self._remove(job)
-        if (children := catalog.declared.children(key)) and (not recipe or catalog.readable(key)):
-            for child in children:
+        if not recipe or (key in catalog.children and catalog.readable(key)):
+            for child in catalog.children.get(key, ()):
                 if (slice_.tenant, child) not in self._holder:
                     self.queue.hasten((slice_.tenant, child))
 
@@ -193,13 +178,9 @@ class Jobs:
 
     def _blame(self, lease: Lease) -> float:
         """Returns how long the job should pause."""
-        if lease.worker is None:
+        if lease.holder is None or lease.course is Course.PROBE:
             return RETRY_S
-        if lease.course is Course.PROBE:
-            self.failures.failed_probe(lease.job, lease.worker)
-            return RETRY_S
-        was_alone = lease.course is Course.ALONE
-        return self.failures.failed(lease.job, lease.worker, lease.places or [0], was_alone, lease.is_fair_trial)
+        return self.failures.failed(lease.job, lease.places or [0], lease.course is Course.ALONE)
 
     async def forget_expired(self) -> None:
         now = now_s()
@@ -245,13 +226,11 @@ class Jobs:
                 await self._take(taken, ask, count, looks)
                 if not taken:
                     return
-                inputs = Inputs(self.primary, taken[0].job[0], self._opened)
+                inputs = Inputs(self.primary, taken[0].job[0])
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
-                    await inputs.read(drafts)
+                    await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
-                    found, truncated = await inputs.of(draft) if (draft := lease.to_read()) else ({}, False)
-                    if work := self._hand_out(lease, inputs, found, ask.lease_s):
-                        work.truncated = truncated
+                    if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
                         yield work
             finally:
@@ -259,10 +238,10 @@ class Jobs:
                     if not lease.expires_s:
                         self._end(lease, "expired", lease.delay_s)
 
-    def _hand_out(self, lease: Lease, inputs: Inputs, found: Found, lease_s: float) -> Work | None:
+    def _hand_out(self, lease: Lease, inputs: Inputs, lease_s: float) -> Work | None:
         slice_ = self.primary.slice(lease.job[0])
         view = self.primary.view(slice_.tenant)
-        work = None if lease.outcome or self._is_revoked(lease) else self._work(slice_, view, lease, inputs, found)
+        work = None if lease.outcome or self._is_revoked(lease) else self._work(slice_, view, lease, inputs)
         if work:
             self._leases[work.ticket.lease] = lease
             self._prolong(lease, lease_s)
@@ -303,13 +282,11 @@ class Jobs:
             earlier.outcome = "expired"
             if 0 < earlier.expires_s <= now_s():
                 self._blame(earlier)
-        worker = self.failures.standing(f"{ask.holder} {ask.worker}", job[0], recipe) if ask.holder else None
-        course = self.failures.course(job, worker) if worker else Course.AS_USUAL
+        course = self.failures.course(job, recipe) if ask.holder else Course.AS_USUAL
         if ask.alone == (course is Course.AS_USUAL):
             self.queue.add(job, recipe if ask.alone else ALONE + recipe, hold=False)
             return None
-        is_fair_trial = worker is not None and self.failures.is_fair_trial(job, worker)
-        self._holder[job] = Lease(job, recipe, ask.holder, head.seqno, head.version, course, worker, is_fair_trial)
+        self._holder[job] = Lease(job, recipe, ask.holder, head.seqno, head.version, course)
         self.queue.put_off(job, PREPARE_S)
         return self._holder[job]
 
@@ -320,7 +297,7 @@ class Jobs:
             return False
         if catalog.heads[key].kind is Kind.RECORD and lease.course is not Course.SET_ASIDE:
             return True
-        if lease.recipe != EMBED and any(self._awaits(slice_, parent) for parent in catalog.declared.parents(key)):
+        if lease.recipe != EMBED and any(self._awaits(slice_, parent) for parent in catalog.parents.get(key, ())):
             lease.delay_s = PARENT_PENDING_S
             return False
         item = slice_.stored(key)
@@ -348,10 +325,9 @@ class Jobs:
         return (None, recipe) in self._asked_s or (tenant, recipe) in self._asked_s
 
     def _is_moving(self, slice_: Slice, key: bytes) -> bool:
-        """An item's job moves with it, and a result stored here meanwhile would be left behind."""
-        if key in slice_.catalog.artifact_keys:
-            return key in slice_.catalog.leaving
-        return self.primary.state.tenants[slice_.tenant].writer_of(key) != slice_.shard
+        """A record's job moves with it, and a result stored here meanwhile would be left behind."""
+        is_record = key not in slice_.catalog.artifact_keys
+        return is_record and self.primary.state.tenants[slice_.tenant].writer_of(key) != slice_.shard
 
     def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
         item, draft = slice_.stored(lease.job[1]), lease.draft
@@ -368,16 +344,12 @@ class Jobs:
         tenant, key = lease.job[0], b"" if lease.course is Course.PROBE else lease.job[1]
         return Ticket(primary.replica.number, primary.term, self._count, tenant, lease.recipe == EMBED, outputs, key)
 
-    def _work(self, slice_: Slice, view: View, lease: Lease, inputs: Inputs, found: Found) -> Work | None:
+    def _work(self, slice_: Slice, view: View, lease: Lease, inputs: Inputs) -> Work | None:
         if lease.course is Course.PROBE:
             self.failures.probed(lease.job)
             dim = 0 if lease.recipe == EMBED else self.primary.state.tenants[slice_.tenant].dim
             return Work(self._ticket(lease, 1), lease.recipe, [recipes.probe(dim)])
-        return (
-            self._build(slice_, lease, lease.draft, inputs, found)
-            if lease.draft
-            else self._embedding(slice_, view, lease)
-        )
+        return self._build(slice_, lease, lease.draft, inputs) if lease.draft else self._embedding(slice_, view, lease)
 
     def _embedding(self, slice_: Slice, view: View, lease: Lease) -> Work | None:
         key = lease.job[1]
@@ -391,15 +363,11 @@ class Jobs:
         ]
         return Work(self._ticket(lease, len(inputs)), EMBED, inputs)
 
-    def _build(self, slice_: Slice, lease: Lease, draft: ArtifactDraft, inputs: Inputs, given: Found) -> Work | None:
-        lease.numbers = slice_.catalog.living(draft.records)[1]
-        if (inputs.remote.absent or not lease.numbers.all()) and (
-            refusals := inputs.remote.refusals(slice_, draft.records)
-        ):
+    def _build(self, slice_: Slice, lease: Lease, draft: ArtifactDraft, inputs: Inputs) -> Work | None:
+        if refusals := inputs.remote.refusals(slice_, draft.records):
             if "unavailable" in refusals.values():
                 return None
             draft.records = [record for record in draft.records if record not in refusals]
-            lease.numbers = slice_.catalog.living(draft.records)[1]
         if not draft.records and not draft.artifacts:
             headless = Item(slice_.stored(draft.key).head, None)
             changes.store(self.primary, slice_, [artifact_stub(slice_, headless)])
@@ -408,7 +376,7 @@ class Jobs:
             lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
             return None
         keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
-        found: list[Input] = list(filter(None, map(given.get, keys)))
+        found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
         if len(found) < len(keys) or self._judge_parents(slice_, lease, inputs.remote) != "stored":
             return None
@@ -418,7 +386,7 @@ class Jobs:
         if draft.order:
             by_key = dict(zip(keys, found, strict=True))
             found = [by_key[key] for key in draft.order if key in by_key]
-        return Work(self._ticket(lease, 1), draft.recipe, found)
+        return Work(self._ticket(lease, 1), draft.recipe, found, inputs.truncated)
 
     # While it is held
 
@@ -445,54 +413,15 @@ class Jobs:
 
     # Results
 
-    async def complete(
-        self, results: Sequence[tuple[Ticket, list[Chunk]]], just_leased: bool = False
-    ) -> list[JobStatus]:
-        """Of one tenant. `stored` holds once the primary has committed. With `just_leased`, no other shard is asked."""
-        remote = RemoteParents(self.primary, results[0][0].tenant)
-        if not just_leased:
-            leases = filter(None, (self._find(ticket) for ticket, _ in results))
-            await attempt(
-                remote.describe(key for one in leases if one.draft and not one.outcome for key in one.draft.records)
-            )
-        statuses: list[JobStatus] = []
-        while len(statuses) < len(results):
-            if statuses:
-                await asyncio.sleep(0)
-            some = results[len(statuses) : len(statuses) + RESULTS_A_STEP]
-            try:
-                done = self._complete_some(some, remote)
-            except Unavailable:
-                done = ["unavailable"] * len(some)
-            for ticket, _ in some[: len(done)]:
-                if self._find(ticket):
-                    self._finish(ticket.lease)
-            statuses += done
-        return statuses
+    async def complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool = False) -> JobStatus:
+        """`stored` holds once the primary has committed. With `just_leased`, other shards are not asked again."""
+        status = await self._complete(ticket, outputs, just_leased)
+        if self._find(ticket):
+            self._finish(ticket.lease)
+        return status
 
-    def _complete_some(self, results: Sequence[tuple[Ticket, list[Chunk]]], remote: RemoteParents) -> list[JobStatus]:
-        """The first few, in one write. One that is judged by other artifacts goes alone, as does a repeat."""
-        statuses: list[JobStatus] = []
-        taken: list[tuple[Lease, list[Item]]] = []
-        size = 0
-        for ticket, outputs in results:
-            lease = self._find(ticket)
-            goes_alone = bool(lease and lease.draft and lease.draft.artifacts)
-            if taken and (goes_alone or size >= STEP_BYTES or any(ticket.key == other.job[1] for other, _ in taken)):
-                break
-            statuses.append(self._decide(ticket, lease, remote))
-            if lease and statuses[-1] == "stored" and not lease.outcome:
-                taken.append((lease, self._results(self.primary.slice(ticket.tenant), lease, outputs)))
-                size += sum(map(size_of, taken[-1][1]))
-                if goes_alone:
-                    break
-        if taken:
-            self._store(self.primary.slice(results[0][0].tenant), taken)
-        return statuses
-
-    def _decide(self, ticket: Ticket, lease: Lease | None, remote: RemoteParents) -> JobStatus:
-        """A lease whose result is to be stored is left with no outcome."""
-        primary = self.primary
+    async def _complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool) -> JobStatus:
+        primary, lease = self.primary, self._find(ticket)
         if primary.state.tenants[ticket.tenant].gone:
             return "erased"
         if ticket.key:
@@ -501,38 +430,39 @@ class Jobs:
             outcome, version = self._outcome(ticket)
             is_repeat = outcome == "stored" and ticket.key
             return _repeated(primary.slice(ticket.tenant), ticket.key, version) if is_repeat else outcome
-        if lease.worker:
-            lease.worker.successes += 1
-            lease.worker.does_probes |= lease.course is Course.PROBE
+        if lease.holder:
+            self.failures.succeeded(ticket.tenant, lease.recipe)
         if lease.course is Course.PROBE:
             self._end(lease, "stored")
             return lease.outcome or "stored"
+        remote = RemoteParents(primary, ticket.tenant)
+        if lease.draft and not lease.outcome and not just_leased:
+            await remote.describe(lease.draft.records)
         slice_ = primary.slice(ticket.tenant)
         if lease.outcome:
             return _repeated(slice_, ticket.key, lease.version) if lease.outcome == "stored" else lease.outcome
-        if remote.unreachable and lease.draft and "unavailable" in map(remote.absent.get, lease.draft.records):
-            return "unavailable"
-        if (outcome := self._judge(slice_, lease, remote)) != "stored":
+        if remote.unreachable:
+            raise Unavailable("a shard that holds one of the job's inputs cannot be reached")
+        outcome = self._judge(slice_, lease, remote)
+        if outcome == "stored":
+            self._store(slice_, lease, outputs)
+        else:
             self._end(lease, outcome)
         return outcome
 
-    def _store(self, slice_: Slice, taken: list[tuple[Lease, list[Item]]]) -> None:
-        for lease, _ in taken:
-            lease.outcome = "stored"
+    def _store(self, slice_: Slice, lease: Lease, outputs: list[Chunk]) -> None:
+        lease.outcome = "stored"
         try:
-            changes.store(self.primary, slice_, [item for _, items in taken for item in items])
+            items = self._results(slice_, lease, outputs)
+            changes.store(self.primary, slice_, items)
         except Unavailable:
-            for lease, _ in taken:
-                lease.outcome = "expired"
+            lease.outcome = "expired"
             raise
-        for lease, items in taken:
-            lease.version, lease.draft, lease.versions, lease.places = items[-1].head.version, None, [], []
-            if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
-                self._remove(lease.job)
-            elif recipe != lease.recipe:
-                self.failures.forget(lease.job)
-        if not slice_.catalog.waiting.by_key:
-            self._opened.forget([slice_])
+        lease.version, lease.draft, lease.versions, lease.places = items[-1].head.version, None, [], []
+        if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
+            self._remove(lease.job)
+        elif recipe != lease.recipe:
+            self.failures.forget(lease.job)
 
     def _judge(self, slice_: Slice, lease: Lease, remote: RemoteParents) -> JobStatus:
         if (status := self._judge_parents(slice_, lease, remote)) != "stored":
@@ -548,9 +478,8 @@ class Jobs:
         catalog, records, artifacts = slice_.catalog, lease.draft.records, lease.draft.artifacts
         if any(catalog.is_dead(catalog.heads[key]) for key, _ in artifacts):
             return "erased"
-        rows = catalog.heads.rows_numbered(lease.numbers)
-        versions = catalog.heads.column("version", rows)
-        if not rows.all() or catalog.heads.dead_at(rows).any() or (remote.absent and remote.refusals(slice_, records)):
+        versions, numbers = catalog.living(records)
+        if not numbers.all() or (remote.absent and remote.refusals(slice_, records)):
             return "erased"
         for key, version in artifacts:
             is_as_read = _is_left_out(catalog, key) if key in lease.left_out else catalog.readable(key)
@@ -571,8 +500,8 @@ class Jobs:
         head, [content] = catalog.heads[key], outputs
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
-        built = derive(self.primary, slice_, replace(lease.draft, content=content), (lease.versions, lease.numbers))
-        children = catalog.declared.children(key) if catalog.readable(key) else ()
+        built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.versions)
+        children = catalog.children.get(key, ()) if catalog.readable(key) else ()
         outdated = [slice_.stored(child) for child in children if changes.can_refresh(catalog, child)]
         return [
             *filter(None, [changes.to_refresh(slice_, child) for child in outdated]),
@@ -582,7 +511,7 @@ class Jobs:
 
 def _declared(item: Item) -> int:
     body = body_of(item)
-    return hash((body.label, body.detail, unpack(item.head.sources)[0].records))
+    return hash((body.label, body.detail, item.head.sources))
 
 
 def _is_left_out(catalog: Catalog, parent: bytes) -> bool:

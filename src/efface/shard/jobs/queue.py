@@ -2,7 +2,7 @@
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -16,7 +16,6 @@ JobId = tuple[bytes, bytes]  # the tenant, and the key of the item that waits
 
 ALONE = "\0"  # before a recipe: the queue of jobs that wait for a lease of their own
 STALE_TIMERS = 1024
-BUILD_TURN_S = 1.0
 
 
 @dataclass(slots=True)
@@ -39,11 +38,10 @@ class JobQueue:
     A record to embed is none of them until its turn comes: it is a bit in its tenant's `Unleased`.
     """
 
-    def __init__(self) -> None:
-        self.stirred, self.holds = Signal(), Holds()
+    def __init__(self, purging: Callable[[], bool]) -> None:
+        self.stirred, self.holds = Signal(), Holds(purging)
         self._lines: dict[bytes, _Line] = {}
         self._turns: dict[str, OrderedDict[bytes, None]] = {}  # by recipe, the tenants that may have a job ready
-        self._building: dict[str, tuple[bytes, float]] = {}  # by recipe: whose turn it is, and since when
         self._timers: list[tuple[float, bytes, bytes]] = []
         self._held = self._put_off = self._count = self._turn = 0
 
@@ -146,19 +144,11 @@ class JobQueue:
             recipe = recipes[(self._turn + at) % len(recipes)]
             while (turns := self._turns.get(recipe)) and (owner := tenant or next(iter(turns))) in turns:
                 if (key := self._next(self._lines[owner], recipe)) is not None:
-                    if recipe == EMBED or self._is_turn_over(owner, recipe):
-                        turns.move_to_end(owner)
+                    turns.move_to_end(owner)
                     self._turn += at + 1
                     return owner, key
                 self._pass_over(owner, recipe)
         return None
-
-    def _is_turn_over(self, tenant: bytes, recipe: str) -> bool:
-        """A tenant's builds share parents, which stay open only for a while."""
-        whose, began_s = self._building.get(recipe, (b"", 0.0))
-        if whose != tenant:
-            self._building[recipe] = tenant, (began_s := now_s())
-        return now_s() >= began_s + BUILD_TURN_S
 
     def _next(self, line: _Line, recipe: str) -> bytes | None:
         """New writes have their share. The other turns go to the oldest records and to the ready jobs alike."""
@@ -200,7 +190,6 @@ class JobQueue:
         self._turns[recipe].pop(tenant, None)
         if not self._turns[recipe]:
             del self._turns[recipe]
-            self._building.pop(recipe, None)
 
     def _make_ready(self, line: _Line, key: bytes) -> None:
         if (recipe := line.recipes[key]) not in line.ready:
@@ -229,6 +218,6 @@ class JobQueue:
         while self._timers and self._timers[0][0] <= now:
             if self._is_running(timer := heapq.heappop(self._timers)):
                 self.hasten(timer[1:])
-        for tenant in self.holds.due():
+        for tenant in self.holds.due(self._held):
             for key in list(self._lines[tenant].held):
                 self.put_off((tenant, key), 0)

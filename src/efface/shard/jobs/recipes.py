@@ -2,14 +2,12 @@
 
 import zlib
 from collections.abc import Iterable, Sequence
-from sys import intern
 
 import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.items import Chunk
-from efface.engine.view import Content
-from efface.shard.jobs.calls import Input
+from efface.shard.jobs.calls import Form, Input
 
 DEFAULT_DIM = 64
 SUMMARY = "summary"
@@ -29,28 +27,21 @@ def probe(dim: int) -> Input:
     return Input(0, PROBE_TEXT, embed(PROBE_TEXT, dim) if dim else None, 0, label="probe")
 
 
-def summarise(inputs: Sequence[Input]) -> Chunk:
-    """The first word of each record and all the words of each artifact, and the direction of their vectors."""
-    words: dict[str, None] = {}
-    if {one.label for one in inputs} == {"chunk"}:
-        words = dict.fromkeys([found[0] for one in inputs if (found := one.text.split(None, 1))])
-    else:
-        for one in inputs:
-            words |= dict.fromkeys(one.text.split(None, 1)[:1] if one.label == "chunk" else one.text.split())
-            if 2 * len(words) > SUMMARY_BYTES:
-                break
-    rows = [one.vector for one in inputs if one.vector]
-    return Chunk(_cut(" ".join(words), SUMMARY_BYTES), _unit(_matrix(rows).sum(0)) if rows else None)
+def summarise(texts: Iterable[str], vectors: Iterable[bytes | None]) -> Chunk:
+    """Of inputs in the built-in summary's form."""
+    text, rows = _cut(_distinct(" ".join(texts)), SUMMARY_BYTES), list(filter(None, vectors))
+    return Chunk(text, _unit(_matrix(rows).sum(0)) if rows else None)
 
 
-def as_inputs(contents: Sequence[Content], text_bytes: int) -> list[Input]:
+def as_inputs(items: Sequence[Sequence[Chunk]], versions: Iterable[int], form: Form, of_records: bool) -> list[Input]:
     """Each item as one input of a job: its chunks' texts, a line each, and the mean of their vectors."""
-    texts = ["\n".join([chunk.text for chunk in one.chunks]) for one in contents]
-    sizes = [len(text) if text.isascii() else len(text.encode()) for text in texts]
-    if max(sizes, default=0) > text_bytes:
-        texts = [_cut(text, text_bytes) for text in texts]
-    made = zip(contents, texts, _means([one.chunks for one in contents]), sizes, strict=True)
-    return [Input(one.version, text, mean, size, one.id or "", intern(one.label)) for one, text, mean, size in made]
+    vectors = _means(items) if form.vectors else [None] * len(items)
+    if form.text_bytes is None:
+        texts = [(text, 0) for text in map(_first_word if of_records else _all_words, items)]
+    else:
+        whole = ("\n".join([chunk.text for chunk in chunks]) for chunks in items)
+        texts = [(_cut(text, form.text_bytes), len(text.encode())) for text in whole]
+    return [Input(v, text, vector, size) for (text, size), vector, v in zip(texts, vectors, versions, strict=False)]
 
 
 def fair_share(sizes: Iterable[int], limit_bytes: int) -> int | None:
@@ -73,10 +64,9 @@ def _means(items: Sequence[Sequence[Chunk]]) -> list[bytes | None]:
             places.append(at)
             rows += vectors
     for count, (places, rows) in alike.items():
-        totals = _matrix(rows).reshape(len(places), count, -1).sum(1)
-        totals /= count
-        for at, mean in zip(places, totals.view(f"V{len(rows[0])}")[:, 0].tolist(), strict=True):
-            means[at] = mean
+        packed, size = _matrix(rows).reshape(len(places), count, -1).mean(1).tobytes(), len(rows[0])
+        for row, at in enumerate(places):
+            means[at] = packed[row * size : (row + 1) * size]
     return means
 
 
@@ -86,6 +76,23 @@ def _matrix(vectors: list[bytes]) -> NDArray[np.float32]:
 
 def _cut(text: str, limit_bytes: int) -> str:
     return text if 4 * len(text) <= limit_bytes else text.encode()[:limit_bytes].decode(errors="ignore")
+
+
+def _distinct(text: str) -> str:
+    return " ".join(dict.fromkeys(text.split()))
+
+
+def _first_word(chunks: Sequence[Chunk]) -> str:
+    for chunk in chunks:
+        if words := chunk.text.split(None, 1):
+            return words[0][:SUMMARY_BYTES]
+    return ""
+
+
+def _all_words(chunks: Sequence[Chunk]) -> str:
+    """As many as could reach a summary. The last may be cut short, and lies far enough out not to matter."""
+    text = chunks[0].text if chunks else ""
+    return text if len(text) <= SUMMARY_BYTES else _distinct(text)[: 2 * SUMMARY_BYTES]
 
 
 def _unit(total: NDArray[np.number]) -> bytes | None:

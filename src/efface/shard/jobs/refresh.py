@@ -1,6 +1,6 @@
 """Has artifacts with a recipe rebuilt when text that they descend from has been changed or dropped.
 
-    the update marks its record -> its shard and the first queue their artifacts -> the mark is cleared
+    the update marks its record -> the tenant's first shard queues the artifacts -> the mark is cleared
 
 Each step is stored before the next and may be repeated, so any primary goes on from what it finds. Marks are reported
 only now and then, by all shards at the same moments, so that many edits cost an artifact one rebuild.
@@ -14,13 +14,13 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, artifact_detail, record_detail
-from efface.base.tasks import attempt_all, paced, to_tick_s
+from efface.base.tasks import attempt_all, paced
 from efface.engine.slice import Slice
 from efface.shard.jobs import calls, changes
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.deriving import parents_of, sum_of
+from efface.shard.writes.artifacts import parents_of, sum_of
 from efface.shard.writes.updates import body_of, revised
 
 CHECK_S = 1.0
@@ -41,7 +41,7 @@ async def run_refresh(primary: Primary) -> NoReturn:
             for tenant, queued in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
                 if queued is not None:
                     del due[tenant]
-        await asyncio.sleep(to_tick_s(CHECK_S))
+        await asyncio.sleep(CHECK_S)
 
 
 async def report(primary: Primary, tenant: bytes) -> int:
@@ -51,8 +51,8 @@ async def report(primary: Primary, tenant: bytes) -> int:
     async for records in paced(list(slice_.catalog.unreported) if slice_ else (), RECORDS_A_CALL):
         versions = dict(zip(records, primary.slice(tenant).catalog.living(records)[0].tolist(), strict=True))
         await primary.committed()
-        for shard in dict.fromkeys([primary.replica.number, primary.state.tenants[tenant].shards[0]]):
-            queued += await ask_primary(primary.mirror, shard, calls.QueueRefresh, tenant, records)
+        first = primary.state.tenants[tenant].shards[0]
+        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records)
         await changes.change_all(primary, tenant, records, partial(_reported, versions))
     return queued
 
@@ -66,20 +66,17 @@ def _reported(versions: dict[bytes, int], _: Slice, record: Item) -> Item | None
 
 
 async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
-    """At the records' own shard, and then at the tenant's first, to which an artifact may move meanwhile."""
+    """At the tenant's first shard."""
     await primary.writable()
     catalog = primary.slice(call.tenant).catalog
     records = list(filter(catalog.heads.__contains__, call.records))
-    is_first = call.shard == primary.state.tenants[call.tenant].shards[0]
-    if is_first and (await RemoteParents(primary, call.tenant).describe(records)).unreachable:
+    if (await RemoteParents(primary, call.tenant).describe(records)).unreachable:
         raise Unavailable("a shard with a record that has changed cannot be reached")
     numbers = catalog.living(records)[1]
-    reached = catalog.lineage.reached(numbers[numbers != 0])
-    if catalog.leaving.keys() & reached:
-        raise Unavailable("an artifact that may have to be rebuilt is on its way to the tenant's first shard")
+    reached = catalog.ancestry.reached(numbers[numbers != 0])
     outdated: dict[bytes, None] = {}
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
-    in_order = sorted(reached, key=lambda key: (bool(catalog.declared.parents(key)), catalog.heads[key].seqno))
+    in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
         slice_ = primary.slice(call.tenant)
         for key in artifacts:

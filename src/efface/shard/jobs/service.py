@@ -1,6 +1,7 @@
 """Jobs in a store process: a set for each shard that it leads, outside workers' calls, and the built-in workers."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import aclosing
 from typing import NoReturn
 
@@ -11,14 +12,13 @@ from efface.base.tasks import attempt, every, together
 from efface.cluster.control import commands as c
 from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, refresh
 from efface.shard.jobs.leases import Ask, Jobs, Work
-from efface.shard.jobs.opened import OpenedInputs
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
 
 LEASE_BYTES = 16 << 20
 BUILTIN_LEASE_S = 60.0
 BUILTIN_BATCH = 32
-SUMMARIES_A_STEP = 8
+SUMMARIES_A_STEP = 8  # they share a sync and a call to each replica
 BUILTIN_WORKERS = 4  # for each shard, so that waiting for other shards' records overlaps
 IDLE_S = 0.1
 SWITCHED_OFF_S = 1.0
@@ -26,10 +26,10 @@ _BUILTIN = Ask([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S, None)
 
 
 class JobService:
-    def __init__(self, store: Store) -> None:
-        self._store, self._env = store, store.env
+    def __init__(self, store: Store, purging: Callable[[], bool]) -> None:
+        self._store, self._env, self._purging = store, store.env, purging
         self._jobs: dict[Primary, Jobs] = {}
-        self._turn, self.opened = 0, OpenedInputs()
+        self._turn = 0
         store.duties.append(self._serve)
         store.mirror.on_command.append(self._on_command)
         store.env.net.handle(calls.LeaseJobs, self._lease)
@@ -50,16 +50,13 @@ class JobService:
         return census.gauges(calls.by_recipe(parts)) | {"efface_jobs_set_aside": self._count_set_aside()}
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Erase):
-            self.opened.forget_tenant(command.tenant)
         for jobs in self._jobs.values():
             jobs.on_command(entry, command)
 
     async def _serve(self, primary: Primary) -> None:
-        jobs = self._jobs[primary] = Jobs(primary, self.opened)
+        jobs = self._jobs[primary] = Jobs(primary, self._purging)
 
         async def forget() -> None:
-            self.opened.forget_idle()
             await jobs.forget_expired()
             self._post_notice()
 
@@ -75,7 +72,6 @@ class JobService:
             )
         finally:
             del self._jobs[primary]
-            self.opened.forget_shard(primary.replica.number)
             self._post_notice()
 
     def _count_set_aside(self) -> int:
@@ -113,9 +109,11 @@ class JobService:
 
     async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
         await primary.writable()
-        if (jobs := self._jobs.get(primary)) is None:
-            return ["unavailable"] * len(call.results)
-        statuses = await jobs.complete(call.results)
+        statuses: list[JobStatus] = []
+        for ticket, outputs in call.results:
+            jobs = self._jobs.get(primary)
+            statuses.append((jobs and await attempt(jobs.complete(ticket, outputs))) or "unavailable")
+            await asyncio.sleep(0)
         await primary.committed()
         return statuses
 
@@ -123,7 +121,7 @@ class JobService:
         while True:
             if not jobs.queue.is_idle and not self._env.settings.builtin_workers:
                 await asyncio.sleep(SWITCHED_OFF_S)
-            elif jobs.queue.is_idle or not await attempt(self._env.pace.run(self._work_batch(jobs))):
+            elif jobs.queue.is_idle or not await attempt(self._work_batch(jobs)):
                 await jobs.queue.stirred.wait(60 if jobs.queue.is_idle else IDLE_S)
 
     async def _work_batch(self, jobs: Jobs) -> int:
@@ -139,19 +137,24 @@ class JobService:
                 async for work in batch:
                     tickets.append(work.ticket)
                     outputs.append(await self._outputs(work))
-                    if work.ticket.embeds or not len(tickets) % SUMMARIES_A_STEP:
-                        await asyncio.sleep(0)
+                    await self._between_jobs(work.ticket)
             await jobs.primary.committed()
-            if tickets:
-                await jobs.complete(list(zip(tickets, outputs, strict=True)), just_leased=True)
+            for done, (ticket, output) in enumerate(zip(tickets, outputs, strict=True), 1):
+                await jobs.complete(ticket, output, just_leased=True)
+                if ticket.embeds or not done % SUMMARIES_A_STEP:
+                    await self._between_jobs(ticket)
         finally:
             for ticket in tickets:
                 jobs.release(ticket.lease)
         return len(tickets)
 
+    async def _between_jobs(self, done: calls.Ticket) -> None:
+        """Summaries give way to requests. Embeddings do not: a write is not searchable without them."""
+        await (asyncio.sleep(0) if done.embeds else self._env.pace.rest())
+
     async def _outputs(self, work: Work) -> list[Chunk]:
         if work.recipe != EMBED:
-            return [recipes.summarise(work.inputs)]
+            return [recipes.summarise([one.text for one in work.inputs], [one.vector for one in work.inputs])]
         tenant = self._store.state.tenants[work.ticket.tenant]
         if not tenant.dim:
             await self._store.mirror.propose(
@@ -183,7 +186,6 @@ async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[call
 
 
 async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
-    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, alone, call.worker)
-    async with aclosing(jobs.lease(ask, 1)) as leased:
+    async with aclosing(jobs.lease(Ask(call.recipes, call.tenant, call.lease_s, call.holder, alone), 1)) as leased:
         work = await anext(leased, None)
     return calls.Leased(work.ticket, work.recipe, work.inputs, work.truncated, alone) if work else None

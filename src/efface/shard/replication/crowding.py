@@ -18,9 +18,8 @@ def copies_a_turn(state: ClusterState, number: int, receiver: str) -> float:
     sending, receiving, held = Counter[str](), Counter[str](), Counter[str]()
     for each in state.shards:
         held.update(each.trusted)
-        filled = [node for node in each.joining if node in each.wanted or len(each.trusted) < 2] + list(each.suspect)
-        receiving.update(filled)
-        sending[each.primary] += len(filled)
+        receiving.update(each.joining + each.suspect)
+        sending[each.primary] += len(each.joining + each.suspect)
     # A node that lacks most of its replicas gets few searches.
     ends = [shard.primary, receiver] if held[receiver] >= receiving[receiver] else [shard.primary]
     return max(1.0, *((sending[node] + receiving[node]) / BATCHES_A_NODE for node in ends))

@@ -1,53 +1,43 @@
-"""One term of a shard's primary: it numbers writes, and acknowledges them once enough members have synced them.
+"""One term of a shard's primary: it numbers writes, and acknowledges them once every member has synced them.
 
 It starts by merging from the trusted members, since any of them may hold a write that it lacks, and takes no write
-until they are reconciled. A deposed primary cannot commit: its successor was in sync, and refuses the old term.
+until they are reconciled. A deposed primary cannot commit: its successor was a member, and refuses the old term.
 """
 
 import asyncio
-import logging
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NoReturn, cast
 
 from efface.base.errors import Overloaded, Refused, Unavailable
-from efface.base.items import Head, Item, Kind
+from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, attempt, every, insist, together
+from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Tenant, merged_from
-from efface.cluster.control.refills import is_emptied
+from efface.cluster.control.model import merged_from
+from efface.cluster.control.placement import ranked, spare_order
 from efface.engine.catalog import TERM_SHIFT
-from efface.engine.slice import Slice
-from efface.engine.steps import size_of, steps
+from efface.engine.lineage.encoding import decode
+from efface.engine.slice import Slice, size_of, steps
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication.follower import TICK_S, Follower
-from efface.shard.replication.recruiting import Recruiter
-from efface.shard.replication.steering import Look, steer
+from efface.shard.replication.steering import steer
 from efface.shard.replication.turns import Turns
-from efface.shard.writes.adopting import late_artifact
 
-log = logging.getLogger(__name__)
-
+PROBE_S = 0.4
 WRITABLE_S = 4.0
 COMMIT_S = 8.0
 WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits for the replicas
 UNCOMMITTED_BYTES = 128 << 20
 RECOMPARE_S = 300.0
-SLOW_SPELL_S = 120.0
 VERSIONS_A_TERM = 10**9
-
-
-def next_version(tenant: Tenant, term: int, version: int) -> int:
-    """Each term has its own range, so a version that an earlier primary gave out and lost is never given again."""
-    return max(version, max(term, tenant.least_term) * VERSIONS_A_TERM) + 1
 
 
 class Primary:
@@ -55,8 +45,8 @@ class Primary:
 
     - It takes a write only while it has every write that was ever acknowledged, and each trusted member has just that.
     - Seqnos, record numbers and versions start from its term, so none that an earlier primary gave out comes again.
-    - `committed` returns only when every member in sync, and `min_disks` in all, have synced all that was put before
-      it, and every later round will learn who is in sync.
+    - `committed` returns only when every member has synced all that was put before it, and every later round will
+      learn who those members are.
     - Each member gets its changes in the order in which they were put.
     """
 
@@ -67,11 +57,10 @@ class Primary:
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
         self.adding: list[dict[bytes, bytes]] = []  # for each write under way, the subjects that it logs, by record
         self.retracted_through = self.state.position  # no RetractSubjects for this shard has a later `seen`
-        self._announcer, self._recruiter = announcer, Recruiter(replica, probations)
+        self._announcer, self._probations = announcer, probations
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._link_count = 0
         self._epoch, self._configured_at = -1, 0
-        self._promotion: c.Configure | None = None  # proposed in this epoch, and it puts a member in sync
         self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
         self._whole = False  # it has every write that was ever acknowledged
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
@@ -96,19 +85,11 @@ class Primary:
     async def run(self) -> None:
         """Until cancelled, which the caller does once it is no longer current."""
         try:
-            if not self.replica.shard.trusted:
-                await self._declare_salvage()
             await together(self._keep_links(), self._become_whole(), self._sync_own_disk(), self._steer())
         finally:
             self._ended = True
             self.turns.let_in()
             self._progress.notify()
-
-    async def _declare_salvage(self) -> None:
-        """Before any merge. A record may lack the subject by which it was erased, so the doors must now ask the log."""
-        number = self.replica.number
-        log.error("shard %d has no replica that is known to be whole: what none of them has is lost", number)
-        await insist(lambda: self.mirror.propose(c.Salvage(number)))
 
     async def _keep_links(self) -> None:
         async with self._tasks:
@@ -120,7 +101,7 @@ class Primary:
         shard = self.replica.shard
         if shard.epoch == self._epoch or not self.current:
             return
-        self._epoch, self._configured_at, self._promotion = shard.epoch, self.state.position, None
+        self._epoch, self._configured_at = shard.epoch, self.state.position
         for node in [node for node in self._links if node not in shard.members]:
             self._links.pop(node)[1].cancel()
         for node in shard.members:
@@ -136,8 +117,6 @@ class Primary:
     async def _become_whole(self) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
         if not self.replica.shard.trusted:
-            while is_emptied(self.state, self.replica.number):  # until a disk is put back, or the shard is given up
-                await self._progress.wait(1.0)
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
             for slice_ in self.replica.slices():
@@ -154,31 +133,17 @@ class Primary:
         return [node for node in nodes if node != self.env.node]
 
     async def _reconcile(self, link: Follower) -> NoReturn:
-        def adopt(tenant: bytes, items: list[Item]) -> None:
-            if link.node not in self._to_merge():  # writes may have begun without it
-                raise Unavailable("the member has fallen out of sync")
-            self._adopt(tenant, items)
-
-        async def merge() -> None:
-            if link.node in self._to_merge():
-                await link.merge(adopt)
-
-        await insist(merge)
-        self._progress.notify()
+        if link.node in self._to_merge():
+            await insist(lambda: link.merge(self._adopt))
+            self._progress.notify()
         while not self._whole:
             await self._progress.wait(1.0)
-        if link.node in (*self._unmerged(), *self.replica.uncompared) and not link.merged:
+        if link.node in self._unmerged() and not link.merged:
             for artifacts in False, True:  # an artifact is judged by its sources
                 await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
-        if link.merged and not self.replica.is_vouched:
-            self.replica.vouch()
-        # Unless it is vouched for, a copy of an old folder might come to be trusted.
-        while not (self.replica.is_vouched and self._is_to_be_filled(link)):
-            await self.replica.changed.wait(TICK_S)
         while True:
             self.env.metrics["efface_items_levelled_total"] += await insist(link.reconcile)
             self._progress.notify()
-            await insist(link.vouch)
             await asyncio.sleep(RECOMPARE_S)
 
     def _adopt(self, tenant: bytes, items: list[Item]) -> None:
@@ -190,24 +155,24 @@ class Primary:
             self.put(slice_, newer)
         else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
             self.replica.apply(tenant, newer)
-            self.pass_on(slice_, calls.Change(tenant, [], []), 0)
+            self._send(slice_, calls.Change(tenant, [], []), 0)
 
     def _unmerged(self) -> list[str]:
-        """After a start with a bare majority, or of a replica that went on alone (cluster/control/losses.py)."""
+        """After a start with a bare majority (cluster/control/losses.py)."""
         nodes = self.state.losses.unmerged.get(self.replica.number, ())
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
 
     def _adopt_late(self, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
         """Life has gone on without these. A range may have moved, and an id may have been given another number."""
-        known, slice_ = self.state.tenants[tenant], self.slice(tenant)
+        known, catalog = self.state.tenants[tenant], self.slice(tenant).catalog
 
-        def fits(head: Head) -> bool:
-            return head.kind in (Kind.REMOTE_RECORD, Kind.POINTER) or known.shard_of(head.key) == self.replica.number
+        def fits(item: Item) -> bool:
+            head = item.head
+            if head.kind is Kind.ARTIFACT:
+                return artifacts and catalog.knows_all(decode(head.sources))
+            return head.kind is Kind.REMOTE_RECORD or known.shard_of(head.key) == self.replica.number
 
-        self._adopt(tenant, [item for item in items if item.head.kind is not Kind.ARTIFACT and fits(item.head)])
-        for item in items if artifacts else ():
-            if item.head.kind is Kind.ARTIFACT:
-                self._adopt(tenant, late_artifact(slice_, item, self.last_seqno(slice_) + 1))
+        self._adopt(tenant, list(filter(fits, items)))
 
     async def _report_merged(self) -> None:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
@@ -218,50 +183,28 @@ class Primary:
             await self.mirror.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
 
     async def _steer(self) -> None:
-        async def tick() -> None:
-            for link in self._followers():
-                link.tick()
-            self._advance()
+        async def step() -> None:
+            shard, links = self.replica.shard, [link for link, _ in self._links.values()]
+            silent = [link.node for link in links if link.tick()]
+            silent += [node for node in self._failing_disks() if node not in silent]
+            available = await self._available(len(shard.members) - len(silent))
+            reconciled = [link.node for link in links if link.reconciled] + [self.env.node] * self._whole
+            me, unfit = self.env.node, self.env.notices.unfit
+            change = steer(
+                self.replica.number,
+                shard,
+                me,
+                self.state.min_disks,
+                silent,
+                reconciled,
+                available,
+                unfit,
+                self._unmerged(),
+            )
+            if change and self.current and shard.epoch == self._epoch:
+                await self.mirror.propose(change)
 
-        await together(every(TICK_S, tick), every(TICK_S, self._change_members), every(1.0, self._report_merged))
-
-    async def _change_members(self) -> None:
-        shard, notices, min_disks = self.replica.shard, self.env.notices, self.state.min_disks
-        doubtful = {*self._failing_disks(), *notices.slow, *(k.node for k in self._followers() if k.is_silent)}
-        needed = [*shard.wanted, *self._to_merge(), *self._unmerged()]
-        lacking = min_disks - sum(node not in doubtful for node in shard.members)
-        available = await self._recruiter.available(needed, lacking)
-        if not self.current or shard.epoch != self._epoch or shard.epoch != self.replica.shard.epoch:
-            return
-        links = self._followers()
-        silent = list(dict.fromkeys([*(link.node for link in links if link.is_silent), *self._failing_disks()]))
-        level = [k.node for k in links if k.reconciled and k.synced >= self._committed] + [self.env.node] * self._whole
-        late = [link.node for link in links if not link.is_prompt]
-        look = Look(silent, level, available, notices.unfit, notices.slow, self._unmerged(), late)
-        if change := self._promotion or steer(self.replica.number, shard, self.env.node, min_disks, look):
-            if not set(change.in_sync) <= set(shard.in_sync):
-                self._promotion = change  # it may take effect at any time until the epoch changes
-            await self.mirror.propose(change)
-
-    def _followers(self) -> list[Follower]:
-        return [link for link, _ in self._links.values()]
-
-    def _is_to_be_filled(self, link: Follower) -> bool:
-        """At first a spare takes only new writes: the replica that it stands in for may soon be back, or replaced.
-
-        It does not wait long. Until it is whole it cannot sign, and only two replicas could take over.
-        """
-        shard, slow = self.replica.shard, self.env.notices.slow
-        if link.merged or link.node in shard.wanted or link.node in shard.in_sync:
-            return True
-        silent = [other.node for other in self._followers() if other.is_silent]
-        prompt = sum(node not in slow and node not in silent for node in shard.trusted)
-        coming = sum(node in shard.wanted and node not in slow and node not in silent for node in shard.joining)
-        lacking = max(0, 2 - prompt)
-        if link.age_s > SLOW_SPELL_S and (lacking or prompt + coming < self.state.min_disks):
-            return True
-        # Writes wait for a second whole copy, and making a third beside it would slow that one.
-        return link.node in sorted((n for n in shard.joining if n not in silent), key=slow.__contains__)[:lacking]
+        await together(every(TICK_S, step), every(1.0, self._report_merged))
 
     def _failing_disks(self) -> list[str]:
         """Members whose reserve has gone too. One in sync is given up only if the shard can then be written."""
@@ -274,6 +217,40 @@ class Primary:
     def _rooms(self) -> dict[str, Room]:
         rooms = {node: link.room for node, (link, _) in self._links.items() if link.room}
         return {self.env.node: room_on(self.env.disk)} | rooms
+
+    async def _available(self, answering: int) -> list[str]:
+        """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
+        shard, nodes = self.replica.shard, self.state.nodes
+        needed = dict.fromkeys([*shard.wanted, *self._to_merge(), *self._unmerged()])
+        considered = nodes if answering < self.state.min_disks else needed
+        outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
+        candidates = [name for name in needed if name in outside]
+        if answering < self.state.min_disks:
+            order = spare_order(self.replica.number, outside)
+            if self.state.size >= 3 * len(self.state.control):  # every search and erasure waits for these few
+                order |= dict.fromkeys(self.state.control, 1 << 64)
+            order |= dict.fromkeys(shard.holders, -1)  # they have the least to copy
+            spares = [nodes[name].member for name in outside if name not in candidates and not nodes[name].leaving]
+            by_zone: dict[str, list[str]] = {}
+            for member in ranked(spares, [nodes[name].member for name in shard.members], order):
+                by_zone.setdefault(member.zone, []).append(member.name)
+            candidates += [name for names in by_zone.values() for name in names[:4]]
+
+        async def probe(node: str) -> str:
+            call = calls.Probe(self.replica.number, self.state.position)
+            await self.env.net.call(self.env.store_of(node, self.replica.number), call, PROBE_S)
+            return node
+
+        found = [node for node in await attempt_all(map(probe, candidates)) if node] if candidates else []
+        return self._steady(candidates, found, self.state.min_disks - answering)
+
+    def _steady(self, probed: list[str], found: list[str], lacking: int) -> list[str]:
+        """Those found, without the ones that keep dropping out, unless the shard cannot do without them."""
+        for node in self._probations.keys() & probed:
+            self._probations[node].note(node in found)
+        held_back = [node for node in found if node in self._probations and self._probations[node].is_running]
+        steady = [node for node in found if node not in held_back]
+        return steady + held_back if len(steady) < lacking or not self.replica.shard.trusted else steady
 
     # Writing
 
@@ -326,7 +303,8 @@ class Primary:
         return cast(View, self.replica.view(tenant, self._read_index))
 
     def next_version(self, tenant: bytes, version: int) -> int:
-        return next_version(self.state.tenants[tenant], self.term, version)
+        """Each term has its own range, so a version that an earlier primary gave out and lost is never given again."""
+        return max(version, max(self.term, self.state.tenants[tenant].least_term) * VERSIONS_A_TERM) + 1
 
     def last_seqno(self, slice_: Slice) -> int:
         return max(slice_.catalog.last_seqno, self.term << TERM_SHIFT)
@@ -339,10 +317,9 @@ class Primary:
         self.check()
         sent = [*again, *self.replica.apply(slice_.tenant, items)]
         for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
-            self.pass_on(slice_, calls.Change(slice_.tenant, sent[step], []), sum(map(size_of, sent[step])))
+            self._send(slice_, calls.Change(slice_.tenant, sent[step], []), sum(map(size_of, sent[step])))
 
-    def pass_on(self, slice_: Slice, change: calls.Change, size: int) -> None:
-        """In the step of the event loop that has applied the change here."""
+    def _send(self, slice_: Slice, change: calls.Change, size: int) -> None:
         self._ticket += 1
         self._uncommitted.append((change, size, self._ticket))
         self._uncommitted_bytes += size
@@ -364,40 +341,18 @@ class Primary:
     def _advance(self) -> None:
         shard = self.replica.shard
         if self.current and shard.epoch == self._epoch and len(shard.members) >= self.state.min_disks:
-            self._committed = max(self._committed, self._synced_by_enough())
+            self._committed = min([self._synced, *(link.synced for link, _ in self._links.values())])
             while self._uncommitted and self._uncommitted[0][2] <= self._committed:
                 self._uncommitted_bytes -= self._uncommitted.popleft()[1]
             self.turns.let_in()
         self._progress.notify()
 
-    def _synced_by_enough(self) -> int:
-        """The last ticket that all have synced who are in sync or about to be, and enough others to make up the disks.
-
-        One that is being filled holds writes up only when it falls far behind, or else it might never catch up.
-        """
-        in_sync = self.replica.shard.in_sync + (self._promotion.in_sync if self._promotion else ())
-        awaited, others = [self._synced], list[int]()
-        for node, (link, _) in self._links.items():
-            keeps_pace = link.reconciled or link.is_behind
-            is_awaited = node in in_sync or (keeps_pace and node not in self.env.notices.slow)
-            (awaited if is_awaited else others).append(link.synced)
-        return min(awaited + sorted(others, reverse=True)[: max(0, self.state.min_disks - len(awaited))])
-
-    def has_committed(self, tenant: bytes, seqno: int) -> bool:
-        """Whether all of the tenant's changes up to this one are safe."""
-        waiting = (change.items for change, *_ in self._uncommitted if change.tenant == tenant)
-        return all(item.head.seqno > seqno for items in waiting for item in items)
-
-    async def committed(self, everywhere: bool = False) -> None:
-        """Returns once all that has been put is safe. With `everywhere`, it is on every joining member's disk too."""
+    async def committed(self) -> None:
+        """Returns once all that has been put is on every member's disk."""
         ticket = self._ticket
-
-        def is_done() -> bool:
-            return self._committed >= ticket and not (everywhere and any(k.synced < ticket for k in self._followers()))
-
         problem = f"the replicas of shard {self.replica.number} did not confirm in time"
-        await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
-        if not is_done():
+        await self._progress.until(lambda: self._committed >= ticket or not self.current, COMMIT_S, problem)
+        if self._committed < ticket:
             self.check()
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)

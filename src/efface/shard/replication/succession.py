@@ -3,13 +3,13 @@
 import asyncio
 
 from efface.base.probation import Probation
-from efface.base.tasks import attempt, to_tick_s
+from efface.base.tasks import attempt
 from efface.cluster.control.model import Shard
 from efface.cluster.control.state import ClusterState
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication.follower import SILENT_S, TICK_S
-from efface.shard.replication.steering import Look, heirs, steer
+from efface.shard.replication.steering import heirs, steer
 
 HEIR_DELAY_S = 0.75
 
@@ -19,20 +19,20 @@ class IsFollowed(calls.ToShard[bool]):
 
 
 async def stand_by(replica: Replica) -> None:
-    """Takes over from a primary that is silent, unfit or slow. Ticks are counted, so that our pause does not blame it.
+    """Takes over from a primary that is silent or unfit. Ticks are counted, so that our own pause does not blame it.
 
     An heir that hears nothing may itself be the one that cannot be dialled. So it first asks the primary, and leaves
     one that others follow the time to drop it.
     """
     env, shard, me = replica.env, replica.shard, replica.env.node
+    delay_s = HEIR_DELAY_S * heirs(shard).index(me)
     heard, silent_s, unfit_s = replica.heard, 0.0, 0.0
     followed: asyncio.Future[bool | None] | None = None
     while True:
-        await replica.changed.wait(to_tick_s(TICK_S))
+        await replica.changed.wait(TICK_S)
         if not replica.open or replica.shard is not shard:
             return
         heard, silent_s = replica.heard, (silent_s + TICK_S if replica.heard == heard else 0.0)
-        delay_s = HEIR_DELAY_S * heirs(shard, env.notices.slow).index(me)
         unfit_s = unfit_s + TICK_S if _should_relieve(replica) else 0.0
         if not silent_s:
             followed = None
@@ -43,15 +43,14 @@ async def stand_by(replica: Replica) -> None:
         is_followed = bool(followed and followed.done() and followed.result())
         is_silent = silent_s >= delay_s + SILENT_S * (2 if is_followed else 1)
         if is_silent or unfit_s > delay_s:
-            look = Look([shard.primary] * is_silent, slow=env.notices.slow)
-            claim = steer(replica.number, shard, me, replica.state.min_disks, look)
+            claim = steer(replica.number, shard, me, replica.state.min_disks, [shard.primary] * is_silent, [], [])
             env.metrics["efface_failovers_total"] += 1
             await attempt(replica.mirror.propose(*filter(None, [claim])))
 
 
 def _should_relieve(replica: Replica) -> bool:
     """A primary that half works is still better than replicas that could not take a write without it."""
-    unfit, shard = replica.env.notices.unfit + replica.env.notices.slow, replica.shard
+    unfit, shard = replica.env.notices.unfit, replica.shard
     if shard.primary not in unfit or replica.env.node in unfit:
         return False
     return sum(node not in unfit for node in shard.trusted) >= 2

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from efface.base.errors import Overloaded, Unavailable
-from efface.engine.steps import STEP_BYTES
+from efface.engine.slice import STEP_BYTES
 
 WAIT_S = 7.0  # leaves a write that begins at the last moment time to commit before its caller gives up
 WORKING_BYTES = 4 * STEP_BYTES  # that the calls at work take on in one turn of the loop

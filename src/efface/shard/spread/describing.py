@@ -7,8 +7,7 @@ from msgspec.structs import replace
 
 from efface.base.items import Body, Head, Item, Kind, RemoteDetail, encode_detail
 from efface.engine.catalog import TERM_SHIFT
-from efface.engine.slice import Slice
-from efface.engine.steps import STEP_BYTES
+from efface.engine.slice import STEP_BYTES, Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import by_shard, moved

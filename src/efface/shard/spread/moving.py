@@ -19,13 +19,11 @@ from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
 from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
-from efface.engine.slice import STEP_ITEMS, Slice
-from efface.engine.steps import steps
+from efface.engine.slice import STEP_ITEMS, Slice, steps
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
-from efface.shard.spread import homes
 from efface.shard.spread.describing import as_remote_record
 from efface.shard.store import Store
 
@@ -42,11 +40,6 @@ class Mover:
         store.duties.append(self._move_ranges)
         store.mirror.on_command.append(self._on_command)
         store.as_primary(calls.TakeRecords, take_records)
-        store.duties.append(homes.tend_homes)
-        store.as_primary(homes.PlaceArtifacts, homes.place_artifacts)
-        store.as_primary(homes.GatherArtifacts, homes.gather_artifacts)
-        store.as_primary(homes.ReleaseArtifacts, homes.release_artifacts)
-        store.as_primary(homes.RetireArtifacts, homes.retire_artifacts)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Spread | c.BeginMove | c.EndMove):
@@ -78,14 +71,12 @@ class Mover:
             if tenant.move is None:
                 await ask_primary(self._mirror, move.target, calls.Flush, key)  # or the range would freeze for long
                 move = _narrowed(move, tenant, slice_)
-                await homes.before_moving(primary, slice_, move)
                 await self._mirror.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
                 return False
             flipped_at = tenant.flipped_at
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
-                await homes.before_moving(primary, slice_, move)  # any that a merge has brought back since
                 await self._mirror.propose(c.FlipMove(key, move, flipped_at))
             if tenant.move != move or not tenant.has_flipped:
                 return False
@@ -145,24 +136,22 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
 
 
 async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> None:
-    """On the first shard a remote record keeps the record's number and subjects, which its artifacts' lineage needs.
-
-    So does a dead one on any shard: it counts here for an erasure that is still open (erasure/census.py).
-    """
+    """On the first shard a remote record keeps the record's number and subjects, which its artifacts' lineage needs."""
     with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
     async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
         await primary.writable()
-        remote_records = [_remote_record(primary.slice(slice_.tenant), key, with_lineage) for key in keys]
+        if with_lineage:
+            remote_records = [_remote_record(primary.slice(slice_.tenant), key) for key in keys]
+        else:
+            remote_records = [(Item(Head(key, Kind.REMOTE_RECORD), None), 0) for key in keys]
         numbered = enumerate(remote_records, primary.last_seqno(slice_) + 1)
         primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in numbered])
         primary.env.metrics["efface_records_moved_total"] += len(keys)
     await primary.committed()
 
 
-def _remote_record(slice_: Slice, key: bytes, with_lineage: bool) -> tuple[Item, int]:
+def _remote_record(slice_: Slice, key: bytes) -> tuple[Item, int]:
     head = slice_.catalog.heads[key]
     if slice_.catalog.is_dead(head):
         return Item(replace(slice_.copies([key])[0].head, kind=Kind.REMOTE_RECORD, chunks=0), None), head.number
-    if with_lineage:
-        return as_remote_record(slice_.stored(key)), head.number
-    return Item(Head(key, Kind.REMOTE_RECORD), None), 0
+    return as_remote_record(slice_.stored(key)), head.number

@@ -1,30 +1,32 @@
-"""Publishing artifacts, at the primary of the shard that keeps them (spread/homes.py)."""
+"""Publishing artifacts, at the primary of the tenant's first shard, which holds them all.
+
+Lineage is flattened here, once: an artifact's sources are its parent records and the sources of its parent artifacts,
+at the versions that were read. Records of other shards take part through remote records, whose subjects only grow.
+"""
 
 import asyncio
+from collections.abc import Iterable, Iterator
 from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
 
-from efface.api.limits import KEPT_LINEAGE_BYTES
+from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
-from efface.base.items import SET_ASIDE, Chunk, Head, Item, Kind, artifact_detail
+from efface.base.items import SET_ASIDE, ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
 from efface.engine.catalog import Catalog
-from efface.engine.lineage.sources import parent_numbers
+from efface.engine.lineage.encoding import Numbers, decode, encode, union
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
-from efface.shard.spread.homes import gather_named, may_keep
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.deriving import derive
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.updates import body_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
-ARTIFACT_PARENT = 10  # and so does each parent artifact
 
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
@@ -50,40 +52,54 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     await primary.writable()
     primary.require_room()
     tenant = primary.state.tenants[call.tenant]
-    remote = RemoteParents(primary, call.tenant)
-    if len(tenant.shards) > 1 and tenant.shards[0] == call.shard:
-        await gather_named(primary, call.tenant, call.drafts)
-        await remote.describe(chain.from_iterable(draft.records for draft in call.drafts))
-    if not tenant.gone:
-        _check_size(primary.slice(call.tenant).catalog, call.drafts)
+    remote = await RemoteParents(primary, call.tenant).describe(
+        chain.from_iterable(draft.records for draft in call.drafts)
+    )
+    await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
-    unpaused, fenced, away = 0, set[bytes](), set[bytes]()
+    unpaused, fenced = 0, set[bytes]()
     for draft in call.drafts:
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
-        if not may_keep(primary, slice_, draft) or any(key in away for key, _ in draft.artifacts):
-            away.add(draft.key)
-            outcomes.append(("unavailable", None))
-            continue
         if fence.refuses(slice_.catalog.heads.get(draft.key)) or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)  # its children in this call must be judged after it
             outcomes.append(calls.FENCED)
             continue
         outcomes.append(_publish(primary, slice_, draft, remote, fence))
-        unpaused += len(draft.records) + ARTIFACT_PARENT * len(draft.artifacts) + DRAFT_PARENTS
+        unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         if unpaused >= STEP_PARENTS:
             unpaused = 0
             await asyncio.sleep(0)
     return outcomes
 
 
-def _check_size(catalog: Catalog, drafts: list[calls.ArtifactDraft]) -> None:
-    """Refuses the whole call before any of it is stored."""
-    for at, draft in enumerate(drafts):
-        if catalog.sources_bytes(draft.key) > KEPT_LINEAGE_BYTES:
-            problem = f"too many earlier versions of artifact {at} still have children; post it under a new id"
-            raise Refused(400, "too_many_versions", problem)
+async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
+    """Refuses the whole call before any of it is stored. A parent may be an earlier artifact of the same call."""
+    parents = {key for draft in call.drafts for key, _ in draft.artifacts}
+    posted: dict[bytes, bytes] = {}
+    for at, draft in enumerate(call.drafts):
+        if primary.state.tenants[call.tenant].gone:
+            return
+        slice_ = primary.slice(call.tenant)
+        heads = slice_.catalog.heads
+        if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
+            continue
+        inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
+        stored = _sources_of(slice_, {key for key, _ in draft.artifacts if key in heads})
+        sources = union(
+            chain([encode([heads[key].number for key in draft.records if key in heads])], inherited, stored)
+        )
+        if len(decode(sources)) > SOURCES:
+            raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
+        if draft.key in parents:
+            posted[draft.key] = sources
+        await asyncio.sleep(0)
+
+
+def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
+    """One at a time: there may be thousands, each with megabytes."""
+    return (slice_.stored(key).head.sources for key in artifacts)
 
 
 def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> WriteStatus | None:
@@ -92,7 +108,7 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
     if slice_.context.door.tombstones(slice_.tenant, unseen):  # erased before it ever came
         found.add("erased")
-    below = catalog.descendants(draft.key) if draft.artifacts else {}
+    below = catalog.descendants(draft.key)
     for key, version in draft.artifacts:
         head = catalog.heads.get(key)
         if key in below:
@@ -116,7 +132,7 @@ def _publish(
         return refusal, None
     catalog = slice_.catalog
     item = derive(primary, slice_, draft)
-    known = catalog.heads[draft.key] if draft.key in catalog.artifact_keys else None
+    known = catalog.heads.get(draft.key)
     if known and not catalog.is_dead(known) and _repeats(old := slice_.stored(draft.key), item):
         item = Item(replace(old.head, seqno=item.head.seqno), old.body)
     primary.put(slice_, [item])
@@ -127,10 +143,76 @@ def _publish(
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    is_alike = (before.label, replace(was, records=None, read=now.read)) == (after.label, now)
-    if not is_alike or not np.array_equal(parent_numbers(old), parent_numbers(new)):
+    if (old.head.sources, before.label, replace(was, read=now.read)) != (new.head.sources, after.label, now):
         return False
     if after.chunks:  # a vector that a job has added since makes no difference
         return any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
     # Asking again for a build changes nothing, unless it was set aside or a parent record has changed since.
     return not old.head.job.startswith(SET_ASIDE) and (not before.chunks or was.read == now.read)
+
+
+def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, versions: list[int] | None = None) -> Item:
+    """The next version of an artifact whose parents are all alive and current, or its job if it has no content.
+
+    `versions` are those of the parent records that were read, if they may be older than the current ones.
+    """
+    heads = slice_.catalog.heads
+    current, numbers = slice_.catalog.living(draft.records)
+    sources = records = encode(numbers)
+    artifacts = list(dict.fromkeys(draft.artifacts))
+    if artifacts:
+        sources = union(chain([records], _sources_of(slice_, (key for key, _ in artifacts))))
+    read = sum_of(current if versions is None else np.array(versions, np.uint64))
+    order = _order(draft, numbers, [key for key, _ in artifacts])
+    detail = ArtifactDetail(draft.recipe, None if records == sources else records, artifacts, read, order)
+    version = heads[draft.key].version if draft.key in heads else 0
+    chunks: list[Chunk] = [draft.content] if draft.content else []
+    head = Head(
+        draft.key,
+        Kind.ARTIFACT,
+        primary.last_seqno(slice_) + 1,
+        primary.next_version(slice_.tenant, version) if chunks else version,
+        sources=sources,
+        chunks=len(chunks),
+        job="" if chunks else draft.recipe,
+    )
+    return Item(head, Body(draft.id, draft.label, chunks, encode_detail(detail)))
+
+
+def sum_of(versions: Numbers) -> int:
+    return int(versions.sum(dtype=np.uint64))
+
+
+def _order(draft: calls.ArtifactDraft, numbers: Numbers, artifacts: list[bytes]) -> bytes:
+    """Empty if the parents were declared in the order in which they are stored."""
+    if not draft.order and (numbers[1:] > numbers[:-1]).all():
+        return b""
+    places = np.append(numbers.argsort().argsort(), np.arange(len(numbers), len(numbers) + len(artifacts)))
+    if draft.order:
+        by_key = dict(zip([*draft.records, *artifacts], places.tolist(), strict=True))
+        places = np.array([by_key[key] for key in draft.order if key in by_key])
+    return places.astype("<u2").tobytes()
+
+
+def parents_of(catalog: Catalog, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
+    """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
+    draft = draft_of(catalog, item, body)
+    return draft.records, draft.artifacts
+
+
+def draft_of(catalog: Catalog, item: Item, body: Body) -> calls.ArtifactDraft:
+    """The artifact as it would be declared with the parents that it has left, and without its content."""
+    detail = artifact_detail(body.detail)
+    numbers = decode(item.head.sources if detail.records is None else detail.records)
+    artifacts = [
+        (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)
+    ]
+    places = np.frombuffer(detail.order, "<u2")
+    is_record = places < len(numbers)
+    records = catalog.keys_of(numbers[places[is_record]] if detail.order else numbers)
+    order: list[bytes] = []
+    if not is_record[: len(numbers)].all():
+        keys = dict(zip(catalog.living(records)[1].tolist(), records, strict=True))
+        stored = [*map(keys.get, numbers.tolist()), *(key for key, _ in detail.artifacts)]
+        order = list(filter(None, map(stored.__getitem__, places.tolist())))
+    return calls.ArtifactDraft(item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order)

@@ -1,50 +1,48 @@
 """Writing records, at the primary of their shard."""
 
-from contextlib import nullcontext
-from itertools import pairwise
+import asyncio
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from efface.base.digests import united
+from efface.api.limits import SUBJECTS_IN_ALL
+from efface.base.digests import DIGEST_BYTES, united, unpack
 from efface.base.errors import Overloaded, Unavailable
-from efface.base.items import Head, Item
+from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
-from efface.engine.shipments import Shipment
-from efface.engine.steps import STEP_US, cut, effort_us, size_of
+from efface.engine.coverage import covers
+from efface.engine.slice import Slice, size_of, steps
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.plan import Learnt, Plan
 from efface.shard.writes.subjects import adding, bundle_subjects, outlived, retract_subjects
+from efface.shard.writes.updates import over
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 _REFUSALS = ("has_erased_subject", "conflict", "too_many_subjects")  # which leave a living record as it was
 
 
+@dataclass
+class _Learnt:
+    """What one step of a write has found out from the bundle and from the tenant's first shard."""
+
+    outlived: set[bytes]
+    bundled: dict[bytes, bytes] = field(default_factory=dict)  # subjects, by record
+    withheld: set[bytes] = field(default_factory=set)  # records whose subjects the bundle could not be given
+
+
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
-    with nullcontext() if call.shipment else primary.env.pace.giving_way():
-        return await _write_and_commit(primary, call)
-
-
-async def _write_and_commit(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
-    shipment = call.shipment
-    async with primary.turns.turn(call.tenant, shipment.nbytes if shipment else sum(map(size_of, call.drafts))):
+    async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts))):
         await primary.writable()
         primary.require_room()
         fence = Fence(primary, call.tenant, call.seen)
-        outcomes: list[calls.Outcome | None]
-        if shipment and await _put_whole(primary, call.tenant, shipment):
-            outcomes, linked = [("stored", shipment.version)] * len(shipment), dict[int, calls.Outcome | None]()
-        else:
-            call.drafts = shipment.items() if shipment else call.drafts
-            outcomes, linked = await _write(primary, call, fence)
+        outcomes, linked = await _write(primary, call, fence)
     await fence.committed(outcomes)
     if call.tenant in primary.state.links:
-        keys = shipment.keys() if shipment else [draft.head.key for draft in call.drafts]
-        await settle_links(primary.mirror, call.tenant, keys)
+        await settle_links(primary.mirror, call.tenant, (draft.head.key for draft in call.drafts))
     if refused := {at: planned for at, planned in linked.items() if planned and planned != outcomes[at]}:
         for at, planned in refused.items():
             outcomes[at] = _purge_if_struck(primary, call.tenant, call.drafts[at].head, planned) or outcomes[at]
@@ -52,82 +50,52 @@ async def _write_and_commit(primary: Primary, call: calls.WriteRecords) -> calls
     return fence.reply(outcomes)
 
 
-async def _put_whole(primary: Primary, tenant: bytes, shipment: Shipment) -> bool:
-    """Stores it if a plan would only create each record as it is: with no fence, link or logged subject to heed."""
-    state, keys = primary.state, shipment.keys()
-    await primary.env.strides.take()
-    if state.tenants[tenant].gone or await outlived(primary, tenant, keys):
-        return False
-    async with primary.slice(tenant).writing:
-        known, slice_, lost_at = state.tenants[tenant], primary.slice(tenant), state.losses.latest_at
-        shipment = replace(shipment, seqno=primary.last_seqno(slice_) + 1, number=primary.last_number(slice_) + 1)
-        is_stored = (
-            shipment.version == primary.next_version(tenant, 0)
-            and (known.shards == (slice_.shard,) or set(map(known.writer_of, keys)) == {slice_.shard})
-            and not (lost_at and slice_.context.door.logged.subjects(keys, lost_at))
-            and primary.replica.apply_shipment(tenant, shipment)
-        )
-        if is_stored:
-            primary.pass_on(slice_, calls.Change(tenant, [], [], shipment=shipment), shipment.nbytes)
-        return is_stored
-
-
 async def _write(
     primary: Primary, call: calls.WriteRecords, fence: Fence
 ) -> tuple[list[calls.Outcome | None], dict[int, calls.Outcome | None]]:
     """The outcomes; and by place, the one that was planned for each record when it was linked."""
-    state, efforts_us = primary.state, _efforts_us(call.drafts)
+    state = primary.state
     outcomes: list[calls.Outcome | None] = []
     linked: dict[int, calls.Outcome | None] = {}
-    while (first := len(outcomes)) < len(call.drafts):
-        step = slice(first, first + next(cut(efforts_us[first:], STEP_US)).stop)
-        await primary.env.strides.take(STEP_US if first else sum(efforts_us[step]))
+    for step in steps(call.drafts):
+        if step.start:
+            await asyncio.sleep(0)
         if state.tenants[call.tenant].gone:
             return [("erased", None)] * len(call.drafts), {}
         drafts = list(zip(call.drafts[step], call.terms[step], strict=True))
-        learnt = Learnt(await outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts]))
+        learnt = _Learnt(await outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts]))
         with adding(primary) as logs:
             while True:
                 async with primary.slice(call.tenant).writing:
-                    plan, began_at = Plan(primary, call.tenant, drafts, fence, learnt), state.position
+                    plan, began_at = _Plan(primary, call.tenant, drafts, fence, learnt), state.position
                     while not plan.unbundled and (links := plan.unlinked(began_at)):
-                        planned = enumerate(zip(drafts, plan.outcomes, strict=False), first)
-                        linked |= {at: outcome for at, ((draft, _), outcome) in planned if draft.head.key in links}
+                        places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
+                        linked |= {step.start + at: plan.outcomes[at] for at in places}
                         await _link(primary, call.tenant, links)
-                        plan = Plan(primary, call.tenant, drafts, fence, learnt)
+                        plan = _Plan(primary, call.tenant, drafts, fence, learnt)
                     if not plan.unbundled:
                         primary.put(plan.slice, list(plan.changed.values()))
                         fence.passed(plan.changed.values())
                         break
                 logs |= {key: united(logs.get(key, b""), every) for key, every in plan.unbundled.items()}
                 try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
-                    await bundle_subjects(primary, call.tenant, plan.unbundled, plan.unstored)
+                    await bundle_subjects(primary, call.tenant, plan.unbundled, plan.gained)
                     learnt.bundled |= plan.unbundled
                 except Unavailable:
                     learnt.withheld.update(plan.unbundled)
-        heads = [draft.head for draft, _ in drafts]
-        outcomes += await _once_retracted(primary, call.tenant, fence, heads, plan.outcomes)
+        outcomes += await _once_retracted(primary, call.tenant, [draft.head for draft, _ in drafts], plan.outcomes)
     return outcomes, linked
 
 
-def _efforts_us(drafts: list[Item]) -> list[float]:
-    """One that the next replaces is planned, and never stored."""
-    efforts = list(map(effort_us, drafts))
-    for at, (draft, following) in enumerate(pairwise(drafts)):
-        if draft.head.key == following.head.key:
-            efforts[at] /= 8
-    return efforts
-
-
 async def _once_retracted(
-    primary: Primary, tenant: bytes, fence: Fence, drafts: list[Head], outcomes: list[calls.Outcome | None]
+    primary: Primary, tenant: bytes, drafts: list[Head], outcomes: list[calls.Outcome | None]
 ) -> list[calls.Outcome | None]:
     """A refusal says that nothing has changed, which holds only once the log has no subject of that write."""
     places = [at for at, outcome in enumerate(outcomes) if outcome and outcome[0] in _REFUSALS]
     refused: dict[bytes, bytes] = {}
     for draft in map(drafts.__getitem__, places):
         refused[draft.key] = refused.get(draft.key, b"") + draft.subjects
-    failed = await retract_subjects(primary, tenant, fence, refused) if refused else set()
+    failed = await retract_subjects(primary, tenant, refused) if refused else set()
     for at in places:
         if drafts[at].key in failed:
             outcomes[at] = "unavailable", None
@@ -157,5 +125,82 @@ async def _link(primary: Primary, tenant: bytes, links: dict[bytes, bytes]) -> N
 
 async def flush(primary: Primary, _: calls.Flush) -> int:
     await primary.writable()
-    await primary.committed(everywhere=True)
+    await primary.committed()
     return primary.state.position
+
+
+class _Plan:
+    """What some drafts would do to a slice as it is now."""
+
+    def __init__(
+        self, primary: Primary, tenant: bytes, drafts: list[tuple[Item, calls.Terms]], fence: Fence, learnt: _Learnt
+    ) -> None:
+        self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
+        self.slice: Slice = primary.slice(tenant)
+        self.changed: dict[bytes, Item] = {}
+        self.unbundled: dict[bytes, bytes] = {}  # all the subjects of records that are written with another list
+        self._learnt = learnt
+        self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
+        self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
+        door, heads = self.slice.context.door, [draft.head for draft, _ in drafts]
+        self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads)
+        self._forgotten = door.forgotten_subjects(heads)
+        self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
+
+    def unlinked(self, since: int) -> dict[bytes, bytes]:
+        """The new subjects that the log must link to their records first. An older link may be on its way out."""
+        if not self.gained or self._tenant.shards[0] == self.slice.shard:
+            return {}
+        pending = self._primary.state.links.get(self.slice.tenant, Links()).pending
+        return {
+            key: subjects
+            for key, subjects in self.gained.items()
+            if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
+        }
+
+    def _decide(self, draft: Item, terms: calls.Terms) -> calls.Outcome | None:
+        head, catalog = draft.head, self.slice.catalog
+        if self._tenant.writer_of(head.key) != self.slice.shard:
+            return None
+        known, is_covered = catalog.heads.get(head.key), self._erased and covers(self._erased, head)
+        if head.key in self._erased or (known and catalog.is_dead(known)):
+            return "merged" if terms.merge and is_covered else "erased", None
+        if head.key in self._learnt.withheld:
+            return "unavailable", None
+        if self._fence.refuses(known):
+            return calls.FENCED
+        old = self.changed.get(head.key) or (known and self.slice.stored(head.key))
+        if is_covered:
+            return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
+        version = old.head.version if old else 0
+        if terms.if_version is not None and terms.if_version != version:
+            return "conflict", version or None
+        version = self._primary.next_version(self.slice.tenant, version)
+        listed = head.subjects
+        if forgotten := self._forgotten.get(head.key):
+            draft = Item(head := replace(head, subjects=united(listed, forgotten)), draft.body)
+        if old:
+            may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.slice.shard
+            draft = over(old, draft, version, may_have_descendants)
+            head, version, number = draft.head, draft.head.version, old.head.number
+            if len(head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:
+                return "too_many_subjects", None
+            if head.subjects != old.head.subjects:
+                self.gained[head.key] = self.gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
+        else:
+            number = self._number = self._number + 1
+            if head.key in self._learnt.outlived:
+                self.gained[head.key] = head.subjects
+        if listed != head.subjects or (old and listed != old.head.subjects):
+            self._note_subjects(head, listed, old.head.subjects if old else listed)
+        self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
+        head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
+        self.changed[head.key] = Item(head, draft.body)
+        return "stored", version
+
+    def _note_subjects(self, head: Head, listed: bytes, before: bytes) -> None:
+        every = set(unpack(head.subjects))
+        differs = not set(unpack(listed)) == set(unpack(before)) == every
+        bundled = self._learnt.bundled.get(head.key, b"")
+        if differs and self._primary.state.needs_bundle and not every.issubset(unpack(bundled)):
+            self.unbundled[head.key] = head.subjects

@@ -14,6 +14,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+import msgspec
 import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -22,11 +23,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Head, Item, Kind, Packed, artifact_detail, decode_body, encode_body
+from efface.base.items import Body, Head, Item, Kind, artifact_detail
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
-from efface.engine.lineage.sources import Lineage, only_earlier, outliving
-from efface.engine.lineage.sources import unpack as lineages_in
 from efface.snapshots.format.copies import Damaged
 from efface.snapshots.format.keytree import KeyTree
 
@@ -35,6 +34,9 @@ T = TypeVar("T")
 _FORMAT = b"efface-content-1\n"
 _NONCE = bytes(12)  # a row's key seals one frame, once
 _CHECKSUM_BYTES = 4
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_body = msgspec.msgpack.Decoder(Body).decode
 
 
 class ContentFile(Struct, array_like=True, frozen=True):
@@ -73,12 +75,6 @@ class Index(Struct, array_like=True, frozen=True):
     subjects: bytes
     sources: dict[int, bytes]  # by row, for artifacts with content
     outlines: list[int]  # each follows its artifact's row
-    other_sources: dict[int, bytes] = {}  # of artifacts without content, as far as others may cite them
-
-    def lineages(self) -> Iterator[tuple[int, bytes, list[Lineage]]]:
-        """Of each artifact, with its row and key."""
-        for row, packed in (self.sources | self.other_sources).items():
-            yield row, self.keys[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES], lineages_in(packed)
 
     def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
         """Where each row's frame starts and ends. A row without a body has an empty one."""
@@ -103,23 +99,20 @@ def all_among(values: NDArray[np.uint64], ordered: NDArray[np.uint64]) -> bool:
     return bool((ordered.searchsorted(values) < ordered.searchsorted(values, side="right")).all())
 
 
-def pack(name: str, items: Sequence[Packed], plain: bool) -> tuple[ContentFile, bytes]:
-    rows: list[Packed] = []
-    sources, other_sources, outlines = {}, {}, []
+def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
+    rows: list[Item] = []
+    sources, outlines = {}, []
     for item in items:
         rows.append(item)
-        if item.head.kind is not Kind.ARTIFACT:
-            continue
-        if item.body and (body := decode_body(item.body)).chunks:
+        if item.head.kind is Kind.ARTIFACT and item.body is not None and item.body.chunks:
             sources[len(rows) - 1] = item.head.sources
-            if artifact_detail(body.detail).recipe:
+            if artifact_detail(item.body.detail).recipe:
                 outlines.append(len(rows))
-                rows.append(Packed(item.head, encode_body(replace(body, chunks=[]))))
-        elif citable := only_earlier(item.head.sources) if item.head.purged else item.head.sources:
-            other_sources[len(rows) - 1] = citable
+                rows.append(Item(item.head, replace(item.body, chunks=[])))
     tree, index_key = KeyTree.new(len(rows)), new_key()
     frames = [
-        _frame(row.body, key, plain) if row.body and key else b"" for row, key in zip(rows, tree.keys(), strict=True)
+        b"" if row.body is None or key is None else _frame(_encode(row.body), key, plain)
+        for row, key in zip(rows, tree.keys(), strict=True)
     ]
     heads = [row.head for row in rows]
     index = Index(
@@ -131,12 +124,11 @@ def pack(name: str, items: Sequence[Packed], plain: bool) -> tuple[ContentFile, 
         subjects=b"".join([head.subjects for head in heads]),
         sources=sources,
         outlines=outlines,
-        other_sources=other_sources,
     )
     sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
     data = b"".join([_FORMAT, *frames, *[sealed_heads, sealed_index] * 2])
     size = len(data) - len(sealed_heads) - len(sealed_index)
-    index_at, bodies = size - len(sealed_index), sum([bool(item.body) for item in items])
+    index_at, bodies = size - len(sealed_index), sum(item.body is not None for item in items)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
     return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True), data
 
@@ -171,8 +163,6 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
     """The items of the wanted rows, and None for each that is damaged.
 
     Of an erased one comes its outline if that is left, or else its purged head. A damaged one's outline comes too.
-    An artifact may have lost its content to damage, or with a later version of itself. It then keeps its lineage, by
-    which the door judges its children.
     """
     heads, index = _heads(file, data)[0], _index(file, data)[0]
     starts, ends = (bounds.tolist() for bounds in index.frames())
@@ -187,17 +177,14 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
         if starts[row] == ends[row]:
             yield Item(heads[row], None)
         elif whole := body(row):
-            yield Item(heads[row], decode_body(whole))
+            yield Item(heads[row], _decode_body(whole))
         else:
-            head, outline = heads[row], body(row + 1) if row + 1 in outlines else None
             if whole is None:
                 yield None
-            if head.sources and not head.purged and (whole is None or not outline):
-                head = replace(head, sources=outliving(head.sources))
-            if outline:
-                yield to_rebuild(head, decode_body(outline))
-            elif (sources := only_earlier(head.sources)) or whole is not None:
-                yield Item(replace(head, subjects=b"", sources=sources, job="", purged=True), None)
+            if row + 1 in outlines and (outline := body(row + 1)):
+                yield to_rebuild(heads[row], _decode_body(outline))
+            elif whole is not None:
+                yield Item(replace(heads[row], subjects=b"", sources=b"", job="", purged=True), None)
 
 
 def to_rebuild(head: Head, body: Body) -> Item:

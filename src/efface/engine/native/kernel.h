@@ -1,0 +1,69 @@
+/* What the loops share. A block holds 16 vectors side by side: a line of tags, then lines that each have four bytes of
+   every code. A tag is a row's number << 8 | a factor, which is 0 only in an empty lane. A row is named by the offset
+   of its tag. */
+#pragma once
+#include <math.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <string.h>
+
+#pragma GCC visibility push(default)
+#include "api.h"
+#pragma GCC visibility pop
+
+#define LOAD(place) __atomic_load_n(&(place), __ATOMIC_ACQUIRE)
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+#define FOR(i, count) for (size_t i = 0, i##_end = (count); i < i##_end; i++)
+#define INLINE static inline __attribute__((always_inline))
+#define ON_DISK (1ull << 63)
+#define OFFSET(row) ((row) << 16 >> 16)
+#define PRECISE 0x1p30f /* a final score of 1 */
+
+enum { LANES = 16, LINE = 64, ALL_LANES = 0xFFFF, CENTROID_BITS = 4, LOWEST = -4 * ONE, NOTHING = -5 * ONE };
+typedef struct __attribute__((packed)) { uint64_t hash; uint32_t end; } Term; /* its postings begin at the last's end */
+
+/* One part, as a search found it. */
+typedef struct { Part part; Source source; Offset runs; uint64_t number; uint8_t kinds; bool thinned, only_live; } View;
+
+INLINE uint32_t padded(uint32_t dim) { return (MAX(dim, 1) + 31) / 32 * 32; }
+INLINE size_t block_lines(uint32_t dim, uint32_t bits) { return 1 + padded(dim) * bits / 32; }
+INLINE size_t fine_bytes(uint32_t dim) { return 2 * padded(dim) + sizeof(float); }
+INLINE uint32_t tie_of(const Row *row) { return row->key[0] - row->chunk % HAS_VECTOR; }
+INLINE int64_t rank_of(int32_t score, uint32_t tie) { return score * ((int64_t)1 << 32) + tie; }
+INLINE int64_t bar(const Best *best) { return best->count < best->room ? INT64_MIN : best->found[0].rank; }
+INLINE bool is_allowed(const View *view, uint32_t row) {
+    return row < view->source.rows && view->source.allowed[row] & view->kinds;
+}
+INLINE bool is_known(const Known *known, uint32_t row) {
+    return row < known->rows && (known->live[row] || known->excused[row]);
+}
+INLINE uint64_t eight(const void *bytes) { uint64_t value; return memcpy(&value, bytes, 8), value; }
+INLINE void fetch(const char *from, size_t bytes) {
+    FOR(i, bytes / LINE + 1) __builtin_prefetch(from + i * LINE, 0, 2);
+}
+
+/* If so, nothing that the reader has loaded until now had been wiped. */
+INLINE bool held(const Reader *reader) {
+    return __atomic_thread_fence(__ATOMIC_ACQUIRE), LOAD(*reader->pin) == reader->mine;
+}
+INLINE void copy_held(const Reader *reader, void *to, Offset from, size_t bytes) {
+    memcpy(to, reader->arena + from, bytes);
+    if (!from || !held(reader)) memset(to, 0, bytes);
+}
+
+void rotate(const char *vector, uint32_t dim, const float *signs, float *turned);
+void encode(const float *turned, uint32_t dim, uint32_t bits, uint32_t number, uint32_t *lane);
+void encode_fine(const float *turned, uint32_t dim, char *fine);
+int32_t fine_score(const char *fine, const float *turned, uint32_t dim);
+void make_probe(const float *turned, uint32_t dim, Probe *probe);
+void probe_of_row(const char *row, uint32_t dim, uint32_t bits, Probe *probe);
+void score_blocks(const char *arena, const Lanes *blocks, size_t count, uint32_t dim, uint32_t bits, const Probe *probe,
+                  bool cold, int32_t *scores);
+uint32_t places_between(const int32_t *values, size_t count, int32_t low, int32_t above, uint32_t *places);
+int32_t floor_for(const int32_t *values, size_t count, uint32_t least, uint32_t most, int32_t low);
+void offer(const Reader *reader, Best *best, Found found);
+void read_terms(const Reader *reader, const char *text, size_t length);
+void count_holders(const Reader *reader, const View *view);
+void weigh_terms(Work *work);
+void find_matches(const Reader *reader, const View *view);
