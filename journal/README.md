@@ -93,3 +93,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Checking from outside](chaos.md)
 - [Bugs found by testing](bugs.md)
 - [A reading of the server against its invariants](review.md)
+
+## Not landed
+
+- [Entries of a change that was taken out again](not-landed/README.md)
