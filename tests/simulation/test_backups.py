@@ -347,6 +347,31 @@ async def test_an_old_place_that_cannot_be_cleared_holds_erasures_until_it_is_ab
 
 
 @scenario()
+async def test_the_operators_own_files_are_left_alone_in_places_that_are_entered_used_and_left(clients):
+    world, record = clients.world, await write(clients)
+    await take(clients)
+    (content, bundle), new = stores_of(world), [SlowStore(place, world.random) for place in ("/content", "/bundle")]
+    folders = ["keys", "keys/copy", "log", "manifests", "entries", files_of(content)[0].rpartition("/")[0]]
+
+    def files_in(store):
+        return {f"{at}/{name}{len(store.place)}.txt": b"text" for at in folders for name in ("notes", "0-notes")}
+
+    def foreign(store):
+        return {name: data for name, data in store.objects.items() if name.endswith(".txt")}
+
+    for store in content, bundle, *new:
+        store.objects |= files_in(store)
+    world.stores |= {store.place: store for store in new}
+    started = await clients.read("move_snapshots", request=s.Places("/content", "/bundle"))
+    assert (await moved(clients, started.operation)).state == "done"
+    await clients.wait_complete(await clients.erase(record))
+    await clients.read("delete_snapshot", id=next(iter(known(world).by_id)))
+    await world.until(lambda: known(world).marker, 60)
+    for store in content, bundle, *new:
+        assert foreign(store) == files_in(store)
+
+
+@scenario()
 async def test_a_move_to_an_unfit_place_changes_nothing(clients):
     world, record = clients.world, await write(clients)
     await take(clients)

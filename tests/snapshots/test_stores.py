@@ -157,6 +157,17 @@ async def test_a_part_of_a_folder_changes_hands_alone(tmp_path):
     assert [bool(await store.get(name)) for name in "abc"] == [True, True, False]
 
 
+async def test_a_claim_removes_drafts_and_none_of_the_operators_files(tmp_path):
+    theirs = [tmp_path / "drafts" / name for name in ("2024/plan.txt", "7", "notes.txt")]
+    left_by_earlier_release = tmp_path / "drafts" / "3" / f"{'a' * 16}-{'b' * 16}"
+    for path in (*theirs, left_by_earlier_release):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("text")
+    for _ in range(2):
+        await FolderStore(tmp_path).claim()
+    assert {path for path in tmp_path.rglob("*") if path.is_file()} == set(theirs)
+
+
 async def test_an_archive_is_saved_purged_and_read(connect):
     world = await World(True, connect("a"), connect("b")).open()
     world.record("kept", "u1")

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
-from efface.bundle.stores.objects import ArchiveError, TakenOver
+from efface.bundle.stores.objects import ArchiveError, TakenOver, own_names
 from efface.cluster.control import commands as c
 from efface.snapshots import pulse
 from efface.snapshots.bundle import (
@@ -112,7 +112,7 @@ class Archive:
         if not (slices := self.catalog.slices):
             return
         folders, manifests = defaultdict[str, list[str]](list), defaultdict[int, Manifest](dict)
-        for found in await self.site.content.names(self.catalog.archive):
+        for found in await own_names(self.site.content, self.catalog.archive):
             folders[found.rpartition("/")[0]].append(last_part(found))
         for name, ref in slices.items():
             content = folders[content_folder(self.catalog.archive, name)]
@@ -201,4 +201,5 @@ class Archive:
 
         await for_each(shards, note)
         for store, folder in (*((bundle, folder) for folder in KEY_FOLDERS), (content, archive)):
-            await store.delete([name for name in await store.names(folder) if name not in used and turn.follows(name)])
+            found = await own_names(store, folder)
+            await store.delete([name for name in found if name not in used and turn.follows(name)])

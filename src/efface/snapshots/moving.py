@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from efface.base.tasks import attempt
 from efface.bundle import succession
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver, own_names
 from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -87,7 +87,7 @@ class ArchiveMover:
             await source.leave_marker(marker)
             if target.content is not source.content and not source.plain:
                 await target.content.claim()
-                names = await source.content.names(archive.catalog.archive)
+                names = await own_names(source.content, archive.catalog.archive)
                 self._copied.update(await copy(source.content, target.content, names))
 
     async def _require_vacant(self, target: Site, archive: Archive | None) -> None:
@@ -142,7 +142,7 @@ class ArchiveMover:
 
     async def _mirror_folder(self, source: ObjectStore, target: ObjectStore, folder: str) -> None:
         await target.claim()
-        names, present = set(await source.names(folder)), set(await target.names(folder))
+        names, present = set(await own_names(source, folder)), set(await own_names(target, folder))
         await copy(source, target, sorted(names - (self._copied & present)))
         await target.delete(sorted(present - names))
 
@@ -175,7 +175,7 @@ class ArchiveMover:
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await store.require_no_history(HEAD)
         for folder in (*KEY_FOLDERS, PARTS):
-            await store.delete(await store.names(folder))
+            await store.delete(await own_names(store, folder))
         await store.delete([self._snapshots.marker, pulse.name_of(signpost.cluster)])
 
     async def _clear_content(self, store: ObjectStore, marker: str, archive: Archive) -> None:
@@ -183,7 +183,7 @@ class ArchiveMover:
         await store.claim()
         for shard in range(len(self._state.shards)):  # which removes the drafts of writers that crashed
             await store.claim_part(f"shard-{shard}")
-        await store.delete(await store.names(archive.catalog.archive))
+        await store.delete(await own_names(store, archive.catalog.archive))
         await store.require_no_history(archive.catalog.archive)
         await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
         await _require_marker(store, marker)

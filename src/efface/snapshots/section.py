@@ -10,6 +10,7 @@ from dataclasses import replace
 from msgspec import Struct
 
 from efface.bundle.sealing import new_key
+from efface.bundle.stores.objects import own_names
 from efface.cluster.control.commands import Loss
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import (
@@ -106,7 +107,7 @@ class Section:
 
     async def drop_strays(self, tenant: bytes, kept: Iterable[str]) -> None:
         """Drops all other files in the slice's folder, such as those of a writer that crashed."""
-        found, used = await self.site.content.names(self.folder_of(tenant)), set(kept)
+        found, used = await own_names(self.site.content, self.folder_of(tenant)), set(kept)
         self._dropped_content += [name for name in found if name not in used and self.turn.follows(name)]
 
     async def drop_slice(self, tenant: bytes) -> int:

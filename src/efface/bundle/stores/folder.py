@@ -16,6 +16,7 @@ import contextlib
 import hashlib
 import os
 import random
+import re
 import secrets
 import shutil
 import stat
@@ -34,6 +35,9 @@ THREADS = 16
 TIMEOUT_S = 120.0
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
+
+_WRITER = "efface-writer-"  # and its turn
+_DRAFT = re.compile(r"([0-9a-f]{16}-)?[0-9a-f]{16}|taken-[0-9]+")
 
 
 class FolderStore:
@@ -125,7 +129,7 @@ class FolderStore:
     def _claim(self, writers: Path) -> Path:
         self._make_folder(writers)
         turn = 1 + max(_turns(writers), default=0)
-        mine = writers / str(turn)
+        mine = writers / f"{_WRITER}{turn}"
         try:
             mine.mkdir(0o700)
         except FileExistsError:
@@ -136,9 +140,9 @@ class FolderStore:
         if any(other > turn for other in others):
             raise TakenOver(self.place)
         # Renaming first shuts the earlier writer out at one stroke; removing a tree would race with its drafts.
-        for other in others:
+        for other in (*(f"{_WRITER}{other}" for other in others), *_numbered_writers(writers)):
             with contextlib.suppress(FileNotFoundError):  # a rival took it, or has taken this one
-                (writers / str(other)).rename(mine / f"taken-{other}")
+                (writers / other).rename(mine / f"taken-{other}")
         with self._unless_taken(mine):
             for taken in os.listdir(mine):
                 shutil.rmtree(mine / taken)
@@ -225,7 +229,15 @@ def _draft_prefix(name: str) -> str:
 
 
 def _turns(writers: Path) -> set[int]:
-    return {int(name) for name in os.listdir(writers) if name.isdecimal()}
+    return {int(found[1]) for name in os.listdir(writers) if (found := re.fullmatch(f"{_WRITER}([0-9]+)", name))}
+
+
+def _numbered_writers(writers: Path) -> Iterator[str]:
+    """Earlier releases named a writer's folder by its turn alone, so only its contents tell it from the operator's."""
+    for name in filter(str.isdecimal, os.listdir(writers)):
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            if all(map(_DRAFT.fullmatch, os.listdir(writers / name))):
+                yield name
 
 
 def _raise_unless_absent(error: OSError) -> None:

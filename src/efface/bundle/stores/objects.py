@@ -1,8 +1,13 @@
 """What the archive knows of the place that holds it: named objects that are written whole."""
 
+import re
 from typing import NamedTuple, Protocol
 
 from efface.base.errors import Unavailable
+
+_OWN_NAME = re.compile(
+    r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}"
+)
 
 
 class ArchiveError(Unavailable):
@@ -60,6 +65,11 @@ class ObjectStore(Protocol):
 
     async def require_no_history(self, prefix: str) -> None:
         """Raises if the store shows that it keeps what was overwritten or deleted under names that start so."""
+
+
+async def own_names(store: ObjectStore, folder: str) -> list[str]:
+    """Those under a folder that efface has written. It never copies or deletes any other."""
+    return list(filter(_OWN_NAME.fullmatch, await store.names(folder)))
 
 
 async def fetch(store: ObjectStore, name: str) -> Stored:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, attempt, now_s, together
-from efface.bundle.stores.objects import ArchiveError, Conflict
+from efface.bundle.stores.objects import ArchiveError, Conflict, own_names
 from efface.bundle.tail import PARTS, Bundle, Part, Tail
 from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
@@ -177,7 +177,7 @@ class Appender:
         async def draft(bundle: Bundle, tail: Tail) -> None:
             parts = await self._extend(bundle, tail.parts, tail.entries)
             async with self._site.within(CALL_S):
-                self._draft = Draft(bundle, tail.parts, parts, await bundle.store.names(PARTS))
+                self._draft = Draft(bundle, tail.parts, parts, await own_names(bundle.store, PARTS))
 
         while True:
             await self._grown.wait(60)

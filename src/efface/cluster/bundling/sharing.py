@@ -12,7 +12,7 @@ from efface.base.config.settings import Settings
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, attempt_all, now_s
-from efface.bundle.stores.objects import ArchiveError, Conflict
+from efface.bundle.stores.objects import ArchiveError, Conflict, own_names
 from efface.bundle.tail import PARTS, Bundle, Tail, new_origin
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.site import Site
@@ -100,7 +100,7 @@ class Sharing:
     async def _empty(self, bundle: Bundle, tail: Tail) -> None:
         """A copy that nobody keeps up to date must not vouch for any disk."""
         if tail.position and await self._site.contains(bundle, tail) and not self._state.needs_bundle:
-            names = await bundle.store.names(PARTS)
+            names = await own_names(bundle.store, PARTS)
             await bundle.swap(Tail(new_origin(), tail.generation, tag=tail.tag))
             await bundle.store.delete(names)
 
