@@ -23,7 +23,7 @@ from efface.cli.main import COMMANDS
 
 ROOT = Path(__file__).parents[2]
 MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
-PAGES = sorted({*MANUAL, *ROOT.glob("*.md"), *ROOT.glob("journal/*.md")})
+PAGES = sorted({*MANUAL, *ROOT.glob("*.md"), *ROOT.glob("journal/**/*.md")})
 SHELLS = ("sh", "bash", "shell")
 # A forgotten marker must not let an example change this machine, reach another, or run for ever.
 BEYOND_THE_SANDBOX = re.compile(

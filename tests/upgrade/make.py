@@ -1,4 +1,4 @@
-"""Makes a release's sample. Run it once, with that release installed: `python -m tests.upgrade.make`.
+"""Makes a release's sample. Run it once, with that release installed: `python -m tests.upgrade.make RELEASE`.
 
 Every key and token in a sample is made here, guards only made-up records, and is public.
 """
@@ -7,10 +7,10 @@ import io
 import json
 import lzma
 import shutil
+import sys
 import tarfile
 import tempfile
 import time
-from importlib.metadata import version
 from pathlib import Path
 
 from efface import Client
@@ -59,6 +59,8 @@ def age(group: NodeGroup, client: Client) -> None:
     group.wait_healthy()
     client.rebuild(first.id)
     client.put_records("plain", [record("plain", 3, edition="second")])
+    client.condense("plain")  # or the rebuilds that this edit calls for would follow the sample's next start
+    until(lambda: client.get_artifact("plain", "top").version > 1)
     client.create_snapshot()
     client.delete_snapshot(first.id)
     client.erase("spread", "u0", Target(record="r11")).wait(120)
@@ -80,14 +82,15 @@ def pack(folder: Path, target: Path) -> None:
                 packed.addfile(member, io.BytesIO(content))
 
 
-def main(folder: Path) -> None:
+def main(folder: Path, release: str) -> None:
     addresses = [f"{sample.HOST}:{port}" for port in sample.PORTS]
-    layout.init_cluster(folder, addresses, 3, SETTINGS | {"evict_after_s": 15})
+    layout.init_cluster(folder, addresses, 3, SETTINGS | {"evict_after_s": 15, "builtin_workers": True})
     with sample.running(folder) as group, Client(group.client_toml) as client:
         fill(client)
         age(group, client)
         time.sleep(PURGE_S + 2 * CHECKPOINT_S)  # until each node has a checkpoint
         client.create_snapshot()
+        client.put_settings({"evict_after_s": 3600})
         group.wait_healthy()
         group.kill(2)  # so one node has crashed, and an erasure lacks its receipt
         reader = client.create_token("read", "plain")
@@ -96,12 +99,10 @@ def main(folder: Path) -> None:
         answers = {"contents": sample.contents(client), "accounts": sample.accounts(client)}
         answers |= {"reader": reader.token, "waiting": waiting}
         group.stop()
-    for path in folder.glob("n*/node.toml"):
-        path.write_text(path.read_text().replace("evict_after_s = 15.0", "evict_after_s = 3600.0"))
     (folder / "answers.json").write_text(json.dumps(answers))
-    pack(folder, sample.HERE / f"{version('efface')}.tar.xz")
+    pack(folder, sample.HERE / f"{release}.tar.xz")
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary:
-        main(Path(temporary))
+        main(Path(temporary), sys.argv[1])

@@ -18,12 +18,18 @@ from tests.snapshots.test_restore import efface, restored
 from tests.upgrade import sample
 from tests.upgrade.sample import record
 
-RELEASES = ["0.1.0", "e2178d0"]
+EARLY_RELEASES = ["0.1.0", "e2178d0"]  # with one signing key for all nodes, unsealed slots, and only `exact` tenants
+RELEASES = [*EARLY_RELEASES, "1d888f0"]
 
 
 @pytest.fixture(params=RELEASES)
-def answers(request, tmp_path):
-    return sample.unpack(request.param, tmp_path)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def answers(release, tmp_path):
+    return sample.unpack(release, tmp_path)
 
 
 def as_far_as(before, now):
@@ -64,10 +70,11 @@ def test_the_log_replays_to_its_checkpoint_and_on(tmp_path, answers):
     assert state.position == stored.tip().position
 
 
-def test_the_cluster_opens_whole_and_goes_on(tmp_path, answers):
+def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
+    is_early = release in EARLY_RELEASES
     for path in (tmp_path / "n2/data/control").glob("ledger.db*"):
         path.unlink()  # this node derives every past completion again
-    assert unsealed_slots(tmp_path)
+    assert bool(unsealed_slots(tmp_path)) == is_early
     with sample.running(tmp_path) as group, Client(group.client_toml) as client:
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
         assert {"n3", "snapshots"} <= checked(client.certificate(answers["waiting"]), tmp_path).keys()
@@ -93,13 +100,13 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, answers):
             assert reader.get_record("plain", "r2")
             with pytest.raises(Refused):
                 reader.get_record("spread", "r2")
-        assert client.get_tenant("plain").subject_match == "exact"
+        assert client.get_tenant("plain").subject_match == ("exact" if is_early else "email")
         assert [reach.near for reach in client.preview("spread", "U2", "u2.0")] == [["u2"], ["u2"]]
         assert {hit.record for hit in client.search("plain", "word2 word3", meta={"odd": {"$in": [True]}}).hits} == {
             "r3"
         }
         [old] = client.erasures(reference="CASE-1")
-        assert (old.found, old.records, old.references) == (True, None, ["CASE-1"])
+        assert (old.found, old.records, old.references) == (True, None if is_early else 1, ["CASE-1"])
         (job,) = until(lambda: client.lease_jobs(["outside"]))
         assert len(job.inputs) == 2
 

@@ -10,7 +10,7 @@ from tests.proof.issuer import Issuer
 from tests.snapshots.living import erase, until
 from tests.snapshots.test_restore import efface
 from tests.upgrade import sample
-from tests.upgrade.test_releases import RELEASES
+from tests.upgrade.test_releases import EARLY_RELEASES
 
 
 def made_up_with(config):
@@ -19,7 +19,7 @@ def made_up_with(config):
     return issuer.certify(())
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", EARLY_RELEASES)
 def test_rotation_voids_the_shared_key_and_keeps_every_certificate(tmp_path, release, monkeypatch):
     answers, key = sample.unpack(release, tmp_path), tmp_path / "cluster.pub"
     made_up = made_up_with(layout.load_nodes(tmp_path)[0])
