@@ -1,7 +1,9 @@
 """Rows become records, or name what is wrong with them."""
 
+import csv
 import dataclasses
 import io
+import itertools
 import json
 
 import pytest
@@ -57,6 +59,12 @@ def test_a_tickets_subject_line_is_never_taken_for_a_person():
         ("1,1.2E+11,x", "spreadsheet"),
         ("1,ada,hello, world", "4 cells for 3 headings"),
         ("1,ada", "2 of the 3 cells"),
+        ("1,Lee, Ann,", "4 cells for 3 headings"),
+        ("1,cust-881|Ann Lee <a@x.org>,x", "may name several people"),
+        ('1,"cust-881,Ann Lee <a@x.org>",x', "may name several people"),
+        ('1,ada,"Out of stock, it says\n3,cy,my passport\n4,di,it is 27"', "a row for '3' on line 3"),
+        ('1,ada,"Out of stock\r\n3,cy,well, it is 27"', "a row for '3' on line 3"),
+        ('1,",x\n3,",y', "a row for '3' on line 3"),
         (f"1,{'é' * 300},x", "longer than 512 bytes"),
     ],
 )
@@ -124,10 +132,80 @@ def test_people_in_a_list_of_objects_are_all_read_or_the_row_is_bad(followers, e
     assert getattr(found, "subjects", found) == expected
 
 
-def test_a_mail_header_is_parted_outside_its_display_names():
-    rows = [{"id": "1", "subjects": to, "text": "x"} for to in ('"Lee, Ann" <a@x.org>, b@x.org', "Lee, Ann <a@x.org>")]
-    found = read(read_json_lines, "\n".join(map(json.dumps, rows)), subject_separator=",")
-    assert [record.subjects for _, record in found] == [['"Lee, Ann" <a@x.org>', "b@x.org"], ["Lee, Ann <a@x.org>"]]
+@pytest.mark.parametrize(
+    ("cell", "separator", "expected"),
+    [
+        ('"Lee, Ann" <a@x.org>, b@x.org', ",", ['"Lee, Ann" <a@x.org>', "b@x.org"]),
+        ("a@x.org (Lee, Ann), b@x.org", ",", ["a@x.org (Lee, Ann)", "b@x.org"]),
+        ("Lee, Ann <a@x.org>", None, ["Lee, Ann <a@x.org>"]),
+        ("Lee, Ann <a@x.org>; Doe, Jo <j@x.org>", ";", ["Lee, Ann <a@x.org>", "Doe, Jo <j@x.org>"]),
+        ("Ann | Sales <a@x.org>", "", ["Ann | Sales <a@x.org>"]),
+        ("cust-881,Ann Lee <a@x.org>", ",", ["cust-881", "Ann Lee <a@x.org>"]),
+        ("bob|Ann Lee <a@x.org>", "|", ["bob", "Ann Lee <a@x.org>"]),
+        ("cust-881 <a@x.org>", " ", ["cust-881", "<a@x.org>"]),
+        ("bob, Ann Lee <a@x.org>", ",", None),
+        ("Lee, Ann <a@x.org>, b@x.org", ",", None),
+        ("Ann Lee <a@x.org>", " ", None),
+    ],
+)
+def test_people_are_parted_outside_display_names_or_the_row_is_bad(cell, separator, expected):
+    line = json.dumps({"id": "1", "subjects": cell, "text": "x"})
+    ((_, found),) = read(read_json_lines, line, subject_separator=separator)
+    assert found.subjects == expected if expected else "put quotes around the name" in found
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Hello,\nwell, yes, thanks",
+        "Hi\nI paid 1,200,000",
+        "1,200 dollars\n\nRegards,\nAda",
+        "Forwarded\nTo: a@x.org, b@x.org, c@x.org\nDate: today",
+        "a\n\n,,\nb",
+    ],
+)
+@pytest.mark.parametrize("columns", itertools.permutations(["id", "subjects", "text"]))
+def test_prose_of_several_lines_is_not_taken_for_rows(text, columns):
+    file = io.StringIO()
+    csv.writer(file).writerows([columns, [{"id": "1", "subjects": "ada", "text": text}[name] for name in columns]])
+    assert read(read_csv, file.getvalue()) == [(2, Record("1", ["ada"], [Chunk(text)]))]
+
+
+def test_a_tab_separated_export_with_stray_quotes_stores_no_row_under_another_person():
+    text = 'id\tsubjects\ttext\n1\tada\t"Out of stock\n2\tben\tmy passport\n3\tcy\tit is 27"\n4\tben\tthanks\n'
+    (_, problem), (_, record) = read(read_csv, text)
+    assert "runs on over a row for '2' on line 3" in problem and record.id == "4"
+
+
+def test_a_shifted_row_is_bad_also_after_a_spreadsheet_has_padded_the_others():
+    (_, record), (_, problem) = read(read_csv, "id,text,subjects,\n1,hello,ada,\n2,Passport, please,ben\n")
+    assert record.subjects == ["ada"] and "right of the last heading" in problem
+
+
+@pytest.mark.parametrize(
+    "header", ["id,agent,subjects,text", "agent,text,subjects,id", "Ticket,agent,subjects,text", "id;agent;subjects"]
+)
+def test_no_row_below_a_second_header_is_read_by_the_first(header):
+    rows = read_csv(io.StringIO(f"id,subjects,agent,text\n1,ada,eve,x\n{header}\n2,eve,ben,x\n"), LAYOUT)
+    assert next(rows)[1].id == "1"
+    with pytest.raises(BadFile, match="line 3: it looks like a second header"):
+        next(rows)
+
+
+@pytest.mark.parametrize(
+    ("row", "is_ticket"),
+    [
+        ("1000,ada,,hello", True),
+        ("1000,ada,,", True),
+        ("1000,,,hello", True),
+        ("abc,ada,,hello, you", True),
+        ("Tickets of January,,,", False),
+        ("Exported by:,Ada,,", False),
+    ],
+)
+def test_a_ticket_above_the_header_is_reported_and_a_title_is_not(row, is_ticket):
+    *bad, _ = read(read_csv, f"{row}\nid,subjects,cc,text\n1,ben,,x\n", subjects=("subjects", "cc"))
+    assert bad == [(1, "it looks like a ticket, but is above the header on line 2")] * is_ticket
 
 
 def test_every_column_under_a_repeated_heading_is_read():
@@ -142,6 +220,10 @@ def test_every_column_under_a_repeated_heading_is_read():
 DAMAGED = ["8052.0", "9.876543210987654e+16", "1E+11", "NULL", "None", "undefined", "nan", "<NA>", "N/A", "\\N", "-"]
 DAMAGED += ["8.052", "1.234.567", "8'052", "#N/A", "'8052", "3-Mar", "[object Object]", "ren\ufffde@example.com"]
 DAMAGED += ["ren\u00c3\u00a9e@example.com", "mailto:ada@example.com", "'ada@example.com'", "8\u00a0052"]
+DAMAGED += ["'+15550142", "'-7", "'@ada", "'=ada"]
+DAMAGED += [
+    name.encode().decode("cp1252") for name in ("gro\u00df", "\u00d6mer", "micha\u0142", "\u0418\u0432", "\u738b")
+]
 
 
 @pytest.mark.parametrize("name", DAMAGED)
@@ -162,7 +244,11 @@ def test_a_damaged_id_is_bad_in_every_format_and_in_an_erasure_list(name):
 
 
 @pytest.mark.parametrize(
-    "name", ["007", "1e5", "3e41", "1.10", "192.168.100.200", "v2.0", "nancy", "null@example.com", "T-12", "o'neil"]
+    "name",
+    [
+        *("007", "1e5", "3e41", "1.10", "192.168.100.200", "v2.0", "nancy", "null@example.com", "T-12", "o'neil"),
+        *("+15550142", "'t-hooft", "JOS\u00c9\u2019S", "\u00c5sa", "Ni\u00f1o", "m\u00e1\u0161"),
+    ],
 )
 def test_an_id_that_only_looks_odd_is_kept(name):
     ((_, record),) = read(read_csv, f"id,subjects,text\n{name},{name},x\n")

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from efface.api import limits
 from efface.base import spellings
 from efface.importing import ids
-from efface.importing.sheet import BadFile, MissingHeading, Row, Sheet, heading
+from efface.importing.sheet import BadFile, MissingHeading, Row, Sheet
 
 PROBLEMS_SHOWN = 20
 _ODD = re.compile(r"""[\s"]|^['=]""")  # a sentence, or a formula
@@ -72,16 +72,14 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureL
             found.doubts.append(Doubt(row.line, name, reason))
     problems: list[tuple[int, str]] = []
     entries: dict[str, Entry] = {}
-    for row in sheet.rows():
-        problem = sheet.misfit(row, max([index, *tenant_columns])) or _other_tenant(row, tenant_columns, tenant)
-        if column and _is_header(row, sheet.header, index):
-            problem = "it looks like a second header, unlike the first; keep one table in the file"
+    for row in sheet.rows(max([index, *tenant_columns])):
+        problem = row.problem or _other_tenant(row, tenant_columns, tenant)
         if problem := problem or _bad_id(row.cells[index].strip()):
             problems.append((row.line, problem))
             continue
         name = row.cells[index].strip()
         entries.setdefault(name, Entry(row.line, name))
-        found.doubts += _doubts(row, index, sheet.separator)
+        found.doubts += _doubts(sheet, row, index)
     _refuse(problems)
     if not entries:
         raise BadFile("it lists no ids")
@@ -102,31 +100,22 @@ def _other_tenant(row: Row, columns: list[int], tenant: str) -> str | None:
     return None
 
 
-def _is_header(row: Row, header: Row, index: int) -> bool:
-    """A second table may have its columns in another order, and its rows would then name other people."""
-    key, cells = heading(header.cells[index]), list(map(heading, row.cells))
-    return key in cells and (cells.index(key) == index or len({*cells} & {*map(heading, header.cells)} - {""}) > 1)
-
-
 def _bad_id(name: str) -> str | None:
     if not name:
         return "its id is empty; fill it in or delete the row"
-    if spellings.names_several(name):
+    if spellings.names_several(name) or (spellings.address_of(name) and ids.may_be_a_list(name)):
         return f"{name!r} {spellings.SEVERAL}"
     return ids.damage(name)
 
 
-def _doubts(row: Row, index: int, separator: str) -> Iterable[Doubt]:
+def _doubts(sheet: Sheet, row: Row, index: int) -> Iterable[Doubt]:
     cell = row.cells[index]
     if cell != cell.strip():
         reason = f"an id with these spaces, {cell!r}, exists; remove them, or erase that id as an argument"
         yield Doubt(row.line, cell, reason)
-    for cell in row.cells:
-        # Two stray quotes make one valid cell of all the rows between them.
-        for inner in cell.splitlines()[1:]:
-            for name in inner.split(separator)[index : index + 1]:
-                reason = f"a quoted cell runs on over a row for {name.strip()!r}; check the quotes"
-                yield Doubt(row.line, name.strip(), reason)
+    for cells in sheet.inner_rows(row):  # one that does not fit the headings may still be a person's
+        for name in map(str.strip, cells[index : index + 1]):
+            yield Doubt(row.line, name, f"a quoted cell runs on over a row for {name!r}; check the quotes")
 
 
 def _refuse(problems: Sequence[tuple[int, str]]) -> None:

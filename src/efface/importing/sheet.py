@@ -1,18 +1,22 @@
 """Reads CSV as spreadsheets save it: any common separator, a title above the header, blank rows.
 
 Nothing is guessed from the data. The header is the first row that has the heading the caller asks for, and the
-separator is the one that makes it so.
+separator is the one that makes it so. Imports and erasure lists both read through `Sheet`, so a row that may stand
+under the wrong headings, or may hold other rows, reaches neither without its `problem`.
 """
 
 import csv
 import itertools
-from collections.abc import Iterable, Iterator
+import re
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from efface.api import limits
+from efface.base.spellings import address_of, names_several
 
 SEPARATORS = ",;\t|"
 HEADER_WITHIN_LINES = 100
+_LINE_END = re.compile(r"\r\n?|\n")
 
 
 class BadFile(Exception):
@@ -22,6 +26,7 @@ class BadFile(Exception):
 class Row(NamedTuple):
     line: int
     cells: list[str]
+    problem: str | None = None
 
 
 def heading(text: str) -> str:
@@ -44,6 +49,16 @@ class Sheet:
         if key is not None:
             self.header = next(self._rows)
         self._headings = [heading(cell) for cell in self.header.cells]
+        self._key = 0 if key is None else self.column(key)
+        self._named = set(self._headings) - {""}
+        self._named_width = 1 + max((index for index, name in enumerate(self._headings) if name), default=0)
+        self._heading_chars = 2 * max(map(len, self.header.cells)) + 8  # leaves room for spaces around one
+        # In prose a space follows each comma and semicolon. In a row it does so only if it does in the header.
+        is_tight = self.separator in ",;" and not spaced
+        self._split = re.compile(re.escape(self.separator) + "(?! )" * is_tight).split
+        for row in (*self.title, self.header):
+            if problem := self._swallowing(row):
+                raise BadFile(f"line {row.line}: {problem}")
 
     def columns(self, name: str) -> list[int]:
         return [index for index, found in enumerate(self._headings) if found == heading(name)]
@@ -60,21 +75,79 @@ class Sheet:
             raise BadFile(f"line {self.header.line} has the heading {name!r} {len(found)} times; keep one")
         return found[0]
 
-    def rows(self) -> Iterator[Row]:
-        """Every row below the header, but for blank ones and repeats of the header."""
-        return (row for row in self._rows if not self._has_headings(row.cells))
+    def rows(self, last_column: int, people: Sequence[int] = ()) -> Iterator[Row]:
+        """Every row below the header, but for blank ones and repeats of the header.
 
-    def _has_headings(self, cells: list[str]) -> bool:
-        return heading(cells[0]) == self._headings[0] and list(map(heading, cells)) == self._headings
+        `last_column` is the last one that is read, and `people` are the columns besides the key's that hold ids.
+        """
+        for row in self._rows:
+            if not self._is_header(row.cells):
+                yield row._replace(problem=self._swallowing(row, people) or self._misfit(row.cells, last_column))
+            elif _trimmed(list(map(heading, row.cells))) != _trimmed(self._headings):
+                # Its table may have the columns in another order, so no later row can be read for sure.
+                raise BadFile(f"line {row.line}: it looks like a second header, unlike the first; keep one table")
 
-    def misfit(self, row: Row, last_column: int) -> str | None:
-        """Says why a row's cells may not be under their headings. `last_column` is the last one that is read."""
-        cells, width = len(row.cells), len(self._headings)
-        if cells > width and any(cell.strip() for cell in row.cells[width:]):
-            return f"it has {cells} cells for {width} headings; put quotes around a cell that holds {self.separator!r}"
-        if cells < width and last_column:
-            return f"it has {cells} of the {width} cells; add the missing ones, even if they are empty"
+    def inner_rows(self, row: Row) -> Iterator[list[str]]:
+        """The later lines of a row's cells, as the rows that they are if the quotes around them are only text."""
+        for index, cell in enumerate(row.cells):
+            if lines := _lines(cell)[1:]:
+                yield from map(self._split, lines[:-1])
+                yield self._split(lines[-1]) + row.cells[index + 1 :]
+
+    def _is_header(self, cells: list[str]) -> bool:
+        if len(cells) == 1:  # another table may have another separator
+            cells = re.split(f"[{SEPARATORS}]", cells[0]) if len(self._headings) > 1 else cells
+        names = [heading(cell) if len(cell) <= self._heading_chars else None for cell in cells]
+        key, shared = self._headings[self._key], self._named.intersection(names)
+        if key in shared and names.index(key) == self._key:
+            return True
+        return len(shared) > 1 and (key in shared or 2 * len(shared) > len(cells) - names.count(""))
+
+    def _misfit(self, cells: list[str], last_column: int) -> str | None:
+        """Says why a row's cells may not be under their headings."""
+        count, width, filled = len(cells), len(self._headings), [bool(cell.strip()) for cell in cells]
+        cure = f"put quotes around a cell that holds {self.separator!r}"
+        # A cell too many shifts the later ones even if the last is empty. A row's only value cannot have been shifted.
+        if count > width and sum(filled) > 1 and not any(filled[width:]):
+            return f"it has {count} cells for {width} headings; {cure}, or end the header with as many as each row"
+        if any(filled[width:]):
+            return f"it has {count} cells for {width} headings; {cure}"
+        if any(filled[self._named_width :]):
+            return f"it has a cell to the right of the last heading; {cure}, or give that column a heading"
+        if count < width and last_column:
+            return f"it has {count} of the {width} cells; add the missing ones, even if they are empty"
         return None
+
+    def _swallowing(self, row: Row, people: Sequence[int] = ()) -> str | None:
+        """Two stray quotes make one valid cell of all that lies between them, rows included."""
+        line, width = row.line, len(self._headings)
+        for index, cell in enumerate(row.cells):
+            if len(lines := _lines(cell)) > 1:
+                first, *others = map(self._split, lines)
+                first, others[-1] = row.cells[:index] + first, others[-1] + row.cells[index + 1 :]
+                for number, cells in enumerate(others[: None if len(first) >= width else -1], line + 1):
+                    name = cells[self._key].strip() if len(cells) == width else ""
+                    if name and not any(_is_prose(cells[at], first[at : at + 1]) for at in (self._key, *people)):
+                        return (
+                            f"a quoted cell runs on over a row for {name[:80]!r} on line {number}; quote each cell "
+                            f"that has a quote and double that, or if it is one text, take its {self.separator!r} out"
+                        )
+                line += len(others)
+        return None
+
+
+def _lines(cell: str) -> list[str]:
+    return _LINE_END.split(cell) if "\n" in cell or "\r" in cell else [cell]
+
+
+def _is_prose(cell: str, above: list[str]) -> bool:
+    """Whether it has more words than the id above it, and is no mail header."""
+    return len(cell.split()) > max(1, len("".join(above).split())) and not (address_of(cell) or names_several(cell))
+
+
+def _trimmed(headings: list[str]) -> list[str]:
+    """Without the empty ones at the end."""
+    return list(itertools.dropwhile(lambda name: not name, reversed(headings)))[::-1]
 
 
 def _rows(lines: Iterable[str], separator: str, skipped: int, *, strict: bool, spaced: bool = False) -> Iterator[Row]:

@@ -81,11 +81,20 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
         return _record(values, layout)
 
+    parts = [[at for name in names for at in indexes[name]] for names in ((layout.id,), layout.subjects, layout.text)]
     for row in sheet.title:
-        if len(row.cells) == len(sheet.header.cells) and all(row.cells[at[0]].strip() for at in indexes.values()):
+        if _may_be_a_ticket(row.cells, parts):
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
-    for row in sheet.rows():
-        yield row.line, sheet.misfit(row, last) or _attempt(parse, row.cells)
+    for row in sheet.rows(last, people=parts[1]):
+        yield row.line, row.problem or _attempt(parse, row.cells)
+
+
+def _may_be_a_ticket(cells: list[str], parts: list[list[int]]) -> bool:
+    """Whether it has two of an id, a person and a text, and is no title such as `Exported by,Ada`."""
+    filled = {index for index, cell in enumerate(cells) if cell.strip()}
+    found = sum(not filled.isdisjoint(part) for part in parts)
+    is_labelled = filled == {0, 1} and all(word.rstrip(":").isalpha() for word in cells[0].split())
+    return found == len(parts) or (found > 1 and not is_labelled)
 
 
 def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
