@@ -186,3 +186,20 @@ def test_an_interrupted_demo_cleans_up(tmp_path):
         demo.send_signal(signal.SIGINT)
         demo.communicate()
     assert (demo.returncode, list(tmp_path.iterdir())) == (1, [])
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "erase acme --list a.csv --list b.csv --yes",
+        "erase acme ada --include-near --ignore-near",
+        "verify - --key pyproject.toml --subject ada --subject=ben",
+        "search acme x --subject ada --subject ben",
+        "import acme a.csv --id-column a --id-column b",
+        "erasure list --tenant a --tenant b",
+        "token create read --tenant a --tenant b",
+        "status -c a --config b",
+    ],
+)
+def test_an_option_that_takes_one_value_is_refused_twice(efface, arguments):
+    assert "is given 2 times, and takes one value" in efface(*arguments.split(), code=2)

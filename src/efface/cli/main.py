@@ -1,6 +1,7 @@
 """The entry point. A command's module is imported only when it runs, and a user's mistake is one line of text."""
 
 import pkgutil
+from collections import Counter
 from typing import Any
 
 import click
@@ -41,6 +42,14 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         return pkgutil.resolve_name(COMMANDS[cmd_name]) if cmd_name in COMMANDS else None
 
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        name, command, rest = super().resolve_command(ctx, args)
+        if command and not ctx.resilient_parsing:
+            _refuse_repeats(click.Context(command, ctx, name), rest)
+        return name, command, rest
+
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
@@ -48,6 +57,18 @@ class _LazyGroup(click.Group):
             raise  # click ends quietly when the reader of the output has gone
         except (ConfigError, Refused, Unavailable, OSError) as error:
             raise click.ClickException(str(error)) from error
+
+
+def _refuse_repeats(ctx: click.Context, args: list[str]) -> None:
+    """click keeps only the last value of an option that is given twice, so a list or a person would be dropped."""
+    _, rest, given = ctx.command.make_parser(ctx).parse_args([*args])
+    for option, count in Counter(given).items():
+        takes_one = isinstance(option, click.Option) and (option.secondary_opts or not option.is_flag)
+        if count > 1 and takes_one and not option.multiple:
+            names = " or ".join([max(option.opts, key=len), *option.secondary_opts])
+            raise click.UsageError(f"{names} is given {count} times, and takes one value", ctx)
+    if isinstance(ctx.command, click.Group) and rest and (inner := ctx.command.get_command(ctx, rest[0])):
+        _refuse_repeats(click.Context(inner, ctx, rest[0]), rest[1:])
 
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120})
