@@ -13,6 +13,7 @@ from efface.base.errors import Refused
 
 # Far below the server's limit, so that one batch never holds up a node's other calls for long.
 BATCH_BYTES = 2 * limits.MIB
+_BINARY = (bytes, bytearray, memoryview)
 _PLAIN_NAME = re.compile(r"[A-Za-z0-9_-][A-Za-z0-9_.-]*")
 
 
@@ -24,16 +25,47 @@ def pack_vector(array: Any) -> bytes:
     return packed
 
 
-def _encode_other(value: Any) -> Any:
+class _Array:
+    """An array whose place in the request is not yet known: it travels packed only as a `vector`."""
+
+    def __init__(self, array: Any) -> None:
+        self.array = array
+
+
+def _convert_other(value: Any) -> Any:
     # numpy is recognised by its attributes, so that a program without vectors does not wait for its import.
     if hasattr(value, "ndim") and hasattr(value, "astype"):
-        return pack_vector(value) if value.ndim else value.item()
+        return _Array(value) if value.ndim else value.item()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
 
 
-encode = msgspec.json.Encoder(enc_hook=_encode_other).encode
+def _to_builtins(value: Any) -> Any:
+    return msgspec.to_builtins(value, builtin_types=(*_BINARY, _Array), enc_hook=_convert_other)
+
+
+def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> Any:
+    """JSON would carry bytes as base64, which anywhere but in a vector is another id or another text."""
+    if type(value) is str:
+        return value
+    if field == "vector" and not in_meta:
+        return pack_vector(value.array) if isinstance(value, _Array) else value
+    if isinstance(value, dict):
+        return {
+            _settle(key, field, in_meta): _settle(inner, key, in_meta or key == "meta") for key, inner in value.items()
+        }
+    if isinstance(value, list | tuple):
+        return [_settle(inner, field, in_meta) for inner in value]
+    if isinstance(value, _Array):
+        return _settle(_to_builtins(value.array.tolist()), field, in_meta)
+    if isinstance(value, _BINARY):
+        raise TypeError(f"`{field}` holds bytes; decode them to text")
+    return value
+
+
+def encode(value: Any) -> bytes:
+    return msgspec.json.encode(_settle(_to_builtins(value)))
 
 
 def segment(name: str) -> str:
