@@ -29,6 +29,20 @@ async def refusal(call):
     return caught.value.status, caught.value.code
 
 
+@scenario()
+async def test_an_address_that_each_folding_changes_is_refused_in_every_call(clients):
+    plain, dotted = Plain(clients), "\u0130\u0307PEK@x.org"
+    await plain.store(record("plain", "ticket", who="\u0130PEK@x.org"))
+    for name, request in [
+        ("write_records", s.WriteRecords([record("dotted", "ticket", who=dotted)])),
+        ("search", s.Search(text="ticket", filter=s.Filter(subject=dotted))),
+        ("preview", s.Preview(subjects(dotted))),
+        ("erase", s.Erase(subjects(dotted))),
+    ]:
+        assert await refusal(plain.ask(name, request)) == (400, "bad_address")
+    assert (await preview(plain, "ipek@x.org")).results[0].records == 1
+
+
 @scenario(shards=2)
 async def test_an_address_names_one_person_in_every_call(clients):
     plain = Plain(clients)

@@ -18,7 +18,11 @@ class Names:
         return known.subject_match if known else DEFAULT_MATCH
 
     def spelling(self, tenant: bytes, subject: str) -> str:
-        return fold(subject, self.match(tenant))
+        """Folding it again changes nothing, so the id that is read back names the same person as the one sent."""
+        folded = fold(subject, self.match(tenant))
+        if folded != subject and fold(folded) != folded:
+            raise Refused(400, "bad_address", "an address has an i with two dots above it (U+0307); take them off")
+        return folded
 
     def digest(self, tenant: bytes, kind: Named, name: str = "") -> bytes:
         return self._digests.of(tenant, kind, self.spelling(tenant, name) if kind == "subject" else name)
