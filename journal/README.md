@@ -94,6 +94,10 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Bugs found by testing](bugs.md)
 - [A reading of the server against its invariants](review.md)
 
+## Bugs
+
+[bugs/](bugs) has a file for each bug of the last round: who found it, how it showed, its cause, its fix and its test.
+
 ## Not landed
 
 - [Entries of a change that was taken out again](not-landed/README.md)

@@ -1,9 +1,12 @@
 """The console says only what is true."""
 
+import time
+
 import pytest
 from playwright.sync_api import expect
 
 from tests.console.test_console import path, sign_in, total
+from tests.http.live import PATIENCE_S
 from tests.proxies import proxy
 
 INES = "ines@example.com"
@@ -51,6 +54,33 @@ def test_near_ids_and_mentions_are_shown_and_a_typo_is_left_out(erasing, api, te
     page.get_by_role("link", name="Follow the purge").click()
     expect(page.locator("dl")).to_contain_text("Removed1 recordReferenceCASE-100")
     expect(page.locator(".ids li")).to_have_text(["T-2"])
+
+
+def test_enter_ticks_a_box_and_erases_nobody(erasing, api, tenant):
+    page = erasing
+    preview(page, tenant, "u7\ntypo")
+    for name in "other people", "Also block":
+        page.get_by_role("checkbox", name=name).press("Enter")
+        expect(page.get_by_role("checkbox", name=name)).to_be_checked()
+    expect(page.get_by_role("button", name="Erase 2 targets")).to_be_enabled()
+    assert total(api, tenant) == 0
+
+
+def test_a_click_that_was_meant_for_include_them_erases_nobody(erasing, api, tenant):
+    page, sent = erasing, []
+    page.on("request", lambda request: "/erasures" in request.url and sent.append(request))
+    page.clock.install()
+    preview(page, tenant, "u7")
+    page.clock.pause_at(time.time() + PATIENCE_S)
+    page.get_by_role("button", name="Include them").click()
+    erase = page.get_by_role("button", name="Erase 2 targets")
+    erase.click(force=True)
+    page.clock.resume()
+    expect(erase).to_be_enabled()
+    erase.dispatch_event("click", {"detail": 2, "cancelable": True})
+    assert not sent
+    erase.click()
+    expect(page.get_by_text("Blocked 2 targets")).to_be_visible()
 
 
 def test_a_typo_that_is_blocked_is_said_to_have_found_nothing(erasing, tenant):

@@ -6,6 +6,7 @@ import { idList, remains } from "./remains.js";
 import { NO_MATCH, TARGETS, count, number, spelledOut } from "./words.js";
 
 const ROWS_SHOWN = 200;
+const GUARD_MS = 1000;
 
 export function erasePage({ grant }) {
   const kinds = Object.entries(TARGETS).filter(([kind]) => kind !== "everything" || grant.role === "admin");
@@ -22,15 +23,18 @@ export function erasePage({ grant }) {
     fill(outcome);
   }
 
-  async function showPreview(targets) {
+  async function showPreview(targets, replacesOne) {
+    fill(outcome);
     const request = { tenant: tenant.value, targets, reference: reference.value.trim() || null };
     const edited = edits;
     const reaches = await post(tenantPath(request.tenant, "lineage"), { targets });
     if (edited !== edits) return;
     const near = nearIds(targets, reaches.results);
-    const include = action(outcome, () => showPreview([...targets, ...near.map((subject) => ({ subject }))]));
+    const include = action(outcome, () => showPreview([...targets, ...near.map((subject) => ({ subject }))], true));
     const parts = [preview(targets, reaches), near.length > 0 && nearOffer(near, include), leftovers(reaches)];
-    fill(outcome, card("What will be erased", parts, confirmation(request, reaches, near, controls, outcome)));
+    const form = confirmation(request, reaches, near, controls, outcome);
+    if (replacesOne) guard(form.querySelector("button"));
+    fill(outcome, card("What will be erased", parts, form));
     focusHeading(outcome);
   }
 
@@ -48,6 +52,12 @@ export function erasePage({ grant }) {
     el("button", { class: "primary" }, "Preview"),
   );
   return [card(null, el("form", { onsubmit, oninput }, controls)), outcome];
+}
+
+/** The new button may land under a pointer that is still clicking on the preview that it replaces. */
+function guard(button) {
+  button.disabled = true;
+  setTimeout(() => (button.disabled = false), GUARD_MS);
 }
 
 function focusHeading(region) {
@@ -106,14 +116,25 @@ function leftovers({ results, total }) {
   return remains({ mentions: all("mentions"), mentions_count: total.mentions, named_artifacts, named_artifacts_count });
 }
 
+/** Enter ticks it. A browser would instead send the form, and so erase. */
+function checkbox(required) {
+  function onkeydown(event) {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    if (!event.repeat) event.target.click();
+  }
+  return el("input", { type: "checkbox", required, onkeydown });
+}
+
 function confirmation({ tenant, targets, reference }, { results, unknown_tenant }, near, controls, outcome) {
   const matches = targets.filter((_, index) => !isMiss(results[index]));
   const typed = targets[0].everything && input("typed", { required: true });
-  const anyway = matches.length < targets.length && el("input", { type: "checkbox", required: !matches.length });
-  const declined = near.length > 0 && el("input", { type: "checkbox", required: true });
+  const anyway = matches.length < targets.length && checkbox(!matches.length);
+  const declined = near.length > 0 && checkbox(true);
   const chosen = () => (anyway.checked || !matches.length ? targets : matches);
   const caption = () => (typed ? "Erase the whole tenant" : `Erase ${count(chosen().length, "target")}`);
-  const button = el("button", { class: "danger" }, caption());
+  // The second click of a double click was aimed at whatever stood here before.
+  const button = el("button", { class: "danger", onclick: (event) => event.detail > 1 && event.preventDefault() }, caption());
   const trouble = el("div");
 
   const onsubmit = action(trouble, async () => {
