@@ -109,8 +109,8 @@ async def test_a_member_cannot_speak_for_another(clients):
 
     for role, call in (
         ("steward", Heartbeat("n3")),
-        ("log", Forward([c.Swept("n3", 1)], 0)),
-        ("log", Forward([c.Restarted("n3", 1, True)], 0)),
+        ("log", Forward([c.Swept("n3", 1)], 0, 1, 0.0)),
+        ("log", Forward([c.Restarted("n3", 1, True)], 0, 1, 0.0)),
     ):
         speaking = world.loop.start(process, speak(role, call))
         await asyncio.wait([speaking])

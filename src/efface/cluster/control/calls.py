@@ -1,5 +1,7 @@
 """Calls to a node's log process, and to any process for its metrics."""
 
+import math
+
 from msgspec import Struct
 
 from efface.base.net.rpc import Call
@@ -35,6 +37,7 @@ class Propose(Call[int]):
     own_node_only = True
 
     commands: list[Command]
+    deadline_s: float = math.inf  # by the clock that a node's processes share
 
 
 class Appended(Struct, array_like=True):
@@ -43,10 +46,12 @@ class Appended(Struct, array_like=True):
 
 
 class Forward(Call[Appended]):
-    """Another node's proposals, and how much of the log it has."""
+    """Another node's proposal, and how much of the log it has."""
 
     commands: list[Command]
     after: int
+    proposal: int  # its id
+    deadline_s: float  # by the callee's clock
 
     def may_come_from(self, node: str) -> bool:
         own = Restarted | Stopping | Rejoin
@@ -54,8 +59,8 @@ class Forward(Call[Appended]):
         return named.union(command.keeper for command in self.commands if isinstance(command, Swept)) <= {node}
 
 
-class CanAppend(Call[bool]):
-    """Whether a proposal that is forwarded to this node is likely to be appended promptly."""
+class CanAppend(Call[float | None]):
+    """This node's clock, if a proposal that is forwarded to it is likely to be appended promptly."""
 
 
 class Durable(Call[int]):

@@ -1,7 +1,8 @@
 """Everything that the control log can say. No command holds an id or content.
 
-A proposal that times out may be appended late, or twice, so each command is either harmless to repeat or names the
-state that it expects and does nothing in any other.
+A proposal is appended at most once (proposals.py). But one that fails may have been appended, and its proposer may
+propose it anew, so each command is either harmless to repeat or names the state that it expects and does nothing in
+any other.
 """
 
 import hashlib
@@ -634,13 +635,14 @@ Command = (
 Irrevocable = Erase | RemoveToken | LogSubjects | LogReached  # no restore and no fork may take these back
 
 
-class Entry(Struct, array_like=True, frozen=True):
+class Entry(Struct, array_like=True, frozen=True, omit_defaults=True):
     format: int
     position: int
     previous: bytes  # the link of the entry before
     at_ms: int  # by the appender's clock; shown to people, and no part of any safety argument
     author: int  # the appender's boot, so that no two nodes write the same bytes
     commands: list[Command]
+    proposals: tuple[int, ...] = ()  # the ids of those that the commands came in
 
 
 encode = msgspec.msgpack.Encoder().encode

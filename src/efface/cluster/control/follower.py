@@ -5,15 +5,16 @@ from collections.abc import Callable
 
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
-from efface.base.tasks import Signal, insist
+from efface.base.tasks import Signal, insist, now_s
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import majority
+from efface.cluster.control.proposals import PROPOSAL_S
 from efface.cluster.control.state import ClusterState
 
 FOLLOW_S = 5.0
 REACH_S = 2.0
-PROPOSE_S = 6.0
+PROPOSE_S = PROPOSAL_S + 1
 BUNDLE_S = 6.0
 LARGE_ENTRY_BYTES = 32 << 10
 
@@ -108,6 +109,6 @@ class StateFollower:
 
     async def propose(self, *commands: c.Command) -> int:
         """Appends the commands and applies them here. Whether they took effect shows in the state."""
-        position = await self.env.net.call(self._log, calls.Propose(list(commands)), PROPOSE_S)
+        position = await self.env.net.call(self._log, calls.Propose(list(commands), now_s() + PROPOSAL_S), PROPOSE_S)
         await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
         return position

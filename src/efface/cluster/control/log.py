@@ -5,6 +5,7 @@ Only the compare-and-swap in `ControlStore.append` decides what the next entry i
 """
 
 import asyncio
+import itertools
 import logging
 import math
 from collections import deque
@@ -14,7 +15,7 @@ from typing import Protocol
 
 from efface.base.config import ownership, shared
 from efface.base.environment import Environment, Reboot
-from efface.base.errors import Overloaded, Unavailable
+from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
 from efface.cluster.control import calls, local_log
@@ -24,14 +25,12 @@ from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
+from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.etcd.calls import BootWitnessed, GetStanding
 
 log = logging.getLogger(__name__)
 
-ENTRY_BYTES = 768 << 10
-QUEUED_PROPOSALS = 20_000
-PROPOSAL_S = 5.0
 BURST_CALLS, BURST_S = 16, 0.25  # so many erasure calls in this time are a burst
 BURST_GAP_S = 0.025
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
@@ -67,7 +66,7 @@ class Log:
         self.grown = Signal()
         self._known_head = 0
         self._behind = Signal()
-        self._queue: deque[tuple[list[c.Command], asyncio.Future[int]]] = deque()
+        self._proposals, self._proposal_ids = Proposals(), itertools.count(env.boot)
         self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
         self._erasures_taken_s = deque([-math.inf] * BURST_CALLS, BURST_CALLS)
         self._queued = Signal()
@@ -87,9 +86,9 @@ class Log:
         net.handle(calls.GetState, lambda _: self.state.encode())
         net.handle(calls.Follow, self._follow)
         net.handle(calls.Chase, lambda call: self._chase(call.position))
-        net.handle(calls.Propose, lambda call: self.propose(call.commands))
+        net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s))
         net.handle(calls.Forward, self._forwarded)
-        net.handle(calls.CanAppend, lambda _: self._admitted and now_s() < self._appending_since_s + FORWARD_S)
+        net.handle(calls.CanAppend, self._can_append)
         net.handle(calls.Durable, lambda _: self._durable)
         await together(
             self._watch(),
@@ -135,6 +134,7 @@ class Log:
             self.tip = tip
             for entry, raw in taken:
                 self._apply(entry)
+                self._proposals.note(entry)
                 self._unsynced_bytes += len(raw)
                 self._erasures_taken_s += (now_s() for command in entry.commands if isinstance(command, c.Erase))
                 if any(isinstance(command, c.Progress | c.Receipted) for command in entry.commands):
@@ -231,69 +231,71 @@ class Log:
     def _version(self) -> int:
         return max(self.state.version, self._env.speaks.oldest)
 
-    async def propose(self, commands: list[c.Command], here: bool = False) -> int:
+    async def propose(self, commands: list[c.Command], here: bool = False, deadline_s: float = math.inf) -> int:
         """Returns the commands' position. With `here`, this node appends them itself."""
+        proposal, size = next(self._proposal_ids), self._check(commands, deadline_s)
+        deadline_s = min(deadline_s, now_s() + PROPOSAL_S)
+        if not here and (position := await self._forward(proposal, commands, deadline_s)):
+            return position
+        if position := await self._queue(proposal, commands, size, deadline_s):
+            return position
+        self._env.notices.problem("no_log", "it cannot write to the control log, so it takes no erasure")
+        raise Unavailable("the control log cannot be written now")
+
+    def _check(self, commands: list[c.Command], deadline_s: float) -> int:
+        """Returns their size."""
         if not self._admitted:  # one entry on top of an old log would begin a second history
             raise Unavailable("this node has yet to compare its log with the recovery bundle")
         if (needed := max((command.since for command in commands), default=0)) > self._version:
             raise Unavailable(f"this needs version {needed}, and some nodes have yet to be upgraded")
-        if not here and (position := await self._forward(commands)):
-            return position
-        if len(self._queue) >= QUEUED_PROPOSALS:
-            raise Overloaded("too many changes wait for the control log")
-        done: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-        self._queue.append((commands, done))
+        if now_s() >= deadline_s:
+            raise Unavailable("the proposal came too late")
+        return checked_size(commands)
+
+    async def _queue(self, proposal: int, commands: list[c.Command], size: int, deadline_s: float) -> int | None:
+        position = self._proposals.add(proposal, commands, size, deadline_s)
         if commands and isinstance(commands[0], c.Erase):
             self._erasures_came_s.append(now_s())
         self._queued.notify()
         try:
-            async with asyncio.timeout(PROPOSAL_S):
-                return await done
+            async with asyncio.timeout_at(deadline_s):
+                return await position
         except TimeoutError:
             self._is_refused = True
-            self._env.notices.problem("no_log", "it cannot write to the control log, so it takes no erasure")
-            raise Unavailable("the control log cannot be written now") from None
+            return None
+
+    def _can_append(self, _: calls.CanAppend) -> float | None:
+        return now_s() if self._admitted and now_s() < self._appending_since_s + FORWARD_S else None
 
     async def _forwarded(self, call: calls.Forward) -> calls.Appended:
         node = self.state.nodes.get(self._env.node)
         if node is None or node.boot != self._env.boot:  # until then the caller may be a node that has been withdrawn
             raise Unavailable("this node is starting")
-        position = await self.propose(call.commands, here=True)
+        size = self._check(call.commands, deadline_s := min(call.deadline_s, now_s() + PROPOSAL_S))
+        if not (position := await self._queue(call.proposal, call.commands, size, deadline_s)):
+            raise Unavailable("the control log cannot be written now")
         return calls.Appended(position, self.archive.read(call.after))
 
     async def _append_queued(self) -> None:
         """All that waits goes into one entry. Every process of the cluster pays for each, so a burst shares them."""
         began_s = 0.0
         while True:
-            if not self._queue:
+            if not self._proposals:
                 await self._queued.wait(60)
             if now_s() - self._erasures_came_s[0] < BURST_S:
                 await asyncio.sleep(began_s + BURST_GAP_S - now_s())
             self._appending_since_s = began_s = now_s()
-            batch: list[c.Command] = []
-            waiting, size = [], 0
-            while self._queue:
-                commands, done = self._queue[0]
-                size += len(c.encode(commands))
-                if batch and size > ENTRY_BYTES:
-                    break
-                self._queue.popleft()
-                if not done.done():
-                    batch += commands
-                    waiting.append(done)
-            position = None
-            while position is None and not all(done.done() for done in waiting):
-                position = await attempt(self._append(batch))
-                if position is None:
+            batch = self._proposals.next_batch()
+            while batch := self._proposals.still_due(batch):
+                try:
+                    await self._append(batch)
+                except Unavailable:
                     await asyncio.sleep(0.05)
             self._appending_since_s = math.inf
-            for done in waiting:
-                if position and not done.done():
-                    done.set_result(position)
 
-    async def _forward(self, commands: list[c.Command]) -> int | None:
+    async def _forward(self, proposal: int, commands: list[c.Command], deadline_s: float) -> int | None:
         before = self.tip.position
-        appended = await self.hubs.forward(calls.Forward(commands, before))
+        appended = await self.hubs.forward(calls.Forward(commands, before, proposal, deadline_s))
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None
@@ -301,29 +303,29 @@ class Log:
         self._chase(appended.position)
         return appended.position
 
-    def next_entry(self, commands: list[c.Command]) -> bytes:
+    def next_entry(self, commands: list[c.Command], proposals: tuple[int, ...] = ()) -> bytes:
         tip, env = self.tip, self._env
-        return c.encode(c.Entry(self._version, tip.position + 1, tip.link, env.wall_ms(), env.boot, commands))
+        return c.encode(
+            c.Entry(self._version, tip.position + 1, tip.link, env.wall_ms(), env.boot, commands, proposals)
+        )
 
-    async def _append(self, commands: list[c.Command]) -> int:
-        while True:
-            if self.has_seceded:
-                raise Unavailable("this node waits for a new control store")
-            after, raw = self.tip, self.next_entry(commands)
-            ours = Tip(after.position + 1, c.link_of(raw))
-            tip = await self._store.append(after, raw, ours.link)
-            if tip == ours:
-                self.take([raw])
-            elif tip.position > after.position:
-                await attempt(self.reach(tip.position))
-                if self.tip.position < tip.position:
-                    await self._check_continues(after)
-                    raise Unavailable("this node lacks part of the log")
-            else:
-                await self._restore_store(tip)
-            # Also true when the store tried again after a time-out, and others have appended since.
-            if self.archive.link(ours.position) == ours.link:
-                return ours.position
+    async def _append(self, batch: list[Proposal]) -> None:
+        """One try. Whether it has succeeded shows in the log."""
+        if self.has_seceded:
+            raise Unavailable("this node waits for a new control store")
+        commands = [command for proposal in batch for command in proposal.commands]
+        after, raw = self.tip, self.next_entry(commands, tuple(proposal.id for proposal in batch))
+        ours = Tip(after.position + 1, c.link_of(raw))
+        tip = await self._store.append(after, raw, ours.link)
+        if tip == ours:
+            self.take([raw])
+        elif tip.position > after.position:
+            await attempt(self.reach(tip.position))
+            if self.tip.position < tip.position:
+                await self._check_continues(after)
+                raise Unavailable("this node lacks part of the log")
+        else:
+            await self._restore_store(tip)
 
     async def _announce_boot(self, outside: Outside) -> None:
         """The node's witness and replicas wait for this write: its position bounds all that they have forgotten."""

@@ -1,0 +1,85 @@
+"""What waits to be appended at one node, and the rule that a proposal lands at most once, and not after its deadline.
+
+A proposal may be at several nodes at once, and an append whose reply was lost may have happened. So an entry names its
+proposals, and one that the log names is settled. That is exact: whoever appends has every entry up to the tip, and its
+compare-and-swap fails if there is another. For the same reason, nothing that was appended after a proposal's deadline
+ever comes before it.
+"""
+
+import asyncio
+import logging
+from collections import OrderedDict, deque
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from efface.base.errors import Internal, Overloaded
+from efface.base.tasks import now_s
+from efface.cluster.control import commands as c
+
+log = logging.getLogger(__name__)
+
+PROPOSAL_S = 5.0  # the longest that one lives
+QUEUED = 20_000
+ENTRY_BYTES = 768 << 10  # proposals share an entry up to this size
+PROPOSAL_BYTES = (1 << 20) - 128  # all that the control store takes, less the rest of an entry
+_ID_BYTES = 9
+
+
+class Proposal(NamedTuple):
+    id: int
+    commands: list[c.Command]
+    size: int
+    deadline_s: float
+    position: asyncio.Future[int]
+
+
+def checked_size(commands: list[c.Command]) -> int:
+    if (size := len(c.encode(commands))) > PROPOSAL_BYTES:
+        kinds = ", ".join(dict.fromkeys(type(command).__name__ for command in commands))
+        problem = f"{size:,} bytes of {kinds} do not fit in one entry of the control log"
+        log.error("%s", problem)
+        raise Internal(problem)
+    return size + _ID_BYTES
+
+
+class Proposals:
+    def __init__(self) -> None:
+        self._queue: deque[Proposal] = deque()
+        self._landed: OrderedDict[int, tuple[int, float]] = OrderedDict()  # by id: where, and when that was learnt
+
+    def __bool__(self) -> bool:
+        return bool(self._queue)
+
+    def add(self, id: int, commands: list[c.Command], size: int, deadline_s: float) -> asyncio.Future[int]:
+        if len(self._queue) >= QUEUED:
+            raise Overloaded("too many changes wait for the control log")
+        self._queue.append(Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future()))
+        return self._queue[-1].position
+
+    def note(self, entry: c.Entry) -> None:
+        """Of every entry. An id is forgotten once each copy of its proposal is past its deadline."""
+        now = now_s()
+        while self._landed and next(iter(self._landed.values()))[1] < now - 2 * PROPOSAL_S:
+            self._landed.popitem(last=False)
+        self._landed.update(dict.fromkeys(entry.proposals, (entry.position, now)))
+
+    def next_batch(self) -> list[Proposal]:
+        batch: list[Proposal] = []
+        size = 0
+        while self._queue and (not batch or size + self._queue[0].size <= ENTRY_BYTES):
+            for proposal in self.still_due([self._queue.popleft()]):
+                batch.append(proposal)
+                size += proposal.size
+        return batch
+
+    def still_due(self, batch: Iterable[Proposal]) -> list[Proposal]:
+        """Answers those that have landed. It must be asked in the step of the event loop that takes the tip."""
+        due = []
+        for proposal in batch:
+            if proposal.position.done():
+                continue
+            if landed := self._landed.get(proposal.id):
+                proposal.position.set_result(landed[0])
+            elif now_s() < proposal.deadline_s:
+                due.append(proposal)
+        return due
