@@ -73,6 +73,7 @@ class Holds:
             SHORTEST_HOLD_S,
             (self._rebuilds.now() * self._erasures.now() / WASTE) ** 2,
             is_purging * held * PURGE_HOLD_S,
+            MEMORY_S * (now < self._last_erasure_s + SHORTEST_HOLD_S),  # a burst's rates take this long to show
         )
         is_quiet = now >= self._last_erasure_s + QUIET_S
         if is_quiet and not is_purging:
