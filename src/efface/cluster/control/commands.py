@@ -428,6 +428,19 @@ class LogReached(Base):
     records: bytes
 
 
+class Uncompared(Base):
+    """A replica goes on after its start without these peers, which may have writes that its disk has lost."""
+
+    shard: int
+    peers: tuple[str, ...]
+
+
+class Salvage(Base):
+    """No replica of the shard is trusted. They are merged, and all of them may be old."""
+
+    shard: int
+
+
 class Merged(Base):
     """The shard's members have synced all that this node's replica had and they lacked."""
 
@@ -628,6 +641,8 @@ Command = (
     | LogSubjects
     | RetractSubjects
     | LogReached
+    | Uncompared
+    | Salvage
     | Merged
     | Restored
 )

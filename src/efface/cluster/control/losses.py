@@ -28,8 +28,11 @@ class Losses(Struct):
         self.latest_at = position
         for number, shard in enumerate(shards):
             if node in shard.holders:
-                others = (*self.unmerged.get(number, ()), *without(shard.holders, node))
-                self.unmerged[number] = tuple(dict.fromkeys(others))
+                self.owe_merge(number, shard, without(shard.holders, node))
+
+    def owe_merge(self, number: int, shard: Shard, nodes: Iterable[str]) -> None:
+        holders = (node for node in nodes if node in shard.holders)
+        self.unmerged[number] = tuple(dict.fromkeys((*self.unmerged.get(number, ()), *holders)))
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

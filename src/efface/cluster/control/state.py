@@ -136,6 +136,10 @@ class ClusterState(Keyring, Struct):
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
                     self.losses.reload(range(len(self.shards)), self.position)
+            case c.Uncompared():
+                self.losses.owe_merge(command.shard, self.shards[command.shard], command.peers)
+            case c.Salvage():
+                self.losses.latest_at = self.position
             case c.Merged() if command.term == self.shards[command.shard].term:
                 self.losses.merged(command.shard, command.node)
             case c.Restored():
