@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -26,6 +27,16 @@ def nodes(tmp_path_factory):
         yield nodes
 
 
+@pytest.mark.parametrize(("stored", "in_force"), [(0.0001, 2), (1e9, 43200)])
+def test_a_cluster_that_has_stored_a_value_outside_the_bounds_works_with_the_nearest(tmp_path, stored, in_force):
+    nodes = LocalCluster(tmp_path, 1, shards=1, workers=1, stores=1)
+    file = nodes.configs[0].folder / "node.toml"
+    file.write_text(file.read_text().replace("evict_after_s = 3600.0", f"evict_after_s = {stored}"))
+    with nodes, Client(nodes.client_toml) as client:
+        assert client.settings()["evict_after_s"] == in_force
+        assert client.put_settings({"evict_after_s": 60})["evict_after_s"] == 60
+
+
 def test_a_change_reaches_every_node_and_outlives_their_files(nodes):
     assert efface("settings", "-c", nodes.client_toml, "snapshot_keep=30", "nightly_at=").returncode == 0
     nodes.stop(1)
@@ -40,12 +51,18 @@ def test_a_change_reaches_every_node_and_outlives_their_files(nodes):
 
 
 def test_an_edit_that_does_nothing_is_named_and_a_file_of_day_one_is_not(nodes):
+    def warnings():
+        return [warning for warning in client.cluster().warnings if "node.toml" in warning]
+
     def warnings_with(text):
         nodes.stop(1)
         file.write_text(text)
         nodes.start(1)
         nodes.wait_healthy()
-        return [warning for warning in client.cluster().warnings if "node.toml" in warning]
+        deadline_s = time.monotonic() + 30  # health does not wait for a warning to reach every node
+        while not (found := warnings()) and text != before and time.monotonic() < deadline_s:
+            time.sleep(0.1)
+        return found
 
     file = nodes.configs[1].folder / "node.toml"
     before = file.read_text()
@@ -65,6 +82,12 @@ def test_an_edit_that_does_nothing_is_named_and_a_file_of_day_one_is_not(nodes):
         ({"workers": 3}, 400, "node.toml"),
         ({"snapshot_kep": 3}, 400, "unknown setting 'snapshot_kep'"),
         ({"snapshot_keep": 0}, 400, "snapshot_keep"),
+        ({"snapshot_keep": 2**64}, 400, "snapshot_keep"),
+        ({"spread_at_chunks": str(2**70)}, 400, "spread_at_chunks"),
+        ({"evict_after_s": 0.0001}, 400, "evict_after_s is 2 to 43200"),
+        ({"evict_after_s": 86400}, 400, "evict_after_s is 2 to 43200"),
+        ({"snapshot_dir": 5}, 400, "snapshot_dir needs a path"),
+        ({"bundle_path": "~\0x"}, 400, "bundle_path needs a path"),
     ],
 )
 def test_a_change_that_cannot_be_made_changes_nothing(nodes, change, status, cause):

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from efface.base.config.settings import PLACE_KEYS, NodeConfig, Settings, parse_settings
+from efface.base.config.settings import BOUNDS, PLACE_KEYS, NodeConfig, Settings, parse_settings
 
 Value = bool | int | float | str
 
@@ -34,6 +34,8 @@ def in_force(config: NodeConfig, shared: Mapping[str, Value]) -> Settings:
     for name in PLACE_KEYS:
         if name in values and "://" not in (place := str(values[name])):
             values[name] = os.path.normpath(config.folder / place)
+    for name, (least, most) in BOUNDS.items():
+        values[name] = min(max(float(values.get(name, getattr(config.settings, name))), least), most)
     return msgspec.structs.replace(config.settings, **values)
 
 
