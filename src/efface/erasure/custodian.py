@@ -9,8 +9,9 @@ from itertools import chain
 from typing import NoReturn
 
 from efface.base.digests import unpack
+from efface.base.duties import keep_up
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.erasure import calls
@@ -49,7 +50,9 @@ class NodeCustodian:
         self._env.net.handle(calls.ListIncomplete, self._list_incomplete)
 
     async def run(self) -> None:
-        await together(self._start_passes(), every(1.0, self._release_former_replicas))
+        await keep_up(
+            self._env, signing=self._start_passes, releasing=lambda: every(1.0, self._release_former_replicas)
+        )
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
@@ -69,6 +72,7 @@ class NodeCustodian:
         return now >= min(self._last_s + QUIET_S, self._first_s + self._env.settings.purge_interval_s)
 
     async def _start_passes(self) -> NoReturn:
+        self._busy.clear()
         async with asyncio.TaskGroup() as passes:
             while True:
                 await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._mirror.changed.wait(60))

@@ -3,8 +3,9 @@
 import asyncio
 from typing import Literal, NamedTuple, NoReturn
 
+from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
-from efface.base.tasks import attempt, together
+from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.engine.purge import purge, purge_locked
 from efface.engine.slice import Slice
@@ -41,7 +42,12 @@ class ReplicaCustodian:
         ReachedRecords(store)
 
     async def run(self) -> None:
-        await together(self._census.run(), self._audit_forever(), forget_erased_people(self._store))
+        await keep_up(
+            self._env,
+            counting=self._census.run,
+            auditing=self._audit_forever,
+            forgetting=lambda: forget_erased_people(self._store),
+        )
 
     # Erasures
 

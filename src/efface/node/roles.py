@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
+from functools import partial
 
 import msgspec
 
+from efface.base.duties import keep_up
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, insist, together
@@ -122,10 +124,13 @@ async def run_steward(
         await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
         await together(
             keeper.run(),
-            vault.run(),
             hold_key_until_removed(),
-            Doorkeeper(mirror).run(),
-            note_bundled(mirror, ledger),
+            keep_up(
+                env,
+                dealing=vault.run,
+                doorkeeping=Doorkeeper(mirror).run,
+                showing=partial(note_bundled, mirror, ledger),
+            ),
             NodeCustodian(mirror, ledger, signer).run(),
             SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
         )
@@ -152,8 +157,8 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     SnapshotService(store)
     Mover(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
-    chores = upkeep.build_indexes(store), upkeep.sweep(store)
-    await together(mirror.run(), store.run(), custody.run(), lease.hold(mirror), *chores)
+    chores = keep_up(env, indexing=partial(upkeep.build_indexes, store), sweeping=partial(upkeep.sweep, store))
+    await together(mirror.run(), store.run(), custody.run(), lease.hold(mirror), chores)
 
 
 class _ChunksOnceKeyed:
@@ -189,7 +194,7 @@ async def run_serve(
     service = NodeService(mirror, LocalIndex(Gate(mirror), open_index(chunks)))
     service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
-    probing = [Probe(service).run()] if env.me.slot == 0 else []
+    probing = [keep_up(env, probing=Probe(service).run)] if env.me.slot == 0 else []
     following = asyncio.ensure_future(together(mirror.run(), service.run(), chunks.fetch_keys(), *probing))
     try:
         async with listen(service) as gauges:

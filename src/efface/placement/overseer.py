@@ -6,8 +6,10 @@ from collections import Counter
 from collections.abc import Collection
 
 from efface.api import schemas as s
+from efface.base.duties import keep_up
 from efface.base.net.rpc import Address, Call
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.parts import in_parts
+from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import SetControl
@@ -28,6 +30,7 @@ REJOIN_S = 5.0  # how long a revoked node that is up keeps its places, while it 
 LEAST_OVERDUE_S = 120.0  # a pass takes time, however soon absent nodes are evicted
 LEAST_CATCH_UP_S = 3600.0  # and so does the copy of a large replica
 YIELD_S = 600.0  # how long balancing gives way to erasures that never stop coming
+SPREADS_BYTES = 256 << 10  # in one step; the other tenants come in later ones
 
 
 class GetCluster(Call[s.Cluster]):
@@ -51,11 +54,12 @@ class Overseer:
         self._env.net.handle(GetCluster, lambda _: self.describe())
 
     async def run(self) -> None:
-        await together(
-            every(STEP_S, self._oversee),
-            every(1.0, self._look_after_node),
-            self._meter.run(),
-            every(BALANCE_S, self._balance),
+        await keep_up(
+            self._env,
+            overseeing=lambda: every(STEP_S, self._oversee),
+            voting=lambda: every(1.0, self._look_after_node),
+            metering=self._meter.run,
+            balancing=lambda: every(BALANCE_S, self._balance),
         )
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
@@ -144,7 +148,7 @@ class Overseer:
         present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
         wants = self._moves(present, ())
         spreads = balance.spread_tenants(state, survey, self._env.settings)
-        commands: list[c.Command] = [*self._giving_way(wants, present), *spreads]
+        commands: list[c.Command] = [*self._giving_way(wants, present), *next(in_parts(spreads, SPREADS_BYTES), ())]
         # A node that has just started may still count as away, and is then yet to be given its share.
         if not wants and not spreads and len(present) == len(plan.staying(state, ())):
             health.balanced_at = position

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 
+from efface.base.duties import keep_up
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import LacksVote
@@ -52,7 +53,7 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
             if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
                 await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
 
-        await together(every(0.25, probe), self.keep_noting())
+        await keep_up(self.env, readiness=lambda: every(0.25, probe), noting=self.keep_noting)
 
     async def hand_over(self) -> None:
         """Before a stop: other nodes take over this node's shards, and no longer ask it. Not worth a long wait."""

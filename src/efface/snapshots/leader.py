@@ -11,6 +11,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
 from efface.base.ages import Age
+from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import every, now_s, together
@@ -69,7 +70,7 @@ class SnapshotLeader:
             every(IDLE_S, self._judge_itself),
             every(IDLE_S, self._report),
             every(RETRY_S, self._election.probe),
-            self._lead(),
+            keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
         )
 
     @property

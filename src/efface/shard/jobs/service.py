@@ -6,8 +6,10 @@ from contextlib import aclosing
 from typing import NoReturn
 
 from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
+from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Chunk
+from efface.base.parts import encoded_size
 from efface.base.tasks import attempt, every, together
 from efface.cluster.control import commands as c
 from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, refresh
@@ -60,15 +62,19 @@ class JobService:
             await jobs.forget_expired()
             self._post_notice()
 
-        settings = self._env.settings
+        async def night() -> None:
+            if self._env.settings.nightly_at:
+                await nightly.run_nightly(primary)
+
         try:
-            await together(
-                every(10.0, forget),
-                jobs.take_up_artifacts(),
-                jobs.blocked.run(),
-                refresh.run_refresh(primary),
-                *(self._work(jobs) for _ in range(BUILTIN_WORKERS)),
-                *([nightly.run_nightly(primary)] if settings.nightly_at else []),
+            await keep_up(  # each by itself, since a term must have no second `Jobs`: its leases would repeat numbers
+                self._env,
+                expiring=lambda: every(10.0, forget),
+                queueing=jobs.take_up_artifacts,
+                waking=jobs.blocked.run,
+                refreshing=lambda: refresh.run_refresh(primary),
+                working=lambda: together(*(self._work(jobs) for _ in range(BUILTIN_WORKERS))),
+                nightly=night,
             )
         finally:
             del self._jobs[primary]
@@ -173,7 +179,7 @@ async def _lease_some(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls
     for jobs in everyone:
         while len(leased) < call.count and size < LEASE_BYTES and (one := await attempt(_lease_one(jobs, call, False))):
             leased.append(one)
-            size += sum(len(given.text) + len(given.vector or b"") for given in one.inputs)
+            size += encoded_size(one)
             await asyncio.sleep(0)
     return leased
 

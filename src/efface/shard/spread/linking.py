@@ -5,6 +5,7 @@
 The writer asks for the last two steps before it answers. What a failure has left is settled here unasked.
 """
 
+from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt_all, every
 from efface.cluster.control import commands as c
@@ -44,4 +45,4 @@ async def settle_leftovers(primary: Primary) -> None:
         through = state.position
         await attempt_all(_settle(primary, tenant, records) for tenant, records in left.items() if records)
 
-    await every(LEFT_S, step)
+    await keep_up(primary.env, linking=lambda: every(LEFT_S, step))

@@ -12,6 +12,7 @@ import math
 
 from msgspec.structs import replace
 
+from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import Signal, attempt, now_s, paced
@@ -37,7 +38,7 @@ class Mover:
         self._mirror, self._state = store.mirror, store.state
         self._announcer = Announcer(store.env, store.state)
         self._stirred = Signal()
-        store.duties.append(self._move_ranges)
+        store.duties.append(lambda primary: keep_up(store.env, moving=lambda: self._move_ranges(primary)))
         store.mirror.on_command.append(self._on_command)
         store.as_primary(calls.TakeRecords, take_records)
 
