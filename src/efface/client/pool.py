@@ -107,7 +107,7 @@ class Pool:
         except asyncio.CancelledError:
             self._give_up(connection, request)
             raise
-        except OSError:
+        except BaseException:
             connection.reset()
             raise
         self._end(connection, response)

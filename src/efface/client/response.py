@@ -17,6 +17,8 @@ class Response:
     def feed(self, data: bytes) -> None:
         try:
             self._parser.feed_data(data)
+        except httptools.HttpParserCallbackError as error:  # only a signal handler raises in there
+            raise error.__context__ or error from None
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             raise OSError("the reply is not HTTP") from error
         if self.complete:

@@ -10,7 +10,6 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
@@ -24,7 +23,7 @@ from efface.client.halving import send_in_parts
 from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import Router
-from efface.client.transport import Transport
+from efface.client.transport import Transport, is_interruption
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0
@@ -103,6 +102,8 @@ class Session:
                     if isinstance(error, Overloaded):
                         deadline = min(time.monotonic() + self._retry_s, last_deadline)
                 except OSError as error:
+                    if is_interruption(error):
+                        raise
                     cause = error.strerror or str(error) or "timed out"
                     maybe_done |= not isinstance(error, ConnectionRefusedError)
                     if isinstance(error, TimeoutError):
@@ -177,8 +178,9 @@ class Session:
         began = time.monotonic()
         try:
             response = await self.transport.exchange(node, request, wait_s, vigil)
-        except OSError:
-            self._lookout.shun(node, time.monotonic() - began)
+        except OSError as error:
+            if not is_interruption(error):
+                self._lookout.shun(node, time.monotonic() - began)
             raise
         self._lookout.heard(node)
         if not 200 <= response.status < 300:
@@ -189,11 +191,14 @@ class Session:
             raise Unavailable(f"the reply is not efface's: {error}") from error
 
     async def _look_up(self, tenant: str) -> None:
-        with suppress(Refused, Unavailable, OSError):
+        try:
             node = await self._router.choose(tenant, ())
             request = node.request(b"GET", tenant_path(tenant))
             info = await self._attempt(node, request, TenantInfo, READ_PATIENCE_S, SILENCE_S)
             self._router.learn(tenant, info.urls)
+        except (Refused, Unavailable, OSError) as error:
+            if isinstance(error, OSError) and is_interruption(error):
+                raise
 
     async def _pause(self, rounds: int) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))

@@ -1,13 +1,19 @@
 """Sends one HTTP request to one node over a kept connection, blocking or on asyncio.
 
-A connection is used again only after a whole reply, so a timed-out or cancelled call can never answer a later one.
+A connection is used again only after a whole reply that no exception interrupted, so no call gets another's answer.
 Every failure is an OSError. The servers may close an idle connection, so a kept one that breaks is replaced unseen.
+
+A signal handler, such as a time limit's, may raise TimeoutError between any two lines. So no loop here catches one,
+and ours are told from the caller's by their `errno`.
 """
 
 import asyncio
+import errno
 import math
 import os
+import select
 import socket
+import ssl
 import threading
 import time
 from collections import defaultdict
@@ -26,6 +32,15 @@ TICK_S = 0.1
 
 Vigil = Callable[[], bool]  # asked after each tick without a reply: whether to go on waiting
 Chore = Callable[[], Coroutine[Any, Any, None]]
+
+
+def is_interruption(error: OSError) -> bool:
+    """Whether it is the caller's own time limit, and says nothing of the node."""
+    return isinstance(error, TimeoutError) and error.errno is None
+
+
+def _timed_out() -> TimeoutError:
+    return TimeoutError(errno.ETIMEDOUT, "timed out")
 
 
 class Transport(Protocol):
@@ -54,45 +69,38 @@ class BlockingTransport:
         if self._pid != os.getpid():  # two processes that read one socket would get each other's replies
             self.close()
             self._pid = os.getpid()
-        with suppress(IndexError, ConnectionError):
-            return self._exchange_on(self._idle[node].pop(), node, request, timeout_s, vigil)
         pool = self._idle
-        stream = socket.create_connection((node.host, node.port), min(timeout_s, CONNECT_TIMEOUT_S))
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if node.tls:
-            stream = node.tls.wrap_socket(stream, server_hostname=node.host)
+        if kept := self._take_idle(node):
+            with suppress(ConnectionError):
+                return self._exchange_on(kept, node, request, timeout_s, vigil)
+        stream = _dial(node, min(timeout_s, CONNECT_TIMEOUT_S))
         if pool is not self._idle and vigil is None:
             stream.close()
             raise ConnectionAbortedError("the client was closed")
         return self._exchange_on(stream, node, request, timeout_s, vigil)
 
+    def _take_idle(self, node: Node) -> socket.socket | None:
+        """One with anything to read has been closed by the node, or is out of step with it."""
+        with suppress(IndexError):
+            while _is_ready(stream := self._idle[node].pop(), select.POLLIN, 0):
+                stream.close()
+            return stream
+        return None
+
     def _exchange_on(
         self, stream: socket.socket, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None
     ) -> Response:
-        response, pool, unsent, waited_s = Response(), self._idle, memoryview(request), 0.0
+        pool = self._idle
         try:
-            if stream.gettimeout() != TICK_S:
-                stream.settimeout(TICK_S)
-            while not response.complete:
-                try:
-                    if unsent:
-                        unsent = unsent[stream.send(unsent[:READ_BYTES]) :]
-                    elif data := stream.recv(READ_BYTES):
-                        response.feed(data)
-                    else:
-                        raise ConnectionResetError("the node closed the connection")
-                    waited_s = 0.0
-                except TimeoutError:
-                    waited_s += TICK_S
-                    if waited_s >= timeout_s or (vigil and not vigil()):
-                        raise TimeoutError("timed out") from None
-        finally:
-            if not response.complete:
-                reset_on_close(stream)
-            if response.keep_alive and pool is self._idle:
-                pool[node].append(stream)
-            else:
-                stream.close()
+            response = _converse(stream, request, timeout_s, vigil)
+        except BaseException:
+            reset_on_close(stream)
+            stream.close()
+            raise
+        if response.keep_alive and pool is self._idle:
+            pool[node].append(stream)
+        else:
+            stream.close()
         return response
 
     def turn(self) -> Turn:
@@ -115,6 +123,47 @@ class BlockingTransport:
         while pool:
             for stream in pool.popitem()[1]:
                 stream.close()
+
+
+def _dial(node: Node, timeout_s: float) -> socket.socket:
+    began = time.monotonic()
+    try:
+        stream = socket.create_connection((node.host, node.port), timeout_s)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if node.tls:
+            stream = node.tls.wrap_socket(stream, server_hostname=node.host)
+    except TimeoutError:
+        if time.monotonic() < began + timeout_s:
+            raise
+        raise _timed_out() from None
+    stream.setblocking(False)
+    return stream
+
+
+def _is_ready(stream: socket.socket, event: int, timeout_s: float) -> bool:
+    poll = select.poll()
+    poll.register(stream, event)
+    return bool(poll.poll(timeout_s * 1000))
+
+
+def _converse(stream: socket.socket, request: bytes, timeout_s: float, vigil: Vigil | None) -> Response:
+    response, unsent = Response(), memoryview(request)
+    while not response.complete:
+        try:
+            if unsent:
+                unsent = unsent[stream.send(unsent[:READ_BYTES]) :]
+            elif data := stream.recv(READ_BYTES):
+                response.feed(data)
+            else:
+                raise ConnectionResetError("the node closed the connection")
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError) as wait:
+            writes = bool(unsent) if isinstance(wait, BlockingIOError) else isinstance(wait, ssl.SSLWantWriteError)
+            waited_s = 0.0
+            while not _is_ready(stream, select.POLLOUT if writes else select.POLLIN, TICK_S):
+                waited_s += TICK_S
+                if waited_s >= timeout_s or (vigil and not vigil()):
+                    raise _timed_out() from None
+    return response
 
 
 class AsyncioTransport:
@@ -140,6 +189,7 @@ class AsyncioTransport:
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         self._check_loop()
         loop, pool = asyncio.get_running_loop(), self._pools.get(node) or self._pools.setdefault(node, Pool(node))
+        limit = asyncio.timeout(None)
         timer: asyncio.TimerHandle
 
         def tick() -> None:
@@ -150,8 +200,8 @@ class AsyncioTransport:
                 timer = loop.call_later(TICK_S, tick)
 
         deadline, timer = loop.time() + timeout_s, loop.call_later(TICK_S, tick)
-        async with asyncio.timeout(None) as limit:
-            try:
+        try:
+            async with limit:
                 if connection := pool.take_idle():
                     with suppress(ConnectionError):
                         return await pool.exchange(connection, request)
@@ -159,8 +209,12 @@ class AsyncioTransport:
                 connection = await pool.take_next()
                 deadline = loop.time() + timeout_s
                 return await pool.exchange(connection, request)
-            finally:
-                timer.cancel()
+        except TimeoutError:
+            if limit.expired():
+                raise _timed_out() from None
+            raise
+        finally:
+            timer.cancel()
 
     def turn(self) -> Turn:
         self._check_loop()
