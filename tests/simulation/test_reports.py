@@ -7,7 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
-from efface.erasure import custodian
+from efface.erasure import driver
 from efface.server.erasing import MATCHED_WAIT_S
 from tests.simulation.plain import Plain, record
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario
@@ -21,9 +21,9 @@ async def completed(plain, erasure):
     return status
 
 
-@pytest.mark.parametrize("counts_a_receipt", [custodian.COUNTS_A_RECEIPT, 1])
-def test_records_and_people_count_once(counts_a_receipt, monkeypatch):
-    monkeypatch.setattr(custodian, "COUNTS_A_RECEIPT", counts_a_receipt)
+@pytest.mark.parametrize("counts_bytes", [driver.COUNTS_BYTES, 1])
+def test_records_and_people_count_once(counts_bytes, monkeypatch):
+    monkeypatch.setattr(driver, "COUNTS_BYTES", counts_bytes)
 
     @scenario(shards=3)
     async def script(clients):

@@ -35,6 +35,7 @@ class Environment:
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     speaks: Versions = SPOKEN
     era: Era = field(default_factory=Era)  # a node that enters another starts again
+    introduced: tuple[str, ...] = ()  # the voters as the warden knows them, for a log that may be of any age
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

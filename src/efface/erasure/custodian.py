@@ -15,7 +15,7 @@ from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.erasure import calls
-from efface.erasure.driver import Discharged, sign, summed
+from efface.erasure.driver import Discharged, hand_in, sign, summed
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Debt
@@ -27,8 +27,7 @@ RETRY_S = 1.0
 STRAGGLER_S = 5.0
 PASS_S = 3600.0
 CACHE_S = 3.0
-ERASURES_A_RECEIPT = 15_000  # their counts must fit in one entry of the log
-COUNTS_A_RECEIPT = 100_000  # and so must those of their records, one for each shard that had any
+ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a steward completes them in one step
 RECEIPTS_A_PASS = 20
 
 Shares = dict[int, list[bytes]]  # by the position of each receipt, in order: the erasures that it adds
@@ -136,17 +135,15 @@ class NodeCustodian:
 
     async def _sign(self, shares: Shares, discharged: list[Discharged]) -> None:
         """One verification serves for all the receipts."""
-        for some in _in_groups(discharged):
-            removed = summed(each.removed for each in some)
-            records: dict[bytes, dict[int, int]] = {erasure: {} for erasure in removed}
-            for each in some:
-                for erasure, (count, *_) in each.removed.items():
-                    if count:
-                        records[erasure][each.clean.shard] = count
-            for position, share in shares.items():
-                counts = {erasure: removed[erasure] for erasure in share if erasure in removed}
-                receipt = self._receipt(some, position)
-                await self._mirror.propose(c.Receipted(receipt, self._env.boot, counts, [records[e] for e in counts]))
+        removed = summed(each.removed for each in discharged)
+        records: dict[bytes, dict[int, int]] = {erasure: {} for erasure in removed}
+        for each in discharged:
+            for erasure, (count, *_) in each.removed.items():
+                if count:
+                    records[erasure][each.clean.shard] = count
+        for position, share in shares.items():
+            counts = {erasure: removed[erasure] for erasure in share if erasure in removed}
+            await hand_in(self._mirror, self._receipt(discharged, position), counts, records)
 
     async def _release_former_replicas(self) -> None:
         """Deletes replicas that are no longer wanted here, once enough others are whole."""
@@ -159,15 +156,3 @@ class NodeCustodian:
                 await self._mirror.published(state.position)
                 discharged = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
                 await self._mirror.propose(c.Release(number, shard.epoch, self._receipt(discharged)))
-
-
-def _in_groups(discharged: list[Discharged]) -> list[list[Discharged]]:
-    """Whole shards, as many together as one receipt can count for. Nearly always, that is all."""
-    groups: list[list[Discharged]] = [[]]
-    counts = 0
-    for each in discharged:
-        if counts >= COUNTS_A_RECEIPT and each.clean.shard != groups[-1][-1].clean.shard:
-            groups, counts = [*groups, []], 0
-        groups[-1].append(each)
-        counts += len(each.removed)
-    return groups

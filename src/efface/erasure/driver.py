@@ -5,19 +5,23 @@ does is handed to the verifier, so a purge that skips any step gets no receipt.
 """
 
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
+from efface.base.parts import in_parts
+from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.proof.custody import Clean, Debt, Leftovers
 from efface.proof.receipt import Receipt, Signer
 
 log = logging.getLogger(__name__)
+
+COUNTS_BYTES = 256 << 10  # in one command
 
 Mark = TypeVar("Mark")
 Removed = dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
@@ -70,6 +74,25 @@ def sign(
         ("snapshots", 0) if custodian == CUSTODIAN else ("node", mirror.state.nodes[custodian].incarnation)
     )
     return signer.receipt(custodian, kind, incarnation, clean, mirror.env.wall_ms(), through)
+
+
+async def hand_in(
+    mirror: StateFollower,
+    receipt: Receipt,
+    removed: Removed,
+    records: Mapping[bytes, dict[int, int]],
+    *beside: c.Command,
+) -> None:
+    """Logs a receipt with any number of counts. `records` are by erasure and shard. `beside` share its entry."""
+    rows = ((erasure, counts, records.get(erasure, {})) for erasure, counts in removed.items())
+    parts = [
+        ({erasure: counts for erasure, counts, _ in part}, [by_shard for *_, by_shard in part])
+        for part in in_parts(rows, COUNTS_BYTES)
+    ]
+    *ahead, last = parts or [({}, [])]
+    for part in ahead:
+        await mirror.propose(c.Counted(receipt.signature, receipt.position, *part))
+    await mirror.propose(*beside, c.Receipted(receipt, mirror.env.boot, *last))
 
 
 def summed(parts: Iterable[Removed]) -> Removed:

@@ -65,6 +65,7 @@ class Tally(Struct):
     stages: dict[Literal["purging", "verifying"], int] = {}
     abandoned: list[Custodian] = []  # what they held may be anybody's, so every later certificate lists them
     steps: list[tuple[int, Step]] = []  # those that wait for the recovery bundle, each with its position
+    counted: dict[bytes, dict[bytes, c.Counted]] = {}  # ahead of their receipts: by its signature, and first erasure
 
 
 class Ledger:
@@ -122,6 +123,9 @@ class Ledger:
             case c.Progress():
                 self._progress(entry, command)
                 return
+            case c.Counted():
+                tally.counted.setdefault(command.signature, {})[next(iter(command.removed), b"")] = command
+                return
             case c.Receipted():
                 self._receipted(command)
             case c.Release() if command.receipt.custodian not in self.state.shards[command.shard].holders:
@@ -163,6 +167,9 @@ class Ledger:
         self._complete(entry, list(tally.open))
         oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
+        for signature, parts in list(tally.counted.items()):
+            if all(part.position < oldest for part in parts.values()):  # its receipt never came, or came first
+                del tally.counted[signature]
 
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):
@@ -174,6 +181,7 @@ class Ledger:
 
     def _receipted(self, command: c.Receipted) -> None:
         receipt = command.receipt
+        ahead = self.tally.counted.pop(receipt.signature, {})
         node = self.state.nodes.get(receipt.custodian)
         if node and (node.incarnation != receipt.incarnation or node.revoked_at or node.boot != command.boot):
             return
@@ -182,12 +190,17 @@ class Ledger:
         shards = [shard for shard in receipt.shards if self.signed_through(receipt.custodian, shard) < receipt.position]
         if shards:
             self.tally.receipts.setdefault(receipt.custodian, {}).update(dict.fromkeys(shards, receipt))
-            for erasure, counts in command.removed.items():
-                earlier = self.tally.removed.get(erasure, [0] * len(counts))
-                self.tally.removed[erasure] = [a + b for a, b in zip(earlier, counts, strict=True)]
-            for erasure, by_shard in zip(command.removed, command.records, strict=False):
-                most = self.tally.records.setdefault(erasure, {})
-                most |= {shard: max(count, most.get(shard, 0)) for shard, count in by_shard.items()}
+            for part in ahead.values():
+                self._count(part)
+            self._count(command)
+
+    def _count(self, command: c.Receipted | c.Counted) -> None:
+        for erasure, counts in command.removed.items():
+            earlier = self.tally.removed.get(erasure, [0] * len(counts))
+            self.tally.removed[erasure] = [a + b for a, b in zip(earlier, counts, strict=True)]
+        for erasure, by_shard in zip(command.removed, command.records, strict=False):
+            most = self.tally.records.setdefault(erasure, {})
+            most |= {shard: max(count, most.get(shard, 0)) for shard, count in by_shard.items()}
 
     def _revoked(self, entry: c.Entry, name: str) -> None:
         node = self.state.nodes.get(name)

@@ -10,6 +10,7 @@ from msgspec import UNSET
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.base.parts import in_parts
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
@@ -27,6 +28,7 @@ from efface.proof.receipt import Signer
 Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
 
 DUE_MS = 24 * 3600 * 1000
+LIST_BYTES = 32 << 20  # a page ends early at this, since an erasure may have any number of references
 _EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
 _LAST = 1 << 62
 _HEADS_A_PAGE = 200
@@ -239,9 +241,9 @@ class StatusQueries:
             )
             rows = sorted(rows + [Row(*row) for row in found], key=lambda row: -row.number)
             total += self._db.execute(f"SELECT count(*) FROM {later}", values).get
-        page = rows[: call.limit]
-        cursor = self._erasure_cursors.after(page[-1].number) if len(rows) > call.limit else None
-        return s.Erasures([self._describe(row) for row in page], int(total), cursor)
+        page = next(in_parts(map(self._describe, rows[: call.limit]), LIST_BYTES), [])
+        cursor = self._erasure_cursors.after(rows[len(page) - 1].number) if len(rows) > len(page) else None
+        return s.Erasures(page, int(total), cursor)
 
     def _erasure_at(self, number: int) -> object:
         return self._db.execute(

@@ -8,8 +8,19 @@ from efface.base.net.rpc import Call
 from efface.cluster.control.commands import Command, Rejoin, Restarted, Stopping, Swept
 
 
-class GetState(Call[bytes]):
+class StatePart(Struct, array_like=True):
+    position: int
+    size: int  # of the whole encoded state
+    content: bytes
+
+
+class GetState(Call[StatePart]):
+    """The first part of the present state, or a later part of the state at a position."""
+
     own_node_only = True
+
+    position: int = 0
+    offset: int = 0
 
 
 class KeptItsLog(Call[bool]):

@@ -123,9 +123,19 @@ class Receipted(Base):
     receipt: Receipt
     boot: int  # of the node that verified; its disk may be another after a restart
     removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
-
-    # Shards
     records: list[dict[int, int]] = []  # of each erasure in `removed`, by shard, so that replicas count once
+
+
+class Counted(Base):
+    """Some counts of a receipt that has too many for one entry. They go first, and count only when it does."""
+
+    signature: bytes  # of the receipt
+    position: int  # of the receipt
+    removed: dict[bytes, list[int]]
+    records: list[dict[int, int]]
+
+
+# Shards
 
 
 class Configure(Base):
@@ -162,10 +172,19 @@ class GiveUp(Base):
     nodes: tuple[str, ...]
     snapshot: str  # empty if there is none
     by: str
+    copies: tuple[str, ...] = ()  # holders that are up, whose copies are kept and merged
+
+
+class Regroup(Base):
+    """The shard's trusted replicas are away. These nodes are merged, if between them they have all its writes."""
+
+    shard: int
+    epoch: int
+    nodes: tuple[str, ...]
 
 
 class Emptied(Base):
-    """The node holds nothing from before the shard was given up."""
+    """The node holds nothing from before the shard was given up, or only a kept copy that has passed the door again."""
 
     shard: int
     given_up_at: int
@@ -197,6 +216,8 @@ class Restarted(Base):
     stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
     speaks: int = 1  # the newest version that it runs
     unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
+    is_blank: bool = False  # it has no folder of replicas at all
+    lacks: tuple[int, ...] = ()  # the shards of which it has no file
 
 
 class Stopping(Base):
@@ -234,6 +255,7 @@ class Retire(Base):
 
     node: str
     by: str
+    leaves: int = 0  # it does nothing if fewer members than this would be left
 
 
 class Revoke(Base):
@@ -608,10 +630,12 @@ Command = (
     | UnlinkSubjects
     | Progress
     | Receipted
+    | Counted
     | Configure
     | Suspect
     | Want
     | GiveUp
+    | Regroup
     | Emptied
     | Refilled
     | Release

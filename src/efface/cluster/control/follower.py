@@ -8,6 +8,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, insist, now_s
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
+from efface.cluster.control.images import fetch_state
 from efface.cluster.control.model import majority
 from efface.cluster.control.proposals import PROPOSAL_S
 from efface.cluster.control.state import ClusterState
@@ -48,8 +49,7 @@ class StateFollower:
 
     @classmethod
     async def open(cls, env: Environment) -> "StateFollower":
-        raw = await insist(lambda: env.net.call(Address(env.node, "log"), calls.GetState(), 30), 0.02)
-        return cls(env, ClusterState.decode(raw))
+        return cls(env, await insist(lambda: fetch_state(env.net, Address(env.node, "log")), 0.02))
 
     @property
     def booted(self) -> bool:

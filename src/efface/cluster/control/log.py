@@ -23,6 +23,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
+from efface.cluster.control.images import Images
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
@@ -83,7 +84,7 @@ class Log:
     async def run(self, outside: Outside) -> None:
         self._leave_earlier_era()
         net = self._env.net
-        net.handle(calls.GetState, lambda _: self.state.encode())
+        net.handle(calls.GetState, Images(self.state).part)
         net.handle(calls.Follow, self._follow)
         net.handle(calls.Chase, lambda call: self._chase(call.position))
         net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s))
@@ -189,7 +190,7 @@ class Log:
         state, config = self.state, self._env.config
         voters = state.control or config.control
         nodes = voters if state.era == self._env.era else state.nodes or [member.name for member in config.founders]
-        introduced = () if self.booted else config.control
+        introduced = () if self.booted else (*self._env.introduced, *config.control)
         return [name for name in dict.fromkeys([*introduced, *nodes]) if name != self._env.node]
 
     async def _fetch_some(self) -> bool:
