@@ -4,6 +4,8 @@ from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
+import msgspec
+
 from efface.api import limits, schemas
 from efface.api.schemas import Artifact, Record, Role, State, Target
 from efface.base.errors import Refused
@@ -357,7 +359,7 @@ class AsyncClient:
 
     async def add_node(self, node: schemas.NewNode) -> None:
         """Admits a node. `efface cluster add` also writes the folder that it needs."""
-        await self._session.call(b"POST", "/v1/cluster/nodes", dict, encode(node))
+        await self._session.call(b"POST", "/v1/cluster/nodes", dict, msgspec.json.encode(node))
 
     async def keys(self) -> schemas.Keys:
         """The operator's public key, and each node's."""
@@ -365,7 +367,7 @@ class AsyncClient:
 
     async def rotate_keys(self, keys: schemas.NewKeys) -> None:
         """Goes over to a new signing key. `efface cluster rotate-keys` also makes it, and writes cluster.pub."""
-        await self._session.call(b"PUT", "/v1/cluster/keys", dict, encode(keys))
+        await self._session.call(b"PUT", "/v1/cluster/keys", dict, msgspec.json.encode(keys))
 
     async def heads(self) -> AsyncGenerator[schemas.Head, None]:
         """Every head that the log of completions has had."""
