@@ -16,6 +16,7 @@ from tests.http.wire import GRANTS, erasure, request, search, until
 
 RECORDS = "/v1/tenants/t/records"
 QUICK = {"tick_s": 0.01}
+TCP_CLOSE_WAIT = 8
 
 
 def head_only(path, size, **options):
@@ -383,3 +384,46 @@ async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(si
     await send_and_leave(padded_write(20), lambda: len(site.service.calls) == 2)
     await until(lambda: site.server.reply_counts().get(("write_records", 408)) == 2)
     assert not caplog.records
+
+
+CHANGES = {
+    "a write": padded_write(20),
+    "a snapshot's deletion": request("DELETE", "/v1/snapshots/s"),
+    "a change of settings": request("PUT", "/v1/settings", {"snapshot_keep": 1}),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
+@pytest.mark.parametrize("is_read", [True, False], ids=["read", "still unread"])
+async def test_a_pipelined_change_is_dropped_when_its_client_goes_while_it_waits_for_its_turn(site, change, is_read):
+    site.service.rounds = []
+    wire = await site.connect()
+    wire.send(erasure() * 2 + change * is_read)
+    await until(lambda: site.service.rounds)
+    wire.send(change * (not is_read) + search())
+    wire.writer.write_eof()
+    [connection] = site.server._connections
+    await until(lambda: has_hung_up(connection))
+    assert (
+        await site.ask(request("GET", "/healthz", headers=["Connection: close"]))
+    ).status == 200  # a turn of reading
+    site.service.end_rounds()
+    await until(lambda: not site.server._connections)
+    assert {call[0] for call in site.service.calls} == {"erase"}
+
+
+def has_hung_up(connection):
+    """By the kernel's word."""
+    client = connection._transport.get_extra_info("socket")
+    return client.fileno() < 0 or client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_CLOSE_WAIT
+
+
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
+async def test_a_change_is_dropped_whose_client_went_while_the_node_stood_still(site, change):
+    await site.start()
+    site.service.when_fresh = lambda callback, _: callback(True)  # as on a lone node
+    with socket.create_connection(("127.0.0.1", site.server.port)) as client:
+        await until(lambda: site.server._connections)
+        client.sendall(change)
+    await until(lambda: not site.server._connections)
+    assert site.service.calls == []

@@ -65,6 +65,8 @@ class Route:
         object.__setattr__(self, "method", method)
         object.__setattr__(self, "path", path)
         object.__setattr__(self, "reads_only", self.reads_only or method == "GET")
+        # An operator's change of the cluster may have been refused elsewhere, or made there and undone since.
+        object.__setattr__(self, "overwrites", self.overwrites or (self.cluster_wide and not self.reads_only))
         if self.looks_up:
             object.__setattr__(self, "act", partial(_look_up, self.name, self.act))
 

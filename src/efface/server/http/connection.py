@@ -15,6 +15,7 @@ from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState
 from efface.server.http.intake import Intake
 from efface.server.http.responses import failure
 from efface.server.http.router import SEARCH, Match
+from efface.server.http.sockets import Client
 
 _TOO_SLOW = failure(408, "too_slow", "the request did not arrive in time")
 _HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
@@ -24,7 +25,7 @@ _FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
 _FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
 
 
-class Connection(asyncio.Protocol):
+class Connection(Client):
     _transport: asyncio.Transport
 
     def __init__(self, desk: ServerState, peers: dict["Connection", None]) -> None:
@@ -34,7 +35,7 @@ class Connection(asyncio.Protocol):
         self._running: deque[Exchange] = deque()
         self._intake = Intake(desk, self._held, self._advance)
         self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
-        self._exclusive = self._advancing = self.abandoned = self.has_searched = False
+        self._exclusive = self._advancing = self.abandoned = self.has_searched = self._has_hung_up = False
         self._hand_over: Callable[[socket.socket], bool] | None = None  # set while it is to leave this process
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
         self._stalled_bytes = 0  # not 0: the client is behind with reading, by this much at the last look
@@ -69,6 +70,8 @@ class Connection(asyncio.Protocol):
             desk.batches.add((self, *search))
             return
         self._intake.feed(data)
+        if self._has_hung_up:
+            self.hung_up()
         self._advance()
         if self._held and not self._transport.is_closing():
             self._set_backlog(self._backlog_bytes + len(data) + len(self._held) * _HELD_OVERHEAD_BYTES)
@@ -99,14 +102,17 @@ class Connection(asyncio.Protocol):
             self._running[0] = exchange
         return exchange
 
-    def eof_received(self) -> bool:
+    def hung_up(self) -> None:
         """A client that has given up on a write looks no different from one that only has no more to say."""
-        self._intake.end()
+        self._has_hung_up = True
         if any(type(each.match) is Match and each.match.route.overwrites for each in (*self._running, *self._held)):
             self.abort()
             self.connection_lost(None)  # at once: the write's freshness round may end before the transport says so
-            return False
-        if not self._transport.can_write_eof():  # TLS has no half-open state
+
+    def eof_received(self) -> bool:
+        self._intake.end()
+        self.hung_up()
+        if self.abandoned or not self._transport.can_write_eof():  # TLS has no half-open state
             return False
         self._advance()
         return True

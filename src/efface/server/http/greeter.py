@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Callable
 
 from efface.server.http.capacity import Capacity
-from efface.server.http.sockets import Plain, Sockets, Tls
+from efface.server.http.sockets import Client, Plain, Sockets, Tls
 
 _ACCEPTS_A_TURN = 256
 _HANDSHAKES_A_TURN = 2
@@ -24,7 +24,7 @@ class Greeter:
     def __init__(
         self,
         listeners: list[socket.socket],
-        make: Callable[[], asyncio.Protocol],
+        make: Callable[[], Client],
         clients: Sockets,
         tls: ssl.SSLContext | None,
         capacity: Capacity,

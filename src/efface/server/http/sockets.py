@@ -24,6 +24,11 @@ _HIGH_WATER_BYTES = 64 << 10
 _GOODBYE_S = 1.0
 
 
+class Client(asyncio.Protocol):
+    def hung_up(self) -> None:
+        """It has reset the connection or closed its side. What it sent before that may still be unread."""
+
+
 class Sockets:
     def __init__(self, pacer: Pacer, all_read: Callable[[], None]) -> None:
         self._pacer, self._all_read = pacer, all_read
@@ -32,9 +37,11 @@ class Sockets:
         self._beat: asyncio.Handle | None = None
         self._loop.add_reader(self._epoll.fileno(), self._read)
 
-    def watch(self, fd: int, transport: "Plain") -> None:
-        if fd not in self._watched and not self._epoll.closed:
-            self._epoll.register(fd, select.EPOLLIN)
+    def watch(self, fd: int, transport: "Plain", reads: bool = True) -> None:
+        """Always for a hang-up."""
+        if not self._epoll.closed:
+            change = self._epoll.modify if fd in self._watched else self._epoll.register
+            change(fd, select.EPOLLRDHUP | select.EPOLLIN * reads)
             self._watched[fd] = transport
 
     def ignore(self, fd: int) -> None:
@@ -51,7 +58,10 @@ class Sockets:
 
     def _read(self) -> None:
         began_s, ready = monotonic(), self._epoll.poll(0, _SOCKETS_A_TURN)
-        transports = [self._watched[fd] for fd, _ in ready]
+        for fd, events in ready:
+            if events != select.EPOLLIN:
+                self._watched[fd].hang_up()
+        transports = [self._watched[fd] for fd, _ in ready if fd in self._watched]
         has_more = False
         # Going in and out of the kernel evicts the interpreter from the caches, so all the reads come first.
         for transport, data in zip(transports, list(map(Plain.receive, transports)), strict=True):
@@ -72,7 +82,7 @@ class Sockets:
 
 
 class Plain(asyncio.Transport):
-    def __init__(self, sockets: Sockets, client: socket.socket, protocol: asyncio.Protocol) -> None:
+    def __init__(self, sockets: Sockets, client: socket.socket, protocol: Client) -> None:
         self._sockets, self._socket, self._fd, self._protocol = sockets, client, client.fileno(), protocol
         self._loop = asyncio.get_running_loop()
         self._unsent = bytearray()
@@ -84,6 +94,11 @@ class Plain(asyncio.Transport):
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sockets.watch(self._fd, self)
         protocol.connection_made(self)
+
+    def hang_up(self) -> None:
+        if not self._is_reading:  # it learns again when it reads on
+            self._sockets.ignore(self._fd)
+        self._protocol.hung_up()
 
     def receive(self) -> bytes | None:
         try:
@@ -148,7 +163,11 @@ class Plain(asyncio.Transport):
     def pause_reading(self) -> None:
         if self._is_reading:
             self._is_reading = False
-            self._sockets.ignore(self._fd)
+            self._sockets.watch(self._fd, self, reads=False)
+
+    def _stop_reading(self) -> None:
+        self._is_reading = False
+        self._sockets.ignore(self._fd)
 
     def resume_reading(self) -> None:
         if not self._is_closing and not self._has_ended:
@@ -160,14 +179,14 @@ class Plain(asyncio.Transport):
 
     def close(self) -> None:
         self._is_closing = True
-        self.pause_reading()
+        self._stop_reading()
         if not self._unsent:
             self.abort()
 
     def abort(self) -> None:
         if self._socket.fileno() >= 0:
             self._is_closing = True
-            self.pause_reading()
+            self._stop_reading()
             if self._unsent:
                 self._unsent.clear()
                 self._loop.remove_writer(self._fd)
@@ -180,7 +199,7 @@ class Plain(asyncio.Transport):
 
     def _end_input(self) -> None:
         self._has_ended = True
-        self.pause_reading()
+        self._stop_reading()
         if not self._protocol.eof_received():
             self.close()
 
@@ -210,7 +229,7 @@ class Tls(Plain):
         self,
         sockets: Sockets,
         client: socket.socket,
-        protocol: asyncio.Protocol,
+        protocol: Client,
         tls: ssl.SSLContext,
         patience_s: float,
     ) -> None:
