@@ -1,0 +1,12 @@
+import uuid
+
+import pytest
+
+from tests.cli.conftest import client  # noqa: F401
+from tests.console.conftest import browser, page  # noqa: F401
+from tests.index.conftest import make_node, node, rng  # noqa: F401
+
+
+@pytest.fixture
+def tenant():
+    return f"known-{uuid.uuid4().hex[:8]}"
