@@ -196,6 +196,11 @@ class Tenant(Plain):
             machine.gone, machine.holds = True, 1
             machine.kill(power=True)
 
+    def nearly_fill(self, node: str) -> None:
+        """To within its reserve, which is a third of so small a disk."""
+        (disk := self.world.machines[node].disk).write_file("ballast", bytes(2 << 20))
+        disk.fill(disk.used_bytes // 4)
+
     def cut(self, *links: tuple[str, str]) -> None:
         """In each pair, the first can call the second no more. Etcd is spared, and so are replies."""
         self.world.wires.taps.append(lambda sender, to, _: 1e6 if (sender.node, to.node) in links else None)

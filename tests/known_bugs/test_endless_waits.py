@@ -37,8 +37,7 @@ async def test_rolling_restarts_do_not_put_off_the_eviction_of_a_dead_node(shop)
 async def test_a_spread_to_a_full_disk_does_not_stop_writes(shop):
     await shop.store(*RECORDS)
     [outsider] = shop.world.machines.keys() - set(shop.shards[0].members)
-    (disk := shop.world.machines[outsider].disk).write_file("ballast", bytes(2 << 20))
-    disk.fill(disk.used_bytes // 4)
+    shop.nearly_fill(outsider)
     await asyncio.sleep(2)
     with contextlib.suppress(Refused):
         await shop.ask("put_tenant", s.TenantSettings(2))

@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.proof.check import Invalid
 from efface.proof.custody import Clean
@@ -70,6 +71,15 @@ async def test_erasing_a_record_that_is_gone_counts_nothing(shop):
     await shop.store(*ADAS)
     await shop.certificate(await shop.erase("ada"))
     assert not (await shop.certificate(await shop.erase(record="r0"))).get("records")
+
+
+@known_bug("shared_record_not_found")
+@simulated()
+async def test_a_person_whose_record_went_with_another_is_not_reported_as_unknown(shop):
+    await shop.store(s.Record("shared", ["ada", "ben"]))
+    await shop.certificate(await shop.erase("ada"))
+    await shop.certificate(erasure := await shop.erase("ben"))
+    assert (await shop.ask("get_erasure", id=erasure)).found is not False
 
 
 @known_bug("restore_certifies_nothing_found")

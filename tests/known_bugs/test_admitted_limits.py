@@ -1,0 +1,61 @@
+"""Limits that the manual admits, and that break a promise all the same."""
+
+import asyncio
+
+from efface.base.tasks import attempt
+from tests.known_bugs.marks import known_bug
+from tests.known_bugs.simulated import Tenant, simulated, within
+from tests.simulation import restoring
+from tests.simulation.bundling import Backup, bundle_away, running_on
+from tests.simulation.plain import record
+
+RECORDS = [record("a", "canary", who="ada"), record("b", "text")]
+
+
+@known_bug("old_folders_without_bundle")
+@simulated(shares_bundle=False)
+async def test_old_copies_of_all_folders_bring_nobody_back_without_a_shared_bundle(shop):
+    await shop.store(*RECORDS)
+    await asyncio.sleep(5)
+    backup = Backup(shop.world)
+    await shop.certificate(await shop.erase("ada"))
+    with running_on(shop.world, backup):
+        assert not await within(30, lambda: shop.once("get_record", id="a"))
+
+
+@known_bug("old_cluster_without_bundle")
+@simulated()
+async def test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased(shop):
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    with bundle_away(shop.world):
+        old = await restoring.restore(shop.clients, (taken, 0))
+        await shop.certificate(await shop.erase("ada"))
+        assert not await attempt(Tenant(old).once("get_record", id="a"))
+
+
+@known_bug("five_voters_of_eleven")
+@simulated(nodes=11)
+async def test_six_of_eleven_nodes_go_on_without_five_voters(shop):
+    await shop.store(*RECORDS)
+    shop.lose(*shop.world.etcd.state.control[-5:])
+    assert await within(60, lambda: shop.try_to_erase("ada"))
+
+
+@known_bug("plain_node_holds_erasures")
+@simulated(encrypt=False, evict_after_s=10.0)
+async def test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasure(shop):
+    await shop.store(*RECORDS)
+    shop.lose("n3")
+    (await shop.admit(replaces="n3")).start()
+    status = await shop.status_after(180, await shop.erase("ada"))
+    assert status.state == "complete", status.waiting_on
+
+
+@known_bug("one_full_disk_stops_writes")
+@simulated(nodes=4)
+async def test_one_nearly_full_disk_of_four_stops_no_writes_for_long(shop):
+    await shop.store(*RECORDS)
+    shop.nearly_fill(shop.shards[0].members[-1])
+    await asyncio.sleep(2)
+    assert await within(120, lambda: shop.is_stored(record("c", "text")))
