@@ -20,6 +20,7 @@ from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
 from efface.client import Client
 from efface.client.access import read_config
+from efface.cluster.etcd import history
 
 POLL_S = 0.5
 
@@ -158,6 +159,7 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     ]
     config = written[0] if written else layout.add_node(folder, address, [_member(n) for n in known if n.control])
     me = config.me
+    _introduce(folder, known, me)
     try:
         client.add_node(s.NewNode(me.name, me.host, me.port, me.zone, replaces, config.admissions.get(me.name)))
     except Refused:
@@ -168,6 +170,14 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     say(f"Added {me.name}. Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}")
     publish_after_growth(client, folder)
     return me.name
+
+
+def _introduce(folder: Path, known: list[s.Node], new: Member) -> None:
+    """A machine that is rebuilt from DIR must not found the cluster again, and must find the present nodes."""
+    peers = list(dict.fromkeys([*(_member(node) for node in known if node.control), new, *map(_member, known)]))
+    have_run = {node.name for node in known if node.state != "added"}
+    for config in layout.load_nodes(folder):
+        history.introduce(config, peers, config.me.name in have_run)
 
 
 def _urls(folder: Path) -> list[str]:

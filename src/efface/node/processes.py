@@ -79,6 +79,12 @@ async def _run_role(context: Context, env: Environment) -> None:
             def follow_control(state: ClusterState) -> None:
                 if state.control and state.era == env.era:  # an earlier era's voters may still run its store
                     store.use([state.nodes[name].member for name in state.control])
+                is_booted = env.node in state.nodes and state.nodes[env.node].boot == env.boot
+                if not is_booted and (noted := read_notes(context.config).control).era == env.era:
+                    store.use(noted.members)
+                    env.introduced = tuple(member.name for member in noted.members)
+                    for member in noted.members:
+                        env.net.learn(member.name, member.host, member.port)
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)
         case "steward":

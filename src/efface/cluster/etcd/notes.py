@@ -56,24 +56,6 @@ def memory_path(cluster_id: str, node: str) -> Path:
     return MEMORY_FOLDER / f"efface-{cluster_id}-{node}"
 
 
-def had_data(config: NodeConfig) -> bool:
-    return any(map(os.path.exists, _history_paths(config)))
-
-
-def note_data(config: NodeConfig) -> None:
-    """Away from the data folder, so that a volume which is not mounted does not pass for that of a new node."""
-    for path in () if had_data(config) else _history_paths(config):
-        with contextlib.suppress(OSError):
-            return write_file(path, b"This node has had data, and never founds a cluster again.\n")
-    return None
-
-
-def _history_paths(config: NodeConfig) -> list[Path]:
-    """Beside its settings; or where those are read-only, as under systemd, in the cache that the unit gives it."""
-    name, cache = f"{config.cluster_id}-{config.me.name}.started", os.environ.get("XDG_CACHE_HOME")
-    return [config.folder / name, *([Path(cache) / name] if cache else [])]
-
-
 def read_notes(config: NodeConfig) -> Notes:
     """The newest whole notes. With none, those of an empty disk."""
     founding = [member for member in config.founders if member.name in config.control]

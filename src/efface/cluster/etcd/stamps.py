@@ -5,15 +5,15 @@ import contextlib
 import itertools
 import logging
 
-from efface.base.config.settings import NodeConfig
+from efface.base.config.settings import Member, NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Network
 from efface.bundle.stores.places import open_store
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle
-from efface.cluster.etcd import calls
+from efface.cluster.etcd import calls, history
 from efface.cluster.etcd.calls import ControlSet, DiskRecovered, Recall, Recollection, Stamps, SwapStamps
-from efface.cluster.etcd.notes import Notebook, Seat, had_data, note_data
+from efface.cluster.etcd.notes import Notebook, Seat
 from efface.cluster.etcd.verdict import Verdict, judge, judge_alone
 
 log = logging.getLogger(__name__)
@@ -39,6 +39,9 @@ class Stamper:
         self._swapping: set[str] = set()
         self._cannot_save = self._trusted = False
         self._own_stamp_heard = 0
+        self._acquaintances = [*(one for one in config.founders if one != config.me), *history.known_peers(config)]
+        self._noted_peers: list[Member] = []
+        self._is_answered = False  # by a control node, since the last briefing
         self._learn_addresses()
         net.handle(SwapStamps, self._on_swap)
         net.handle(calls.EnterEra, lambda call: self.adopt(call.control))
@@ -98,12 +101,26 @@ class Stamper:
                         break
                     if self._is_control() or rise % RISES_PER_REPORT == 0:
                         about = list(notes.heard) if rise % RISES_PER_BRIEFING == 0 else self._peers()
-                        for peer in set(self._peers()) - self._swapping:
+                        for peer in {*self._peers(), *self._last_resorts(rise)} - self._swapping:
                             swaps.create_task(self._swap(peer, about))
                     await asyncio.sleep(RISE_EVERY_S)
                     await self._try_to_save(notes.stamp + 1)
+                    await self._note_peers()
         finally:
             await self._try_to_save(notes.stamp + 1)  # every copy taken while the node ran is now behind
+
+    def _last_resorts(self, rise: int) -> list[str]:
+        """The control nodes that this node knows of may all have been replaced, or be only itself as it once was."""
+        if rise % RISES_PER_BRIEFING:
+            return []
+        was_answered, self._is_answered = self._is_answered, False
+        return [] if was_answered else [member.name for member in self._acquaintances]
+
+    async def _note_peers(self) -> None:
+        control = self._notes.control
+        if control.position and self._peers() and control.members != self._noted_peers:
+            self._noted_peers = control.members
+            await asyncio.to_thread(history.note_peers, self._config, control.members)
 
     async def _gather_verdict(self, trust: bool) -> tuple[Verdict, int]:
         """Also returns the highest stamp that anyone showed."""
@@ -116,13 +133,16 @@ class Stamper:
         while verdict is Verdict.UNDECIDED:
             # The only control node has no quorum to ask, but another founder may still know better.
             asked = self._peers() or [member.name for member in self._config.founders if member.name != self._me]
-            recalled = asyncio.gather(*(self._recall(peer, answers) for peer in asked))
+            others = [member.name for member in history.known_peers(self._config)]
+            recalled = asyncio.gather(*(self._recall(peer, answers) for peer in {*asked, *others}))
             bundled = await self._stamp_in_bundle() if bundled is None else bundled
             await recalled
             peers = self._peers() or asked
             counted = [answer for peer, answer in answers.items() if peer in peers or answer.stamp > disk]
-            control = len(self._notes.control.members)
-            verdict = judge(disk, memory, counted, control, self._is_control(), bundled, had_data(self._config))
+            control, had_data = len(self._notes.control.members), history.had_data(self._config)
+            if not disk:  # it founds a cluster only once they have said that there is none
+                control = len(peers) + self._is_control()
+            verdict = judge(disk, memory, counted, control, self._is_control(), bundled, had_data)
             if verdict is Verdict.UNVOUCHED and loop.time() < started + STRAGGLERS_S:
                 verdict = Verdict.UNDECIDED
             if verdict is not Verdict.UNDECIDED:
@@ -161,6 +181,7 @@ class Stamper:
         try:
             request = SwapStamps(self._stamps(about))
             self._hear(await self._net.call(Address(peer, "supervisor"), request, CALL_TIMEOUT_S))
+            self._is_answered |= peer in self._peers()
         except Unavailable:
             pass
         finally:
@@ -186,7 +207,7 @@ class Stamper:
 
     async def _on_witnessed(self, _: calls.BootWitnessed) -> None:
         self._trusted = self._notes.unvouched = False
-        await asyncio.to_thread(note_data, self._config)
+        await asyncio.to_thread(history.note_data, self._config)
 
     def _on_bundle_shown(self, call: calls.ShowBundle) -> dict[str, int]:
         self._notes.bundle_moved_to = call.moved_to
@@ -242,5 +263,5 @@ class Stamper:
         return any(member.name == self._me for member in self._notes.control.members)
 
     def _learn_addresses(self) -> None:
-        for member in self._notes.control.members:
+        for member in (*self._acquaintances, *self._notes.control.members):
             self._net.learn(member.name, member.host, member.port)
