@@ -133,6 +133,8 @@ def _took_effect(command: c.Command, state: ClusterState) -> bool:
         case c.AddNode():
             node = state.nodes.get(command.member.name)
             return node is not None and node.member == command.member and not node.leaving
+        case c.Retire() if command.leaves:
+            return state.nodes[command.node].leaving
         case c.GiveUp():
             return state.losses.reloaded_at.get(command.shard) == state.position
         case c.Entrust():

@@ -89,9 +89,10 @@ class Operating(Front):
     async def remove_node(self, grant: s.Grant, name: str) -> s.Empty:
         if (node := self.state.nodes.get(name)) is None:
             raise not_found("node")
-        if node.started and not node.leaving and self.state.size <= REPLICAS:
+        if name not in self.state.members or self.state.size > REPLICAS:
+            await self.decide(c.Retire(name, grant.id, leaves=REPLICAS))
+        if not node.leaving:
             raise Refused(409, "too_few_nodes", "the nodes left could not hold every replica; add one first")
-        await self.decide(c.Retire(name, grant.id))
         return s.Empty()
 
     async def rotate_data_key(self, grant: s.Grant, name: str) -> s.Empty:

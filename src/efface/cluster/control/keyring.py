@@ -84,7 +84,7 @@ class Keyring(Membership, Struct):
     def undealt(self) -> list[str]:
         """The nodes that count as lost to some key, because of a share that they lack or have left on another disk."""
         keepers = self.shareholders
-        encrypted = self.dealings or self.open_dealings
+        encrypted = any(self.kept_dealings())  # a node that is removed leaves a destroyed dealing, even with no key
         lost = {name for name in keepers if encrypted and self.nodes[name].secret not in self.dealings}
         for secret, dealing in self.dealings.items():
             if dealing.keepers and not self.is_settled(secret, keepers):
