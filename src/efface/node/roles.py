@@ -128,6 +128,7 @@ async def run_steward(
             keep_up(
                 env,
                 dealing=vault.run,
+                regrouping=lost.run,
                 doorkeeping=Doorkeeper(mirror).run,
                 showing=partial(note_bundled, mirror, ledger),
             ),

@@ -1,12 +1,16 @@
-"""Gives a lost shard up when an operator asks for it, and says what is lost with it."""
+"""Regroups a lost shard whose writes are all on nodes that are up, and gives up any other when an operator asks."""
+
+import logging
 
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
+from efface.base.tasks import attempt, attempt_all, every
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS, Pool
 from efface.cluster.control.refills import is_lost
+from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import Refill
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
@@ -14,6 +18,13 @@ from efface.placement import plan
 from efface.placement.balance import node_loads
 from efface.placement.health import Health
 from efface.proof.documents import rfc3339
+from efface.shard.calls import Probe
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 1.0
+PROBE_S = 2.0
+REGROUP_AFTER_S = 10.0  # nodes that start together may be that far apart, and a regrouping copies the whole shard
 
 
 class GiveUpShard(Call[s.GivenUp]):
@@ -31,8 +42,11 @@ class LostShards:
         self._announcer = Announcer(self._env, self._state)
         self._env.net.handle(GiveUpShard, self._give_up)
 
+    async def run(self) -> None:
+        await every(LOOK_S, self._regroup_all)
+
     def has(self, number: int) -> bool:
-        return self._health.in_touch and is_lost(self._state, self._state.shards[number], self._down())
+        return self._health.in_touch and is_lost(self._state, number, self._down())
 
     def gauges(self) -> dict[str, float]:
         return {"efface_shards_lost": sum(map(self.has, range(len(self._state.shards))))}
@@ -41,13 +55,46 @@ class LostShards:
         """A sick node is up, and its disk with it."""
         return {name for name in self._health.away_s if not self._health.is_sick(name)}
 
+    async def _regroup_all(self) -> None:
+        state, health = self._state, self._health
+        if health.leads and self._mirror.booted:
+            gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
+            await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
+
+    async def _regroup(self, number: int) -> None:
+        """A replica that answers a probe has been loaded, and has told the log of any damage."""
+        state, env, epoch = self._state, self._env, self._state.shards[number].epoch
+
+        async def probe(node: str) -> str:
+            await env.net.call(env.store_of(node, number), Probe(number, state.position), PROBE_S)
+            return node
+
+        if not have_all_writes(state, number, copies := self._copies(number)):
+            return
+        others = [name for name in self._homes() if name not in copies][: max(state.min_disks - len(copies), 0)]
+        nodes = tuple(filter(None, await attempt_all(map(probe, [*copies, *others]))))
+        if len(nodes) >= state.min_disks and have_all_writes(state, number, nodes):
+            log.warning("the replicas in sync of shard %d are away, and it is made whole from the others", number)
+            await attempt(self._mirror.propose(c.Regroup(number, epoch, nodes)))
+
+    def _copies(self, number: int) -> tuple[str, ...]:
+        """The holders that are up, the earliest first."""
+        down = self._down()
+        return tuple(
+            name for name in self._state.shards[number].holders if self._state.usable(name) and name not in down
+        )
+
     async def _give_up(self, call: GiveUpShard) -> s.GivenUp:
         await self._mirror.reach(call.position)
         state, number = self._state, call.shard
         if not self._health.in_touch or state.snapshots.restoring:
             raise Unavailable("this node cannot tell now which nodes are up")
         if self.has(number):
-            command = c.GiveUp(number, state.shards[number].epoch, self._new_homes(), self._newest_snapshot(), call.by)
+            if len(homes := self._homes()) < state.min_disks:
+                problem = f"a shard needs {state.min_disks} sound nodes; add or start one first"
+                raise Refused(409, "too_few_nodes", problem)
+            epoch = state.shards[number].epoch
+            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(), call.by, self._copies(number))
             position = await self._mirror.propose(command)
             if state.losses.reloaded_at.get(number) != position:
                 raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
@@ -59,14 +106,12 @@ class LostShards:
         up = [name for name in state.shards[number].in_sync if name not in self._down()]
         raise Refused(409, "replica_up", f"shard {number} is not lost: it has a replica up, on {', '.join(up)}")
 
-    def _new_homes(self) -> tuple[str, ...]:
+    def _homes(self) -> tuple[str, ...]:
         state = self._state
         present = [state.nodes[name].member for name in plan.staying(state, self._health.away_s)]
         pool, homes = Pool(present, node_loads(state, [1.0] * len(state.shards))), present[:0]
         while len(homes) < REPLICAS and (best := pool.best(homes)):
             homes.append(best)
-        if len(homes) < state.min_disks:
-            raise Refused(409, "too_few_nodes", f"a shard needs {state.min_disks} sound nodes; add or start one first")
         return tuple(member.name for member in homes)
 
     def _newest_snapshot(self) -> str:

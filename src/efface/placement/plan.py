@@ -76,7 +76,7 @@ def replica_revocations(state: ClusterState, away: Collection[str], lost: Collec
                 if sum(other != name and other not in away for other in shard.trusted) < state.min_disks
             )
             has_own_keys = node.derives_keys or set(kept) <= node.kept.keys()
-            if 0 < len(kept) < len(held) and has_own_keys and all(is_lost(state, held[n], away) for n in kept):
+            if 0 < len(kept) < len(held) and has_own_keys and all(is_lost(state, n, away) for n in kept):
                 return [c.RevokeReplicas(name, node.incarnation, kept)]
     return []
 
@@ -99,7 +99,7 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         whole = sum(name not in away for name in shard.trusted) >= REPLICAS
-        if is_lost(state, shard, [name for name in away if name not in sick]):
+        if is_lost(state, number, [name for name in away if name not in sick]):
             found.setdefault(LOST, []).append(number)
         elif number in state.snapshots.refills:
             found.setdefault("being refilled after it was given up", []).append(number)

@@ -86,6 +86,11 @@ class Shard(Struct, frozen=True):
     def trusted(self) -> tuple[str, ...]:
         return tuple(node for node in self.in_sync if node not in self.suspect) if self.suspect else self.in_sync
 
+    def begun_again(self, term: int, nodes: tuple[str, ...], wanted: tuple[str, ...]) -> "Shard":
+        """With these members, none of them trusted, so that the first merges them all."""
+        holders = tuple(dict.fromkeys(self.holders + nodes))
+        return Shard(self.epoch + 1, term, nodes[0], nodes, joining=(), suspect=nodes, holders=holders, wanted=wanted)
+
 
 def merged_from(shard: Shard, min_disks: int) -> tuple[str, ...]:
     """The nodes that between them surely have every acknowledged write.

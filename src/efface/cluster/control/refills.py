@@ -1,37 +1,47 @@
 """Shards that are lost, and what giving one up does. Rules of the cluster state.
 
-A shard that is given up begins again on other nodes: they empty whatever they hold of it, the newest snapshot is loaded
-through the door, and only then does any take a role. Its former holders stay custodians until they are revoked.
+A shard that is given up begins again on the nodes that are up. Whatever they hold of it passes the door again, and so
+does the newest snapshot. Only then does any take a role, and all are merged. Its former holders stay custodians until
+they are revoked.
 """
 
 from collections.abc import Container
 from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Shard, merged_from, without
+from efface.cluster.control.model import merged_from, without
 from efface.cluster.control.snapshots import Refill
 
 if TYPE_CHECKING:
     from efface.cluster.control.state import ClusterState
 
 
-def is_lost(state: "ClusterState", shard: Shard, away: Container[str]) -> bool:
-    """Whether the nodes that are up cannot make the shard whole."""
-    if shard.trusted:
+def is_emptied(state: "ClusterState", number: int) -> bool:
+    """Whether all its replicas have come back with nothing. Merging those would pass for a repair."""
+    shard, emptied = state.shards[number], state.losses.emptied.get(number, ())
+    replicas = (name for name in shard.holders if name in shard.in_sync or name in shard.wanted)  # no mere spare
+    if shard.trusted or not emptied or not all(name in emptied for name in replicas):
+        return False
+    return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())
+
+
+def is_lost(state: "ClusterState", number: int, away: Container[str]) -> bool:
+    """Whether the members that are up cannot make the shard whole."""
+    if (shard := state.shards[number]).trusted:
         return all(name in away for name in shard.trusted)
+    if is_emptied(state, number):
+        return True
     return any(name in away and state.usable(name) for name in merged_from(shard, state.min_disks))
 
 
 def give_up(state: "ClusterState", command: c.GiveUp) -> None:
-    shard, nodes, snapshots = state.shards[command.shard], command.nodes, state.snapshots
+    shard, snapshots = state.shards[command.shard], state.snapshots
+    nodes = tuple(dict.fromkeys(command.nodes + command.copies))
     if shard.epoch != command.epoch or not all(map(state.usable, nodes)) or snapshots.restoring:
         return
     if command.snapshot and not snapshots.is_ready(command.snapshot):
         return
-    holders = tuple(dict.fromkeys(shard.holders + nodes))
-    state.shards[command.shard] = Shard(
-        shard.epoch + 1, state.next_term(), nodes[0], nodes, joining=(), suspect=nodes, holders=holders, wanted=nodes
-    )
+    state.shards[command.shard] = shard.begun_again(state.next_term(), nodes, command.nodes)
     snapshots.refills[command.shard] = Refill(state.position, command.snapshot, nodes)
     state.losses.reload([command.shard], state.position)
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
+from efface.cluster.control import regrouping
 from efface.cluster.control.model import Node, majority, owner_of, without
 
 if TYPE_CHECKING:
@@ -52,6 +53,7 @@ def revoke_replicas(state: "ClusterState", command: c.RevokeReplicas) -> None:
 
 def _take_out(state: "ClusterState", node: Node) -> None:
     name, term = node.member.name, state.next_term()
+    regrouping.strike(state, name, (number for number in range(len(state.shards)) if number not in node.kept))
     for number, shard in enumerate(state.shards):
         if name in shard.members and number not in node.kept:
             state.shards[number] = replace(

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.base.era import Era
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges, refills, revocation
+from efface.cluster.control import ranges, refills, regrouping, revocation
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
@@ -79,6 +79,7 @@ class ClusterState(Keyring, Struct):
                 # A replica with every acknowledged write steps aside only if two others have them too.
                 spared = len(self.shards[command.shard].trusted) > 2
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
+                regrouping.strike(self, command.node, [command.shard])
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):
@@ -87,18 +88,22 @@ class ClusterState(Keyring, Struct):
                 shard, node = self.shards[command.shard], command.receipt.custodian
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
                     self.shards[command.shard] = replace(shard, holders=without(shard.holders, node))
+                    regrouping.strike(self, node, [command.shard])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
             case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
                 self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
             case c.Retire() if command.node in self.nodes:
-                self.nodes[command.node].leaving = True
+                if command.node not in self.members or len(self.members) > command.leaves:
+                    self.nodes[command.node].leaving = True
             case c.Revoke():
                 revocation.revoke(self, command)
             case c.RevokeReplicas():
                 revocation.revoke_replicas(self, command)
             case c.GiveUp():
                 refills.give_up(self, command)
+            case c.Regroup():
+                regrouping.regroup(self, command)
             case c.Emptied() | c.Refilled():
                 refills.advance(self, command)
             case c.Rejoin():
@@ -159,6 +164,8 @@ class ClusterState(Keyring, Struct):
             self.bundle.irrevocable_at = self.position
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire | c.Revoke):
             self.count_members()
+            if self.min_disks < regrouping.DISKS or isinstance(command, c.Restored):
+                self.losses.write_sets.clear()
 
     def _found(self, command: c.Found) -> None:
         self.nodes = {member.name: Node(member) for member in command.members}
@@ -289,6 +296,8 @@ class ClusterState(Keyring, Struct):
                 suspect=command.suspect,
                 holders=tuple(dict.fromkeys(shard.holders + members)),
             )
+            regrouping.note_members(self, command.shard, shard)
+            self.losses.filled(command.shard, self.shards[command.shard].trusted)
 
     def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
         """Starts a new term in these shards of the node, so that their members are compared again."""
@@ -309,6 +318,7 @@ class ClusterState(Keyring, Struct):
                 self.last_term += TERMS_UNSEEN_AT_MOST
                 self.losses.doubt(command.node, self.shards, self.position)
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
+            self._note_disk(command)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
             if command.stray_key and self.control != (command.node,):
                 node.replaced_at, node.stray_key = self.position, not node.revoked_at
@@ -316,6 +326,13 @@ class ClusterState(Keyring, Struct):
             self.nodes[node.replaces].leaving = True
         node.boot, node.started, node.stopping, node.speaks = command.boot, True, False, command.speaks
         self.awaited = without(self.awaited, command.node)
+
+    def _note_disk(self, command: c.Restarted) -> None:
+        self.losses.note_disk(command, self.shards)
+        regrouping.strike(self, command.node, range(len(self.shards)) if command.old_disk else ())
+        for number in command.lacks if command.is_blank else ():
+            if refills.is_emptied(self, number):  # a merge that has waited for this node must not end
+                self._unsettle(self.shards[number].primary, [number], suspect=False)
 
     def _stopping(self, name: str) -> None:
         """What a failover would do after some seconds of silence."""
