@@ -12,6 +12,7 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -22,6 +23,7 @@ from efface.bundle.stores.folder import FolderStore
 from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
 from efface.snapshots.archive import Archive
+from efface.snapshots.reach import Erased
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site, for_each
 
@@ -80,10 +82,13 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
         await archive.apply(0, await section.finish())
 
     async def save(section, number, tenant):
-        async def fetch(keys):
+        async def states():
+            return {key: item.head.seqno << 2 for key, item in live[tenant].items()}
+
+        async def items(keys):
             yield [live[tenant][key] for key in keys]
 
-        await slices.save(section, number, tenant, {key: item.head.seqno for key, item in live[tenant].items()}, fetch)
+        await slices.save(section, number, tenant, SimpleNamespace(states=states, items=items, owns=lambda _: True))
 
     for number, what in ((1, "full snapshot"), (2, "unchanged snapshot")):
         with timed(what):
@@ -100,8 +105,8 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
         for name, person in rng.sample(people, count):
             tombstones[name].add(person)
         erased = {
-            tenant: purge.Erased(
-                frozenset(gone), [i.head for i in live[tenant].values() if i.head.subjects in gone], b""
+            tenant: Erased(
+                frozenset(gone), {k: [i.head.subjects] for k, i in live[tenant].items() if i.head.subjects in gone}, b""
             )
             for tenant, gone in tombstones.items()
         }

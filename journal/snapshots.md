@@ -121,6 +121,8 @@ in turn, gave `blocked` p99 of 16, 49, 27 and 13 ms, and worst search p99 of 5, 
 
 ## A directory for large slices
 
+It has been [taken out again](bugs/orphan_stays_in_snapshot.md).
+
 A purge and its verification each read the index of every file in the slice. A filter for each file in the key file would
 make the bundle grow with the data, which the key tree was chosen to avoid. So one more object beside the files maps
 digests to files, and an erasure reads a page of it for each of the person's records. It costs 0.9% more bytes.

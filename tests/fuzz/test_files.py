@@ -132,35 +132,6 @@ def test_snapshots_and_the_bundle(saved, data):
         assert all(text in (kept[name], []) for name, text in found.items())
 
 
-@pytest.fixture(scope="module")
-def listed():
-    """A slice with enough files to have a directory."""
-
-    async def save():
-        world = await World().open()
-        for number, name in enumerate("abcdef", 1):
-            world.record(name, name)
-            await world.take(number)
-        return world.site, (await world.key_file()).directory.name, await world.texts(6)
-
-    return asyncio.run(save())
-
-
-@fuzz
-@given(st.data())
-def test_an_erasure_does_without_a_damaged_directory(listed, data):
-    async def read():
-        await world.open(create=False)
-        await world.erase("c")
-        return await world.texts(6)
-
-    site, directory, texts = listed
-    world = World(site.plain, site.content.copy(), site.bundle.copy())
-    world.site.content.objects[directory] = data.draw(damaged(site.content.objects[directory]))
-    with in_memory_of():
-        assert asyncio.run(read()) == {name: text for name, text in texts.items() if name != "c"}
-
-
 @fuzz
 @given(st.data())
 def test_the_head_as_a_restore_reads_it(saved, data):

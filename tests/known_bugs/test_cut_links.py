@@ -10,31 +10,6 @@ from tests.simulation.plain import record, summary
 NAMES = [f"r{n}" for n in range(40)]
 
 
-async def erasure_after_a_spread(shop, *links):
-    """n1 leads the snapshots, and must ask a replica of each shard about the records that have moved."""
-    await shop.store(*(record(name, "text") for name in NAMES))
-    await shop.snapshot()
-    await shop.spread(8)
-    shop.cut(*links)
-    await asyncio.sleep(8)
-    shop = shop.through("n3")
-    return await shop.status_after(90, await shop.erase("of r1"))
-
-
-@known_bug("half_cut_never_completes")
-@simulated(nodes=5, shards=8, evict_after_s=12.0)
-async def test_an_erasure_completes_when_one_node_cannot_dial_another(shop):
-    status = await erasure_after_a_spread(shop, ("n1", "n4"))
-    assert status.state == "complete", status.waiting_on
-
-
-@known_bug("one_link_never_completes")
-@simulated(nodes=6, shards=8, evict_after_s=12.0)
-async def test_an_erasure_completes_when_one_link_is_cut(shop):
-    status = await erasure_after_a_spread(shop, ("n1", "n4"), ("n4", "n1"))
-    assert status.state == "complete", status.waiting_on
-
-
 @known_bug("one_link_stops_spread_tenants")
 @simulated(nodes=5, shards=8)
 async def test_a_spread_tenant_takes_artifacts_when_one_link_is_cut(shop):

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import random
+import zlib
 from collections.abc import Callable
 from typing import TYPE_CHECKING, TypeVar
 
@@ -14,7 +15,7 @@ from efface.bundle.stores.objects import ArchiveError, Stored
 from efface.cluster.keys import vault
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
-from efface.snapshots.bundle import HEAD, Turn
+from efface.snapshots.bundle import HEAD, KeyFile, Turn, View
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site
 from tests.fakes.objects import MemoryStore
@@ -74,8 +75,11 @@ def places_of(world: "World") -> list[str]:
     return [settings.snapshot_dir, settings.bundle_path]
 
 
-async def words_in_snapshots(world: "World") -> set[str]:
-    """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes."""
+async def words_in_snapshots(world: "World", unshown: bool = False) -> set[str]:
+    """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes.
+
+    With `unshown`, also in rows that no snapshot shows.
+    """
     config, state = world.config, world.etcd.state
     content, bundle = (world.stores[place].copy() for place in places_of(world))
     found = set(words_in(b"\0".join(data for store in world.stores.values() for data in store.objects.values())))
@@ -88,6 +92,9 @@ async def words_in_snapshots(world: "World") -> set[str]:
         section = await Section.read(site, Ticket(archive.catalog.archive, shard, manifest, Turn(0, 0)))
         for tenant in list(section.slices):
             keys = await section.key_file(tenant)
+            if unshown:
+                rows = {file.name: zlib.compress(b"\xff" * file.tree.rows) for file in keys.files}
+                keys = KeyFile(keys.files, [View(0, rows)])
             for number, file in ((v.since, file) for v in keys.views for file, _ in slices.files_in(keys, v.since)):
                 async for items in slices.read(section, tenant, keys, file, number):
                     found.update(words_in(msgspec.msgpack.encode(items)))

@@ -256,7 +256,7 @@ class Clients:
         history, state = self.history, self.world.etcd.state
         erased = [word for word in history.origins if word not in skipped and history.completed(word) != NEVER]
         self._looked_for.update(erased)
-        if kept := sorted((await words_in_snapshots(self.world)).intersection(erased)):
+        if kept := sorted((await words_in_snapshots(self.world, unshown=True)).intersection(erased)):
             return f"{kept[0]} is in a snapshot"
         sound = [machine for name, machine in self.world.machines.items() if name not in excused]
         for machine in sound:

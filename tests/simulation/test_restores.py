@@ -184,6 +184,38 @@ async def test_writes_that_are_sent_again_after_a_restore_are_refused_as_before(
     assert await send(clients, history.word("r", TENANT), bob) == "stored"
 
 
+@scenario(shards=2)
+async def test_a_record_that_a_restore_left_dead_goes_from_the_snapshots_with_a_later_subject(clients):
+    """A write that failed had logged a person who was erased afterwards, and the restore cannot know that it failed."""
+    world, (never, later) = clients.world, people(clients, 2)
+    records = [await write(clients, shard) for shard in (0, 1)]
+    await summarise(clients, records)
+    snapshot = await take_snapshot(clients)
+    with bundle_away(world):
+        assert [await send(clients, record, never) for record in records] == ["unavailable"] * 2
+    await clients.wait_complete(await clients.erase(never))
+    assert [await send(clients, record, later) for record in records] == ["stored"] * 2
+    destroy(world)
+    await restore_and_wait(clients, snapshot)
+    assert not any([await clients.get_record(record) for record in records])
+    await clients.wait_complete(await clients.erase(later))
+
+
+@scenario(shards=2)
+async def test_a_record_that_only_a_newer_snapshot_has_goes_with_a_later_subject(clients):
+    world, [later] = clients.world, people(clients, 1)
+    kept = [await write(clients, shard) for shard in (0, 1)]
+    older = await take_snapshot(clients)
+    records = [await write(clients, shard) for shard in (0, 1)]
+    await summarise(clients, [kept[0], records[1]])
+    newer, _ = await take_snapshot(clients)
+    assert [await send(clients, record, later) for record in records] == ["stored"] * 2
+    destroy(world)
+    await restore_and_wait(clients, older)
+    assert world.etcd.state.snapshots.is_ready(newer)
+    await clients.wait_complete(await clients.erase(later))
+
+
 @scenario()
 async def test_a_change_of_subjects_that_was_logged_and_not_stored_costs_no_bystander(clients):
     world, record, [other] = clients.world, await write(clients), people(clients, 1)

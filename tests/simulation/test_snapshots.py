@@ -1,9 +1,12 @@
 """Snapshots and rebuilds under faults that are placed by hand. The clients' own checks judge every reply."""
 
 import asyncio
+from unittest import mock
 
 from efface.base.tasks import insist
+from efface.snapshots.archive import Archive
 from tests.simulation.faults import Faults
+from tests.simulation.sabotage import counted
 from tests.simulation.scenarios import NEVER_S, delay, is_a, leave_for_good, scenario, summarise, write
 
 
@@ -186,3 +189,39 @@ async def test_dead_artifacts_are_listed_in_pages(clients):
     pages = watch(clients, "ListGoneArtifacts")
     await clients.wait_complete(await clients.erase(record))
     assert len(pages) > 2
+
+
+async def delete_one_while_it_is_saved(clients):
+    world, exports = clients.world, watch(clients, "Export")
+    delay(clients, 2, lambda _, __, call: is_a(call, "Export"))
+    snapshot = await clients.read("create_snapshot")
+    await world.until(lambda: not exports, 10)
+    await clients.read("delete_snapshot", id=snapshot.id)
+    await world.until(lambda: world.etcd.state.snapshots.marker and "the archive is still open", 20)
+    assert not any([await counted(world, node, "efface_leftovers_found_total") for node in world.machines])
+
+
+@scenario(encrypt=False)
+async def test_the_last_step_of_a_deleted_snapshot_is_no_leftover(clients):
+    await write(clients)
+    earlier = await take(clients)
+    await asyncio.sleep(2)
+    delay(clients, 0.5, lambda _, __, call: is_a(call, "AwaitTasks"))  # so that the archive stays open
+    await clients.read("delete_snapshot", id=earlier)
+    await asyncio.sleep(0.3)
+    await delete_one_while_it_is_saved(clients)
+
+
+@scenario()
+async def test_a_snapshot_that_comes_and_goes_within_one_turn_of_a_shard_is_removed(clients):
+    async def slowly(*given, apply=Archive.apply):
+        await asyncio.sleep(1)
+        await apply(*given)
+
+    await write(clients)
+    earlier = await take(clients)
+    await asyncio.sleep(2)
+    with mock.patch.object(Archive, "apply", slowly):
+        await clients.read("delete_snapshot", id=earlier)
+        await asyncio.sleep(0.3)
+        await delete_one_while_it_is_saved(clients)

@@ -2,11 +2,14 @@ import itertools
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
 
+from efface.base.items import Head, Item, Kind
 from efface.bundle.stores.objects import ArchiveError
+from efface.engine.catalog import WATERMARK_KEY
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
-from efface.snapshots.bundle import content_folder
+from efface.snapshots.bundle import content_folder, last_part, write
 from tests.snapshots.world import OPERATOR, SECRET, SLICE, World, subject
 
 both_modes = pytest.mark.parametrize("plain", [False, True], ids=["encrypted", "plain"])
@@ -76,6 +79,77 @@ async def test_the_id_of_an_artifact_goes_when_it_is_not_to_be_rebuilt(plain):
     await world.erase("u0")
     assert not {"s-no-recipe", "s-orphan"} & (await world.texts(2)).keys()
     assert not world.site.content.holds("s-orphan")
+
+
+@both_modes
+async def test_an_artifact_whose_source_is_in_no_file_goes_with_any_erasure_and_is_saved_anew(plain):
+    world = await filled(plain)
+    world.record("unsaved", "someone")
+    world.summary("s-all", "r6", "unsaved")
+    source = world.live.pop("unsaved")
+    await world.take(2)
+    assert await world.leftovers("nobody") == 1
+    await world.erase("nobody")
+    assert (await world.texts(2))["s-all"] == [] and not world.site.content.holds("summary of r6")
+    assert (await world.texts(2))["s-other"] == ["summary of r2 r4."]
+    world.live["unsaved"] = source
+    await world.take(3)
+    assert (await world.texts(3))["s-all"] == ["summary of r6 unsaved."]
+
+
+@both_modes
+async def test_a_new_snapshot_reuses_no_content_of_what_has_died_under_the_same_seqno(plain):
+    world = await filled(plain)
+    world.purge("s-all")
+    await world.take(2)
+    assert "s-all" not in await world.texts(2)
+
+
+async def test_a_watermark_that_rises_during_a_snapshot_comes_with_the_jobs_before_it():
+    def condense():
+        world.summary("nightly", "r9")
+        world.live["mark"] = Item(Head(WATERMARK_KEY, Kind.WATERMARK, 1001, 10), None)
+
+    world = await filled()
+    world.live["mark"], world.meanwhile = Item(Head(WATERMARK_KEY, Kind.WATERMARK, 1000, 5), None), [condense]
+    await world.take(2)
+    assert "nightly" in await world.texts(2)
+
+
+@both_modes
+async def test_every_key_and_subject_is_found_in_many_files_of_any_age(plain, monkeypatch):
+    monkeypatch.setattr(slices, "FILE_BYTES", 2000)
+    world = await World(plain).open()
+    for n in range(1000):
+        world.record(f"r{n}", f"u{n % 500}")
+    await world.take(1)
+    for number, count in ((2, 20), (3, 300), (4, 20)):
+        for n in range(count):
+            world.record(f"r{n}", f"u{n}", f"late{n}", text=f"edit {number}")
+        await world.take(number)
+    await world.retain(1, 2, 4)
+    for n in range(0, 500, 7):
+        world.purge(f"r{n}")
+        await world.erase(f"late{n}" if n < 300 else f"u{n}")
+    gone = {f"r{n}" for n in range(0, 500, 7)} | {f"r{n + 500}" for n in range(301, 500, 7)}
+    for number in (1, 2, 4):
+        assert (await world.texts(number)).keys() == world.live.keys() - gone
+    assert set(world.site.content.objects) == set((await world.key_file()).objects)
+
+
+@both_modes
+async def test_a_slice_with_the_directory_of_an_earlier_release_is_purged(plain):
+    world = await filled(plain)
+    async with world.task() as section:
+        keys, name = await section.key_file(SLICE.tenant), section.turn.new_name(section.folder_of(SLICE.tenant))
+        ref = section.slices[SLICE.tenant]
+        section.slices[SLICE.tenant] = replace(ref, content=[*ref.content, last_part(name)])
+        del world.site.bundle.objects[ref.name]
+        await write(world.site.bundle, ref, (keys.files, keys.views, (name, b"k" * 32, [], [0, 5])))
+        await world.site.content.put(name, b"pages")
+    assert await world.erase("u0") == {subject("u0"): 3}
+    await world.open()
+    assert name not in world.site.content.objects and len(await world.texts(1)) == 40 and not world.losses
 
 
 async def test_verification_finds_bytes_and_files_that_the_purge_left():

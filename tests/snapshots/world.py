@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from efface.base.config.layout import Credentials
 from efface.base.digests import Digests
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
+from efface.engine.coverage import causes
 from efface.engine.lineage.encoding import encode
 from efface.snapshots import purge, slices, verify
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import SliceName
 from efface.snapshots.calls import Cursor
+from efface.snapshots.reach import Erased
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site
@@ -35,6 +37,25 @@ async def inline(work):
     return work()
 
 
+class Live:
+    def __init__(self, world):
+        self._world = world
+
+    async def states(self):
+        return {item.head.key: item.head.seqno << 2 | item.head.purged for item in self._world.live.values()}
+
+    async def items(self, keys):
+        world = self._world
+        if world.meanwhile:
+            world.meanwhile.pop(0)()
+        world.fetched += len(keys)
+        by_key = {item.head.key: item for item in world.live.values()}
+        yield [by_key[key] for key in keys]
+
+    def owns(self, record):
+        return True
+
+
 class World:
     def __init__(self, plain=False, content=None, bundle=None):
         public = OPERATOR.public_key().public_bytes_raw()
@@ -43,6 +64,7 @@ class World:
             content or MemoryStore(), bundle or MemoryStore(), "cluster-1", credentials, public, plain, inline
         )
         self.live, self.fetched, self._clock, self.losses = {}, 0, 0, []
+        self.meanwhile = []  # one of these happens before each fetch of a snapshot
 
     async def open(self, create=True):
         self.archive = await Archive.open(self.site, SECRET, create=create)
@@ -86,17 +108,12 @@ class World:
     def erased(self, *subjects):
         purged = [item.head for item in self.live.values() if item.head.purged]
         gone = b"".join(head.key for head in purged if head.kind is Kind.ARTIFACT)
-        return purge.Erased(frozenset(map(subject, subjects)), [h for h in purged if h.kind is Kind.RECORD], gone)
+        tombstones = frozenset(map(subject, subjects))
+        return Erased(tombstones, {h.key: causes(tombstones, h) for h in purged if h.kind is Kind.RECORD}, gone)
 
     async def take(self, number):
-        by_key = {item.head.key: item for item in self.live.values()}
-
-        async def fetch(keys):
-            self.fetched += len(keys)
-            yield [by_key[key] for key in keys]
-
         async with self.task() as section:
-            await slices.save(section, number, TENANT, {key: item.head.seqno for key, item in by_key.items()}, fetch)
+            await slices.save(section, number, TENANT, Live(self))
 
     async def erase(self, *subjects, whole=0) -> Counter[bytes]:
         async with self.task() as section:

@@ -49,24 +49,18 @@ class View(Struct, array_like=True, frozen=True):
     is_partial: bool = False  # a damaged file has been dropped from it
 
 
-class Directory(Struct, array_like=True, frozen=True):
-    """Opens the object that directory.py describes."""
-
-    name: str
-    key: bytes
-    files: list[str]  # by the last part of their names
-    page_bounds: list[int]
-
-
 class KeyFile(Struct, array_like=True, frozen=True):
     files: list[ContentFile]
     views: list[View]
-    directory: Directory | None = None
 
     @property
     def objects(self) -> list[str]:
         """All that it uses in the slice's folder."""
-        return [each.name for each in (*self.files, self.directory) if each]
+        return [file.name for file in self.files]
+
+    @property
+    def records_first(self) -> list[ContentFile]:
+        return sorted(self.files, key=lambda file: file.artifacts)
 
     def view_of(self, snapshot: int) -> View:
         return next((view for view in reversed(self.views) if view.since <= snapshot), View(0, {}))

@@ -4,10 +4,10 @@ from typing import Generic
 
 from msgspec import Struct
 
-from efface.base.items import Head, Item
+from efface.base.items import Item
 from efface.base.net.rpc import Call, Reply
 from efface.cluster.control.commands import Loss
-from efface.shard.calls import Read, ToShard
+from efface.shard.calls import Read, ReadRanges, ToShard
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import Turn
 from efface.snapshots.pulse import Pulse
@@ -67,11 +67,11 @@ class SaveSlices(SnapshotTask[Saved]):
 
 
 class Targets(Struct, array_like=True, frozen=True):
-    """What must be gone from one slice, beside the records that its replica finds for the tombstones."""
+    """What must be gone from one slice."""
 
     tombstones: bytes
-    elsewhere: list[Head]  # erased records that may have been on this shard
     gone_artifacts: bytes  # the keys of dead artifacts that will not be rebuilt
+    signed: dict[int, str]  # for each of the tenant's other shards, a replica that has signed for them, if any has
 
 
 class Purged(Changed):
@@ -109,6 +109,7 @@ class Scrubbed(Changed):
 
 class ScrubSlices(SnapshotTask[Scrubbed]):
     start: Cursor
+    only_zeroed: bool = False  # just the plain files in which a purge has zeroed rows
 
 
 class Loaded(Answer):
@@ -137,12 +138,12 @@ class AwaitTasks(ToShard[None]):
 # To a store
 
 
-class SeqnoPage(Struct, array_like=True):
-    seqnos: dict[bytes, int]
+class StatePage(Struct, array_like=True):
+    states: dict[bytes, int]  # by key, as the catalog has them
     next_bucket: int  # 0 after the last page
 
 
-class ListSeqnos(Read[SeqnoPage]):
+class ListSeqnos(Read[StatePage]):
     first_bucket: int
 
 
@@ -152,10 +153,17 @@ class Export(Read[tuple[list[Item], int]]):
     keys: list[bytes]
 
 
-class ListErased(Read[list[Head]]):
-    """The records and sources that these tombstones reached."""
+class ErasedPage(Struct, array_like=True):
+    records: dict[bytes, bytes]  # keys, by tombstone
+    finished: int  # how many of the tombstones
+    next_bucket: int  # of the tombstone after those
+
+
+class ListErased(ReadRanges[ErasedPage]):
+    """The records and remote records that these tombstones reached."""
 
     tombstones: bytes
+    first_bucket: int  # for the first of them
 
 
 class GoneArtifacts(Struct, array_like=True):

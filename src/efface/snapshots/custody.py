@@ -5,19 +5,16 @@ reached, by any subject, and the nodes' batching is the archive's too.
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from msgspec.structs import replace
-
-from efface.base.items import Head, Kind
-from efface.base.tasks import attempt_all, now_s, together
+from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.erasure.custodian import ERASURES_A_RECEIPT
-from efface.erasure.driver import Removed, discharge, sign
+from efface.erasure.driver import Removed, discharge, hand_in, sign
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -28,6 +25,7 @@ from efface.snapshots.dispatch import Dispatcher, Waiting
 from efface.snapshots.sites import for_each
 
 ASK_S = 10.0
+PART_BYTES = 4 << 20
 RECKON_S = 0.1  # at least, between two looks through all open erasures
 
 Targets = dict[bytes, calls.Targets | None]
@@ -67,7 +65,7 @@ class ArchiveCustodian:
         """The caller holds the shard's turn."""
         done = await discharge(self._env, self, debt)
         receipt = sign(self._mirror, self._signer, CUSTODIAN, [done.clean])
-        await self._mirror.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot, done.removed))
+        await hand_in(self._mirror, receipt, done.removed, {}, self._archive.committed())
 
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""
@@ -84,12 +82,15 @@ class ArchiveCustodian:
         if not self._may_hold(debt.shard):
             return {}
         await self._dispatcher.await_writers(debt.shard)
-        replica, targets = self._signed_replica(debt.shard, debt.position), await self._targets(debt)
-        purged = await self._dispatcher.send(debt.shard, replica, calls.PurgeSlices, targets)
-        await self._archive.apply(debt.shard, purged.change)
-        if purged.obstacle:
-            raise AwaitsRepair(purged.obstacle)
-        return {erasure: [n * (kind == "snapshot_items") for kind in REMOVED] for erasure, n in purged.removed.items()}
+        removed = Counter[bytes]()
+        for part in self._parts(debt, await self._targets(debt)):
+            replica = self._signed_replica(debt.shard, debt.position)
+            purged = await self._dispatcher.send(debt.shard, replica, calls.PurgeSlices, part)
+            await self._archive.apply(debt.shard, purged.change)
+            if purged.obstacle:
+                raise AwaitsRepair(purged.obstacle)
+            removed.update(purged.removed)
+        return {erasure: [n * (kind == "snapshot_items") for kind in REMOVED] for erasure, n in removed.items()}
 
     async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
         site, shard = self._archive.site, debt.shard
@@ -99,25 +100,39 @@ class ArchiveCustodian:
             return verdict(debt, {})
         if site.plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
             await self._archive.beat(self._state.snapshots.marker)
-        replica = self._signed_replica(shard, debt.position)
-        found = await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, mark)
-        return verdict(debt, {"snapshot": found.leftovers})
+        found = 0
+        for part in self._parts(debt, mark):
+            replica = self._signed_replica(shard, debt.position)
+            found += (await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, part)).leftovers
+        return verdict(debt, {"snapshot": found})
 
     def _may_hold(self, shard: int) -> bool:
         return shard in self._archive.catalog.manifests or self._archive.site.plain
 
     async def _targets(self, debt: Debt) -> Targets:
         async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
-            tombstones = debt.tombstones(tenant)
             if self._state.tenants[tenant].gone:
                 return tenant, None
-            if not self._may_hold(debt.shard):
-                return tenant, calls.Targets(tombstones, [], b"")
-            has_moved = self._state.snapshots.predates_move(tenant)
-            elsewhere = await self._erased_elsewhere(debt, tenant, tombstones) if has_moved else []
-            return tenant, calls.Targets(tombstones, elsewhere, await self._gone_artifacts(debt, tenant))
+            gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else b""
+            return tenant, calls.Targets(debt.tombstones(tenant), gone, {})
 
         return dict(await for_each(debt.erasures, of))
+
+    def _parts(self, debt: Debt, targets: Targets) -> Iterator[Targets]:
+        """Each fits a call. A receipt bounds the tombstones, and nothing the artifacts that have ever gone."""
+        part, size = Targets(), 0
+        for tenant, whole in targets.items():
+            if whole is None:
+                part[tenant] = None
+                continue
+            for at in range(0, len(whole.gone_artifacts) or 1, PART_BYTES):
+                if size >= PART_BYTES:
+                    yield part
+                    part, size = {}, 0
+                gone = whole.gone_artifacts[at : at + PART_BYTES]
+                part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, self._other_shards(debt, tenant))
+                size += len(gone)
+        yield part
 
     async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
         replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
@@ -129,30 +144,20 @@ class ArchiveCustodian:
         return b"".join(pages)
 
     def _signed_replica(self, shard: int, through: int) -> str:
-        """One of the replicas that have signed. Taking them in turn spreads the work, and passes a dead one by."""
-        signed = [n for n in self._state.shards[shard].trusted if self._ledger.signed_through(n, shard) >= through]
-        if not signed:
+        if not (node := self._one_that_signed(shard, through)):
             raise Waiting(f"shard {shard} has yet to sign")
-        return signed[(shard + int(now_s())) % len(signed)]
+        return node
 
-    async def _erased_elsewhere(self, debt: Debt, tenant: bytes, tombstones: bytes) -> list[Head]:
-        """A record that has moved since the snapshot may have gained the erased subject on its new shard."""
-        known, ledger = self._state.tenants[tenant], self._ledger
-        owed = (batch.position for batch in ledger.tally.open.get(tenant, ()) if batch.position <= debt.position)
-        through = max(owed, default=0)
-        flipped_at = known.flipped_at
+    def _one_that_signed(self, shard: int, through: int) -> str | None:
+        """Taking them in turn spreads the work, and passes a dead one by."""
+        signed = [n for n in self._state.shards[shard].trusted if self._ledger.signed_through(n, shard) >= through]
+        return signed[(shard + int(now_s())) % len(signed)] if signed else None
 
-        async def ask(shard: int) -> list[Head]:
-            call = calls.ListErased(shard, self._state.position, tenant, tombstones)
-            replica = self._env.store_of(self._signed_replica(shard, through), shard)
-            return await self._env.net.call(replica, call, ASK_S)
-
-        answers = await attempt_all(map(ask, known.shards))
-        await self._mirror.propose()  # to learn of any move that came between the answers
-        if None in answers or known.flipped_at != flipped_at:
-            raise Waiting("not all of the tenant's shards have said which records were erased")
-        # Numbers mean nothing outside their own shard.
-        return [replace(head, number=0) for heads in answers for head in heads or () if head.kind is Kind.RECORD]
+    def _other_shards(self, debt: Debt, tenant: bytes) -> dict[int, str]:
+        """A replica of each that has signed for the tenant's part of the debt."""
+        owed = (batch.position for batch in self._ledger.tally.open.get(tenant, ()) if batch.position <= debt.position)
+        through, others = max(owed, default=0), set(self._state.tenants[tenant].shards) - {debt.shard}
+        return {shard: node for shard in others if (node := self._one_that_signed(shard, through))}
 
 
 class EmptiedArchive:

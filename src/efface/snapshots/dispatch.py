@@ -5,6 +5,7 @@ the replica from afar. It also does so before damage is believed, since the faul
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
@@ -21,7 +22,7 @@ from efface.snapshots.section import Ticket
 
 A = TypeVar("A", bound=calls.Answer)
 
-TASK_S = 3600.0  # one large slice is one step
+WAITING = "waiting"  # the code by which a worker passes `Waiting` on
 ASK_S = 2.0
 UNANSWERED_MAX = 3
 AWAIT_S = 10.0
@@ -69,8 +70,9 @@ class Dispatcher:
         return await self._run(me, call())
 
     async def _run(self, worker: str, call: calls.SnapshotTask[A]) -> A:
+        """A large slice is one step, however long it takes. So a task is given up only when its worker has."""
         net, address, ticket = self._env.net, Address(worker, "steward"), call.brief.ticket
-        answer, unanswered = asyncio.ensure_future(net.call(address, call, TASK_S)), 0
+        answer, unanswered = asyncio.ensure_future(net.call(address, call, math.inf)), 0
         try:
             while not answer.done():
                 if unanswered == UNANSWERED_MAX:
@@ -80,7 +82,7 @@ class Dispatcher:
                 unanswered = 0 if running else unanswered + 1
             return answer.result()
         except Refused as refusal:
-            raise ArchiveError(refusal.message) from refusal
+            raise (Waiting if refusal.code == WAITING else ArchiveError)(refusal.message) from refusal
         finally:
             if not answer.cancel():
                 answer.exception()

@@ -36,6 +36,7 @@ from efface.snapshots.taking import Taking, fail_snapshot
 log = logging.getLogger(__name__)
 
 A = TypeVar("A", bound=calls.Answer)
+Retention = tuple[list[int], str | None, int]
 
 IDLE_S = 0.5
 TICK_S = 0.05
@@ -55,7 +56,7 @@ class Leadership:
         self.archive, self._dispatcher = archive, Dispatcher(mirror, archive, self._report_losses)
         self._custodian, self._election = ArchiveCustodian(mirror, ledger, signer, self._dispatcher), election
         self._tending: dict[int, asyncio.Task[None]] = {}
-        self._thinned: dict[int, tuple[list[int], str | None]] = {}  # what each shard was last thinned for
+        self._thinned: dict[int, Retention] = {}  # what each shard was last thinned for
         self._scrubs = dict.fromkeys(range(len(self._state.shards)), (now_s() + SCRUB_REST_S, calls.Cursor()))
         self._taking: Taking | None = None
         self._troubles: dict[tuple[int, str], str] = {}  # by shard and kind of work
@@ -103,9 +104,9 @@ class Leadership:
             self._troubles = {where: trouble for where, trouble in self._troubles.items() if where[1] != "save"}
         return self._taking
 
-    def _retention(self) -> tuple[list[int], str | None]:
-        """A snapshot that ends may have made an earlier view useless."""
-        return self._snapshots.kept, self._snapshots.taking
+    def _retention(self) -> Retention:
+        """A snapshot that ends may have made an earlier view useless, and one that came and went may have left one."""
+        return self._snapshots.kept, self._snapshots.taking, self._snapshots.taken
 
     async def _tend(self, shard: int, debt: Debt | None) -> None:
         async with self.archive.turns[shard]:
@@ -239,11 +240,17 @@ class Leadership:
         await archive.commit()
         await self._election.require_agreement(await archive.beat(self._snapshots.marker))
 
+    def _is_emptied(self) -> bool:
+        """Until a shard has been thinned, a step of a deleted snapshot may still be under way there."""
+        wanted, shards = self._retention(), range(len(self._state.shards))
+        is_thinned = all(self._thinned.get(shard) == wanted for shard in shards)
+        return is_thinned and not self._snapshots.kept and not self.archive.catalog.manifests
+
     async def _sweep(self) -> NoReturn:
         shards, swept_s = range(len(self._state.shards)), float("-inf")
         while True:
             position, taken = self._state.position, self._snapshots.taken
-            if not self._snapshots.kept and not self.archive.catalog.manifests:
+            if self._is_emptied():
                 if not await self._try(-1, "sweep", self._custodian.close(position, taken)):
                     await asyncio.sleep(RETRY_S)
             elif self.archive.has_litter and now_s() >= swept_s + SWEEP_S:
@@ -289,9 +296,20 @@ class Leadership:
         finally:
             self._troubles.pop((shard, "refill"), None)
 
+    async def _zero_again(self, shard: int) -> None:
+        """A restore may be given an old copy of plain files, with text in it whose erasure is complete."""
+        cursor: calls.Cursor | None = calls.Cursor()
+        while cursor:
+            async with self.archive.turns[shard]:
+                scrubbed = await self._send_to_any(shard, calls.ScrubSlices, cursor, True)
+                await self.archive.apply(shard, scrubbed.change)
+            cursor = scrubbed.next
+
     async def _load_to_the_end(self, loader: Loader, operation: str | None) -> NoReturn:
         while True:
             try:
+                if not operation:
+                    await for_each(list(self.archive.catalog.manifests), self._zero_again)
                 await (loader.rebuild(operation) if operation else loader.restore())
             except ArchiveError as failure:
                 await asyncio.sleep(2 * RETRY_S)  # if another node has taken the archive over, this is cancelled

@@ -1,16 +1,15 @@
 """Takes the keys of erased items out of every snapshot of a slice. Content is rewritten only when it is plain.
 
-A row goes when a tombstone names its key or one of its subjects; when the live replicas have purged its key, which
-covers a subject added after the snapshot; or when it is a version of an artifact with an erased source.
+A row goes when a tombstone names its key or one of its subjects; when its record was reached in a later version
+(reach.py); or when it is a version of an artifact with a source that has no row left, whoever that was about.
 
 Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
 it. Until then its keys may open the last copies of its rows, in some copy of the snapshots.
 """
 
-import contextlib
 from collections import Counter
-from collections.abc import Container, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Container, Sequence
+from functools import cached_property
 from itertools import chain
 
 import numpy as np
@@ -18,36 +17,23 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Head
 from efface.bundle.stores.objects import fetch
-from efface.engine import coverage
 from efface.engine.lineage.encoding import decode
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
-from efface.snapshots.format import content, directory
+from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index
 from efface.snapshots.format.copies import Damaged
+from efface.snapshots.reach import Erased
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
-
-
-@dataclass(frozen=True)
-class Erased:
-    tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
-    purged: Sequence[Head]  # the records and sources that they reached in the live slice
-    gone_artifacts: bytes  # the keys of its dead artifacts that will not be rebuilt
-
-    @property
-    def of_records(self) -> frozenset[bytes]:
-        """Every digest by which a record or source goes."""
-        return self.tombstones.union(head.key for head in self.purged)
 
 
 async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0) -> Counter[bytes]:
     """Stages the purge, given the newest whole snapshot. Returns how many stored items each tombstone took."""
     site, before = section.site, await section.key_file(tenant)
-    files, search = {file.name: file for file in before.files}, _Search(erased)
-    for file in await directory.files_to_open(site, before, erased.of_records):
+    files, search = {file.name: file for file in before.files}, await site.offload(lambda: _Search(erased))
+    for file in before.records_first:
         try:
             index = await content.read_index(site.content, file)
         except Damaged:
@@ -56,11 +42,9 @@ async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0)
                 raise
             del files[file.name]
             continue
-        if file.artifacts and len(files) < len(before.files) and search.traceable is None:
-            search.traceable = await _numbers_in(site, files.values())
         files[file.name] = await _purge_file(site, file, index, search)
     views = [_only(view, files) for view in before.views]
-    if (after := KeyFile(list(files.values()), views, before.directory)) != before:
+    if (after := KeyFile(list(files.values()), views)) != before:
         await section.stage(tenant, before, after)
     if section.site.plain:
         await section.drop_strays(tenant, before.objects)
@@ -72,28 +56,23 @@ def _only(view: View, files: Container[str]) -> View:
     return view if len(rows) == len(view.rows) else View(view.since, rows, is_partial=True)
 
 
-async def _numbers_in(site: Site, files: Iterable[ContentFile]) -> NDArray[np.uint64]:
-    numbers = [np.zeros(0, np.uint64)]
-    for file in files:
-        if not file.artifacts:
-            with contextlib.suppress(Damaged):
-                numbers.append(content.column((await content.read_index(site.content, file)).numbers))
-    return np.sort(np.concatenate(numbers))
-
-
 async def _purge_file(site: Site, file: ContentFile, index: Index, search: "_Search") -> ContentFile:
-    rows = await site.offload(lambda: search.condemned(file, index))
+    if not (condemned := await site.offload(lambda: search.condemned(file, index))):
+        return file
+    is_open = _open_rows(file, index)
+    rows = [row for row in condemned if is_open[row]]
     tree = await site.offload(lambda: file.tree.without(rows)) if rows else file.tree
-    if file.plain and (keyless := ~tree.held()).any():
-        # Before the commit, so that a crash between the two leaves rows that the next purge still finds.
+    if file.plain:  # before the commit, so that a crash between the two leaves rows that the next purge still finds
         stored = await fetch(site.content, file.name)
-        data = bytearray(stored.data)
-        starts, ends = index.frames()
-        for start, end in zip(starts[keyless].tolist(), ends[keyless].tolist(), strict=True):
-            data[start:end] = bytes(end - start)
-        if data != stored.data:
-            await site.content.replace(file.name, bytes(data), stored.tag)
+        if (data := content.zeroed(stored.data, index, ~tree.held())) != stored.data:
+            await site.content.replace(file.name, data, stored.tag)
     return replace(file, tree=tree, items=file.items - len(set(rows).difference(index.outlines)))
+
+
+def _open_rows(file: ContentFile, index: Index) -> NDArray[np.bool_]:
+    """Those that have a body, and a key to it."""
+    starts, ends = index.frames()
+    return file.tree.held() & (ends > starts)
 
 
 class _Search:
@@ -101,53 +80,50 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
-        self.traceable: NDArray[np.uint64] | None = None  # once a file is dropped: the records that are left
         self._tombstones = erased.tombstones
-        self._by_key = {digest: frozenset([digest]) for digest in erased.tombstones}
-        self._by_number: dict[int, frozenset[bytes]] = {}
-        self._by_key |= dict.fromkeys(content.digests(erased.gone_artifacts), frozenset[bytes]())
-        for head in erased.purged:
-            causes = frozenset(coverage.causes(erased.tombstones, head))
-            self._by_key[head.key] = self._by_number[head.number] = causes
+        self._by_key: dict[bytes, Sequence[bytes]] = dict.fromkeys(content.digests(erased.gone_artifacts), ())
+        self._by_key |= {digest: [digest] for digest in erased.tombstones}
+        self._by_key |= erased.records
+        self._by_number: dict[int, tuple[bytes, ...]] = {}
+        self._open = [np.zeros(0, np.uint64)]  # the numbers of each file's records that can be read
         self._keys = _Sieve(content.prefixes(b"".join(self._by_key)))
         self._subjects = _Sieve(content.prefixes(b"".join(erased.tombstones)))
 
     def condemned(self, file: ContentFile, index: Index) -> list[int]:
-        starts, ends = index.frames()
-        open_rows = file.tree.held() & (ends > starts)
-        causes = self._named(index)
+        """Also those that have lost their keys already. It must be given the files of records first."""
+        causes, is_open = self._named(index), _open_rows(file, index)
         if file.artifacts:
-            self._add_derived(index, open_rows, causes)
+            self._add_derived(index, causes)
         else:
-            numbers = content.column(index.numbers)[list(causes)].tolist()
-            for number, tombstones in zip(numbers, causes.values(), strict=True):
-                self._by_number[number] = tombstones.union(self._by_number.get(number, ()))
-        rows, outlines = [row for row in causes if open_rows[row]], set(index.outlines)
-        self.removed.update(chain.from_iterable(causes[row] for row in rows if row not in outlines))
-        return rows
+            numbers = content.column(index.numbers)
+            for number, tombstones in zip(numbers[list(causes)].tolist(), causes.values(), strict=True):
+                self._by_number[number] = tuple(tombstones.union(self._by_number.get(number, ())))
+            self._open.append(numbers[is_open])
+        outlines = set(index.outlines)
+        self.removed.update(chain.from_iterable(causes[row] for row in causes if is_open[row] and row not in outlines))
+        return list(causes)
 
-    def _named(self, index: Index) -> dict[int, frozenset[bytes]]:
+    @cached_property
+    def _living(self) -> NDArray[np.uint64]:
+        numbers = np.sort(np.concatenate(self._open))
+        return numbers[~content.among(numbers, np.sort(np.fromiter(self._by_number, np.uint64)))]
+
+    def _named(self, index: Index) -> dict[int, set[bytes]]:
         causes = {}
         for row in self._keys.sift(content.prefixes(index.keys)).tolist():
             if (key := _digest(index.keys, row)) in self._by_key:
-                causes[row] = self._by_key[key]
+                causes[row] = set(self._by_key[key])
         places = self._subjects.sift(content.prefixes(index.subjects))
         rows = content.column(index.subject_ends).searchsorted(places.astype(np.uint64), side="right")
         for place, row in zip(places.tolist(), rows.tolist(), strict=True):
             if (subject := _digest(index.subjects, place)) in self._tombstones:
-                causes[row] = causes.get(row, frozenset()) | {subject}
+                causes.setdefault(row, set()).add(subject)
         return causes
 
-    def _add_derived(self, index: Index, open_rows: NDArray[np.bool_], causes: dict[int, frozenset[bytes]]) -> None:
-        erased = _Sieve(np.fromiter(self._by_number, np.uint64))
+    def _add_derived(self, index: Index, causes: dict[int, set[bytes]]) -> None:
         for row, encoded in index.sources.items():
-            if open_rows[row]:
-                sources = decode(encoded)
-                suspects = sources[erased.sift(sources)].tolist()
-                if found := [self._by_number[number] for number in suspects if number in self._by_number]:
-                    causes[row] = causes.get(row, frozenset()).union(*found)
-                elif self.traceable is not None and not content.all_among(sources, self.traceable):
-                    causes.setdefault(row, frozenset())
+            if not content.among(sources := decode(encoded), self._living).all():
+                causes.setdefault(row, set()).update(*filter(None, map(self._by_number.get, sources.tolist())))
 
 
 class _Sieve:

@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from efface.base.digests import unpack
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Body, Head, Item, Kind
 from efface.base.tasks import paced
 from efface.cluster.control.model import Tenant
-from efface.engine.catalog import BUCKETS, bucket_of, seqno_in
+from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import Slice, steps
 from efface.engine.view import View
 from efface.shard.store import Store
@@ -19,9 +19,11 @@ SCAN_HEADS = 4096
 class SnapshotService:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
-        store.as_reader(calls.ListSeqnos, _list_seqnos, lambda _: calls.SeqnoPage({}, 0))
+        store.as_reader(calls.ListSeqnos, _list_seqnos, lambda _: calls.StatePage({}, 0))
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
-        store.as_reader(calls.ListErased, _list_erased, lambda _: [])
+        store.as_reader(
+            calls.ListErased, _list_erased, lambda c: calls.ErasedPage({}, len(c.tombstones) // DIGEST_BYTES, 0)
+        )
         store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
         self._env.net.handle(calls.Load, self._load)
 
@@ -40,7 +42,7 @@ class SnapshotService:
                 slice_ = replica.slice(call.tenant)
                 touched[slice_] = False
                 items = [item for item in call.items[step] if (_is_lacking if restoring else _is_current)(slice_, item)]
-                if call.shard in self._state.snapshots.refills:
+                if restoring:
                     items = _as_owned(self._state.tenants[call.tenant], call.shard, items)
                 replica.apply(call.tenant, items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
@@ -71,26 +73,37 @@ def _is_lacking(slice_: Slice, item: Item) -> bool:
 def _is_current(slice_: Slice, item: Item) -> bool:
     """A rebuild stores only what the replica holds alive in this very version, so it can neither lose nor revive."""
     head = slice_.catalog.heads.get(item.head.key)
-    return head is not None and head.seqno == item.head.seqno and not (item.head.purged or slice_.catalog.is_dead(head))
+    if head is None or item.head.purged or slice_.catalog.is_dead(head):
+        return False
+    return (head.seqno, head.kind) == (item.head.seqno, item.head.kind)  # `_as_owned` changes only the kind
 
 
 def _page_end(first_bucket: int, items: int) -> int:
     return min(BUCKETS, first_bucket + max(1, SEQNOS_A_PAGE * BUCKETS // max(items, 1)))
 
 
-async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.SeqnoPage:
+async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.StatePage:
     size = max(len(view.catalog.heads), 1)
-    end, seqnos = _page_end(call.first_bucket, size), dict[bytes, int]()
+    end, states = _page_end(call.first_bucket, size), dict[bytes, int]()
     async for buckets in paced(range(call.first_bucket, end), max(1, SCAN_HEADS * BUCKETS // size)):
-        seqnos |= {key: seqno_in(state) for key, state in view.catalog.states(buckets).items()}
-    return calls.SeqnoPage(seqnos, end % BUCKETS)
+        states |= view.catalog.states(buckets)
+    return calls.StatePage(states, end % BUCKETS)
 
 
-async def _list_erased(view: View, call: calls.ListErased) -> list[Head]:
-    found: dict[bytes, Head] = {}
-    async for targets in paced(unpack(call.tombstones), 64):
-        found |= {head.key: head for target in targets for head in view.catalog.covered_by(target)}
-    return list(found.values())
+async def _list_erased(view: View, call: calls.ListErased) -> calls.ErasedPage:
+    page, first, listed = calls.ErasedPage({}, 0, 0), call.first_bucket, 0
+    async for tombstones in paced(unpack(call.tombstones), 64):
+        for tombstone in tombstones:
+            keys = view.catalog.heads.covered(tombstone, True)
+            end = _page_end(first, len(keys))
+            if end - first < BUCKETS:
+                keys = [key for key in keys if first <= bucket_of(key) < end]
+            page.records[tombstone], page.next_bucket = b"".join(keys), end % BUCKETS
+            page.finished += end == BUCKETS
+            first, listed = 0, listed + len(keys)
+            if page.next_bucket or listed >= SEQNOS_A_PAGE:
+                return page
+    return page
 
 
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:

@@ -1,14 +1,12 @@
-"""Reads back all that one shard has in the archive, a step at a time, and mends what has a sound second copy."""
+"""Reads back all that one shard has in the archive, a step at a time, and mends what it can."""
 
 from collections.abc import Callable
-
-from msgspec.structs import replace
 
 from efface.bundle.stores.objects import fetch
 from efface.snapshots import slices
 from efface.snapshots.bundle import ManifestRef, has_both_copies
 from efface.snapshots.calls import Cursor
-from efface.snapshots.format import content, directory
+from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
@@ -17,7 +15,11 @@ OBJECT_BYTES = 16 << 10  # what a request counts as, beside what it reads
 
 
 async def scrub(
-    section: Section, manifest: ManifestRef | None, start: Cursor, has_time: Callable[[], bool]
+    section: Section,
+    manifest: ManifestRef | None,
+    start: Cursor,
+    has_time: Callable[[], bool],
+    only_zeroed: bool = False,
 ) -> tuple[Cursor | None, int]:
     """Returns where to go on, or None after the last file, and about how many bytes it read."""
     site, read = section.site, 0
@@ -26,11 +28,11 @@ async def scrub(
     for tenant in sorted(tenant for tenant in section.slices if tenant >= start.tenant):
         first = start.file if tenant == start.tenant else 0
         keys = await section.key_file(tenant)
-        if not first and (ref := section.slices.get(tenant)):
-            is_listed = keys.directory is None or await directory.is_sound(site, keys.directory)
-            if not is_listed or not await has_both_copies(site.bundle, ref):
-                await section.stage(tenant, keys, keys if is_listed else replace(keys, directory=None))
+        if not first and (ref := section.slices.get(tenant)) and not await has_both_copies(site.bundle, ref):
+            await section.stage(tenant, keys, keys)
         for at, file in enumerate(keys.files[first:], first):
+            if only_zeroed and (not file.plain or file.tree.held().all()):
+                continue
             if (found := await slices.inspect(section, tenant, keys, file)) and found.mended:
                 await _mend(site, file)
             read += file.size + OBJECT_BYTES

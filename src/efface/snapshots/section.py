@@ -91,7 +91,7 @@ class Section:
         """Replaces a slice's key file. Content files that no view uses go."""
         used = {file for view in after.views for file in view.rows}
         files = [file for file in after.files if file.name in used]
-        after = KeyFile(files, after.views, after.directory if files else None)
+        after = KeyFile(files, after.views)
         replaced = self.slices.get(tenant)
         if used:
             since, items = [view.since for view in after.views], sum(file.items for file in after.files)
@@ -135,6 +135,6 @@ class Section:
             elif len(needed) < len(since):
                 before = await self.key_file(tenant)
                 views = [view for view in before.views if view.since in needed]
-                await self.stage(tenant, before, KeyFile(before.files, views, before.directory))
+                await self.stage(tenant, before, KeyFile(before.files, views))
 
         await for_each(list(self.slices), thin)

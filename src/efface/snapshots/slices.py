@@ -5,9 +5,10 @@ The others are reused only after they have been read back, so a new snapshot inh
 
 import contextlib
 import zlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from itertools import islice
+from typing import Protocol
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,11 +18,12 @@ from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind, artifact_detail
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.commands import Loss
+from efface.engine.catalog import seqno_in
 from efface.engine.lineage.encoding import decode
 from efface.engine.slice import size_of
 from efface.snapshots.bundle import KeyFile, View
-from efface.snapshots.format import content, directory
-from efface.snapshots.format.content import ContentFile, Index, Inspection
+from efface.snapshots.format import content
+from efface.snapshots.format.content import ContentFile, Inspection
 from efface.snapshots.format.copies import Damaged
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
@@ -30,18 +32,28 @@ FILE_BYTES = 16 << 20
 SMALL_FILES_MAX = 16
 TREE_NODES_A_ROW_MAX = 1 / 8  # past this the file is written anew, which keeps the bundle small
 READ_BATCH = 512
+_DEAD = 1  # in an item's state
 
-Fetch = Callable[[list[bytes]], AsyncIterator[list[Item]]]
+
+class Live(Protocol):
+    """A slice as a replica has it. It goes on changing while it is saved."""
+
+    async def states(self) -> dict[bytes, int]:
+        """Of all its items, by key."""
+
+    def items(self, keys: list[bytes]) -> AsyncIterator[list[Item]]:
+        """As they are by then."""
+
+    def owns(self, record: bytes) -> bool: ...
 
 
-async def save(
-    section: Section, number: int, tenant: bytes, seqnos: dict[bytes, int], fetch_items: Fetch, afresh: bool = False
-) -> None:
-    """Stages the slice, whose items have these seqnos, as part of snapshot `number`."""
+async def save(section: Section, number: int, tenant: bytes, live: Live, afresh: bool = False) -> None:
+    """Stages the slice as part of snapshot `number`."""
+    listed = await live.states()
     before = await section.key_file(tenant)
-    files, missing = list(before.files), dict(seqnos)
+    files, missing = list(before.files), dict(listed)
     earlier = before.rows_in(number)
-    rows = {} if afresh else await _reuse(section, tenant, before, number, missing)
+    rows = {} if afresh else await _reuse(section, tenant, before, number, missing, live)
 
     async def write(items: list[Item]) -> None:
         file_name = section.turn.new_name(section.folder_of(tenant))
@@ -53,33 +65,57 @@ async def save(
     # Artifacts get files of their own: they are replaced far more often than records.
     drafts = {False: _Draft(), True: _Draft()}
     try:
-        async for items in fetch_items(await section.site.offload(partial(_as_written, missing))):
-            for item in items:
-                draft = drafts[item.head.kind is Kind.ARTIFACT]
-                if draft.add(item) >= FILE_BYTES:
-                    await write(draft.take())
+        async for item in _with_ancestors(live, listed, await section.site.offload(partial(_as_written, missing))):
+            draft = drafts[item.head.kind is Kind.ARTIFACT]
+            if draft.add(item) >= FILE_BYTES:
+                await write(draft.take())
     except Unavailable:
         section.drop_content(file.name for file in files[len(before.files) :])
         raise
     for draft in drafts.values():
         if draft.items:
             await write(draft.take())
-    after = KeyFile(files, before.views, before.directory)
+    after = KeyFile(files, before.views)
     if rows != earlier:
         after = replace(after, views=[*(view for view in before.views if view.since < number), View(number, rows)])
-    if directory.is_due(after):
-        name = section.turn.new_name(section.folder_of(tenant))
-        after = replace(after, directory=await directory.write(section.site, name, files))
     if after != before:
         await section.stage(tenant, before, after)
+
+
+async def _with_ancestors(live: Live, listed: dict[bytes, int], keys: list[bytes]) -> AsyncIterator[Item]:
+    """The items of these keys, and all that they rely on which has come since the listing, and so is not in it.
+
+    An artifact relies on its parents and its sources, and the watermark on the jobs for the records before it.
+    """
+    late, has_artifacts = set[bytes](), False
+
+    def unseen(found: Iterable[bytes]) -> list[bytes]:
+        fresh = [key for key in found if key not in listed and key not in late]
+        late.update(fresh)
+        return fresh
+
+    while keys:
+        needed = list[bytes]()
+        async for items in live.items(keys):
+            for item in items:
+                yield item
+                if item.head.kind is Kind.ARTIFACT and item.body:
+                    has_artifacts = True
+                    needed += unseen(dict(artifact_detail(item.body.detail).artifacts))
+                elif item.head.kind is Kind.WATERMARK and item.head.seqno != seqno_in(listed.get(item.head.key, 0)):
+                    needed += unseen(await live.states())
+        keys = needed
+    if has_artifacts:  # a source is there before its artifact, so a listing after the last artifact has them all
+        async for items in live.items(unseen(await live.states())):
+            for item in items:
+                if item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD):
+                    yield item
 
 
 def files_in(keys: KeyFile, number: int) -> list[tuple[ContentFile, bytes]]:
     """The files of snapshot `number`, each with its rows. Artifacts come last, so that the door knows their sources."""
     rows = keys.rows_in(number)
-    return [
-        (file, rows[file.name]) for file in sorted(keys.files, key=lambda file: file.artifacts) if file.name in rows
-    ]
+    return [(file, rows[file.name]) for file in keys.records_first if file.name in rows]
 
 
 async def read(
@@ -146,7 +182,7 @@ async def _readable_numbers(site: Site, keys: KeyFile, number: int) -> NDArray[n
 
 
 def _if_traceable(item: Item, known: NDArray[np.uint64]) -> Item | None:
-    if not (item.body and item.body.chunks) or content.all_among(decode(item.head.sources), known):
+    if not (item.body and item.body.chunks) or content.among(decode(item.head.sources), known).all():
         return item
     return content.to_rebuild(item.head, item.body) if artifact_detail(item.body.detail).recipe else None
 
@@ -168,7 +204,7 @@ class _Draft:
 
 
 async def _reuse(
-    section: Section, tenant: bytes, keys: KeyFile, number: int, missing: dict[bytes, int]
+    section: Section, tenant: bytes, keys: KeyFile, number: int, missing: dict[bytes, int], live: Live
 ) -> dict[str, bytes]:
     """The rows of earlier files that are still current and worth keeping. Takes their keys out of `missing`."""
     site, files = section.site, [file for file, _ in files_in(keys, number)]
@@ -185,26 +221,34 @@ async def _reuse(
             continue
         if not found or found.mended or found.damaged.any():
             continue
-        if current := await site.offload(partial(_claim_current, found.index, missing)):
+        if current := await site.offload(partial(_claim_current, file, found, missing, live)):
             rows[file.name] = current
     return rows
 
 
-def _claim_current(index: Index, missing: dict[bytes, int]) -> bytes | None:
-    keys = content.digests(index.keys)
-    seqnos = content.column(index.seqnos).tolist()
-    current = np.array([missing.get(key) == seqno for key, seqno in zip(keys, seqnos, strict=True)], np.bool_)
+def _claim_current(file: ContentFile, found: Inspection, missing: dict[bytes, int], live: Live) -> bytes | None:
+    """An item keeps its seqno when it dies, and when a refill leaves only its remote record. So that is not enough."""
+    held, outlines = file.tree.held().tolist(), set(found.index.outlines)
+    current = np.zeros(file.tree.rows, np.bool_)
+    for row, head in enumerate(found.heads):
+        is_dead, state = head.purged or not held[row], missing.get(head.key)
+        if head.kind is Kind.RECORD and not is_dead and not live.owns(head.key):
+            return None  # erasures here wait for that record's shard for as long as the file is kept
+        if row in outlines:
+            current[row] = current[row - 1]
+        elif state is not None:
+            current[row] = seqno_in(state) == head.seqno and bool(state & _DEAD) == is_dead
     if 2 * current.sum() < len(current):
         return None
     for row in np.flatnonzero(current).tolist():
-        missing.pop(keys[row], None)
+        missing.pop(found.heads[row].key, None)
     return _pack_rows(current)
 
 
-def _as_written(seqnos: dict[bytes, int]) -> list[bytes]:
+def _as_written(states: dict[bytes, int]) -> list[bytes]:
     """The order in which they lie on the replica's disk. Sorting in numpy lets the event loop go on."""
-    keys = list(seqnos)
-    return [keys[at] for at in np.fromiter(seqnos.values(), np.uint64, len(keys)).argsort().tolist()]
+    keys = list(states)
+    return [keys[at] for at in np.fromiter(states.values(), np.uint64, len(keys)).argsort().tolist()]
 
 
 def _pack_rows(rows: NDArray[np.bool_]) -> bytes:

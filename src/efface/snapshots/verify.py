@@ -1,7 +1,6 @@
 """Looks for erased items in the archive as a restore would find it. It shares no search and no state with the purge.
 
-Everything is read again from the stores, starting at the bundle's head. In a large slice it opens the record files
-that the directory names, which was made from their indexes and is as authentic as they are.
+Everything is read again from the stores, starting at the bundle's head: every row of every file that has keys.
 """
 
 from bisect import bisect_right
@@ -19,9 +18,9 @@ from efface.snapshots.bundle import (
     read_key_file,
     read_manifest,
 )
-from efface.snapshots.format import content, directory
+from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index
-from efface.snapshots.purge import Erased
+from efface.snapshots.reach import Erased
 from efface.snapshots.section import Ticket
 from efface.snapshots.sites import Site, for_each
 
@@ -66,16 +65,16 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
     found = len(set(listed).difference(keys.objects))
     if erased is None:
         return found + len(keys.files)
-    banned = erased.of_records | set(content.digests(erased.gone_artifacts))
-    numbers = {head.number for head in erased.purged}
-    for file in await directory.files_to_open(site, keys, erased.of_records):
-        found += await _in_file(site, file, banned, numbers)
+    banned = erased.tombstones.union(erased.records, content.digests(erased.gone_artifacts))
+    living, dead = set[int](), set[int]()
+    for file in keys.records_first:
+        found += await _in_file(site, file, banned, living, dead)
     return found
 
 
-async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], numbers: set[int]) -> int:
+async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], living: set[int], dead: set[int]) -> int:
     index = await content.read_index(site.content, file)
-    rows = await site.offload(lambda: _erased_rows(file, index, banned, numbers))
+    rows = await site.offload(lambda: _erased_rows(file, index, banned, living, dead))
     if not rows:
         return 0
     held, (starts, ends) = file.tree.held(), index.frames()
@@ -84,8 +83,10 @@ async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], numb
     return sum(start < end and bool(held[row] or data[start:end].strip(b"\0")) for row, start, end in frames)
 
 
-def _erased_rows(file: ContentFile, index: Index, banned: frozenset[bytes], numbers: set[int]) -> set[int]:
-    """Adds the numbers of the erased records among them to `numbers`."""
+def _erased_rows(
+    file: ContentFile, index: Index, banned: frozenset[bytes], living: set[int], dead: set[int]
+) -> set[int]:
+    """Adds the numbers of its records to `living` and `dead`. A source that is not known to live counts as erased."""
     subject_ends = content.column(index.subject_ends).tolist()
     rows = {row for row, key in enumerate(content.digests(index.keys)) if key in banned}
     rows.update(
@@ -94,5 +95,10 @@ def _erased_rows(file: ContentFile, index: Index, banned: frozenset[bytes], numb
         if subject in banned
     )
     if not file.artifacts:
-        numbers.update(content.column(index.numbers)[list(rows)].tolist())
-    return rows | {row for row, sources in index.sources.items() if not numbers.isdisjoint(decode(sources).tolist())}
+        numbers, (starts, ends) = content.column(index.numbers), index.frames()
+        living.update(numbers[file.tree.held() & (starts < ends)].tolist())
+        dead.update(numbers[list(rows)].tolist())
+    for row, encoded in index.sources.items():
+        if not (living.issuperset(sources := decode(encoded).tolist()) and dead.isdisjoint(sources)):
+            rows.add(row)
+    return rows

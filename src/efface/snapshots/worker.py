@@ -8,10 +8,8 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from functools import partial
 from typing import Any, TypeVar
 
-from efface.base.digests import unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Item
 from efface.base.net.rpc import Call
@@ -21,8 +19,10 @@ from efface.cluster.control.follower import StateFollower
 from efface.shard.routing import settle_links
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
+from efface.snapshots.dispatch import WAITING, Waiting
 from efface.snapshots.format.copies import Damaged
-from efface.snapshots.purge import Erased, purge
+from efface.snapshots.purge import purge
+from efface.snapshots.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Sites, for_each
@@ -42,7 +42,7 @@ class SnapshotWorker:
     def __init__(self, mirror: StateFollower, sites: Sites) -> None:
         self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, sites.at
         self._running: dict[Turn, int] = {}  # with the shard
-        self._ended = Signal()
+        self._ended, self._reach = Signal(), Reach(mirror)
         self._take(calls.SaveSlices, self._save)
         self._take(calls.PurgeSlices, self._purge)
         self._take(calls.VerifySlices, self._verify)
@@ -64,6 +64,8 @@ class SnapshotWorker:
                 return answer
             except TakenOver:
                 raise
+            except Waiting as failure:
+                raise Refused(503, WAITING, str(failure)) from failure
             except ArchiveError as failure:
                 raise Refused(503, "archive_trouble", str(failure)) from failure
             finally:
@@ -87,13 +89,6 @@ class SnapshotWorker:
         problem = f"{self._env.node} is still writing to the snapshots"
         await self._ended.until(lambda: earlier.isdisjoint(self._running), AWAIT_S, problem)
 
-    async def _ask(
-        self, brief: calls.Brief, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
-    ) -> T:
-        shard = brief.ticket.shard
-        call = kind(shard, self._state.position, *fields)
-        return await self._env.net.call(self._env.store_of(brief.replica, shard), call, timeout_s)
-
     # Saving
 
     async def _save(self, call: calls.SaveSlices) -> calls.Saved:
@@ -112,8 +107,7 @@ class SnapshotWorker:
             try:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
-                    seqnos = await self._seqnos(brief, tenant)
-                    await slices.save(section, number, tenant, seqnos, partial(self._items, brief, tenant), afresh)
+                    await slices.save(section, number, tenant, _LiveSlice(self._mirror, brief, tenant), afresh)
                 saved.append(tenant)
             except ArchiveError:
                 raise
@@ -130,22 +124,6 @@ class SnapshotWorker:
             await self._mirror.propose()  # to know of every link so far
             await settle_links(self._mirror, tenant)
 
-    async def _seqnos(self, brief: calls.Brief, tenant: bytes) -> dict[bytes, int]:
-        page = await self._ask(brief, calls.ListSeqnos, tenant, 0)
-        seqnos = page.seqnos
-        while page.next_bucket:
-            page = await self._ask(brief, calls.ListSeqnos, tenant, page.next_bucket)
-            seqnos |= page.seqnos
-        return seqnos
-
-    async def _items(self, brief: calls.Brief, tenant: bytes, keys: list[bytes]) -> AsyncIterator[list[Item]]:
-        at = 0
-        while at < len(keys):
-            items, used = await self._ask(brief, calls.Export, tenant, keys[at : at + EXPORT_KEYS])
-            at += used
-            self._env.metrics["efface_snapshot_items_saved_total"] += len(items)
-            yield items
-
     async def _thin(self, call: calls.ThinSlices) -> calls.Changed:
         section = await Section.claim(self._site(), call.brief.ticket)
         await section.retain(call.snapshots, call.outdated_through)
@@ -154,7 +132,7 @@ class SnapshotWorker:
     async def _scrub(self, call: calls.ScrubSlices) -> calls.Scrubbed:
         ticket, deadline_s = call.brief.ticket, now_s() + STEP_S
         section = await Section.claim(self._site(), ticket)
-        cursor, read = await scrub(section, ticket.manifest, call.start, lambda: now_s() < deadline_s)
+        cursor, read = await scrub(section, ticket.manifest, call.start, lambda: now_s() < deadline_s, call.only_zeroed)
         self._env.metrics["efface_snapshot_bytes_scrubbed_total"] += read
         return calls.Scrubbed(section.losses, await section.finish(), cursor, read)
 
@@ -162,18 +140,23 @@ class SnapshotWorker:
 
     async def _purge(self, call: calls.PurgeSlices) -> calls.Purged:
         section, whole = await Section.claim(self._site(), call.brief.ticket), self._state.snapshots.newest_whole
-        removed, damage = Counter[bytes](), list[str]()
+        erased, removed, damage = dict[bytes, Erased](), Counter[bytes](), list[str]()
+
+        async def reach(tenant: bytes) -> None:
+            # A writer that crashed may have left plain files.
+            if (targets := call.targets[tenant]) and (tenant in section.slices or section.site.plain):
+                erased[tenant] = await self._reach.of(section.site, call.brief, tenant, targets)
 
         async def purge_slice(tenant: bytes) -> None:
-            if (targets := call.targets[tenant]) is None:
+            if call.targets[tenant] is None:
                 removed[self._env.digests.of(tenant, "everything")] += await section.drop_slice(tenant)
-            elif tenant in section.slices or section.site.plain:  # a writer that crashed may have left plain files
-                erased = await self._erased(call.brief, tenant, targets)
+            elif tenant in erased:
                 try:
-                    removed.update(await purge(section, tenant, erased, whole))
+                    removed.update(await purge(section, tenant, erased.pop(tenant), whole))
                 except Damaged as failure:
                     damage.append(f"{failure}, and is given up once a new snapshot does without it")
 
+        await for_each(call.targets, reach)  # first, since any of them may have to wait for another shard
         await for_each(call.targets, purge_slice)
         return calls.Purged(section.losses, await section.finish(), +removed, min(damage, default=""))
 
@@ -182,15 +165,9 @@ class SnapshotWorker:
 
         async def erased(tenant: bytes) -> Erased | None:
             targets = call.targets[tenant]
-            return await self._erased(call.brief, tenant, targets) if targets else None
+            return await self._reach.of(site, call.brief, tenant, targets) if targets else None
 
         return calls.Verified([], await verify.leftovers(site, ticket, call.targets, erased))
-
-    async def _erased(self, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
-        records = await self._ask(brief, calls.ListErased, tenant, targets.tombstones) + targets.elsewhere
-        if self._state.tenants[tenant].gone:
-            raise Unavailable("the tenant has been erased meanwhile, so its replicas know no records")
-        return Erased(frozenset(unpack(targets.tombstones)), records, targets.gone_artifacts)
 
     # Reading back
 
@@ -220,6 +197,40 @@ class SnapshotWorker:
         snapshots, began_s = self._state.snapshots, now_s()
         if not (snapshots.rebuilding or snapshots.is_loading(brief.ticket.shard)):
             raise Unavailable("the rebuild has ended")
-        await self._ask(brief, calls.Load, tenant, items, timeout_s=LOAD_S)
+        await _ask(self._mirror, brief, calls.Load, tenant, items, timeout_s=LOAD_S)
         if snapshots.rebuilding:  # it has no deadline, so it leaves the store's allowance to erasures half the time
             await asyncio.sleep(now_s() - began_s)
+
+
+class _LiveSlice:
+    def __init__(self, mirror: StateFollower, brief: calls.Brief, tenant: bytes) -> None:
+        self._mirror, self._brief, self._tenant = mirror, brief, tenant
+        self._known = mirror.state.tenants[tenant]
+
+    async def states(self) -> dict[bytes, int]:
+        page = await _ask(self._mirror, self._brief, calls.ListSeqnos, self._tenant, 0)
+        states = page.states
+        while page.next_bucket:
+            page = await _ask(self._mirror, self._brief, calls.ListSeqnos, self._tenant, page.next_bucket)
+            states |= page.states
+        return states
+
+    async def items(self, keys: list[bytes]) -> AsyncIterator[list[Item]]:
+        at = 0
+        while at < len(keys):
+            items, used = await _ask(self._mirror, self._brief, calls.Export, self._tenant, keys[at : at + EXPORT_KEYS])
+            at += used
+            self._mirror.env.metrics["efface_snapshot_items_saved_total"] += len(items)
+            yield items
+
+    def owns(self, record: bytes) -> bool:
+        return self._known.shard_of(record) == self._brief.ticket.shard
+
+
+async def _ask(
+    mirror: StateFollower, brief: calls.Brief, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
+) -> T:
+    env, shard = mirror.env, brief.ticket.shard
+    return await env.net.call(
+        env.store_of(brief.replica, shard), kind(shard, mirror.state.position, *fields), timeout_s
+    )

@@ -24,6 +24,7 @@ CREATE TABLE IF NOT EXISTS tombstones (digest BLOB PRIMARY KEY, position INTEGER
 CREATE TABLE IF NOT EXISTS subjects (
     record BLOB, subject BLOB, position INTEGER NOT NULL, latest INTEGER NOT NULL, PRIMARY KEY (record, subject)
 ) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS subjects_by_subject ON subjects (subject);
 CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
@@ -141,12 +142,19 @@ class Tombstones:
 
         A subject that was erased first is left out: the write that named it was refused.
         """
-        if not records:
+        return self._logged("record", records, through)
+
+    def records(self, subjects: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
+        """As `subjects`, by subject."""
+        return self._logged("subject", subjects, through)
+
+    def _logged(self, column: str, digests: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
+        if not digests:
             return []
         rows = self._db.execute(
-            "SELECT record, subject, position FROM carray(?) JOIN subjects ON record = value WHERE position <= ?"
+            f"SELECT record, subject, position FROM carray(?) JOIN subjects ON {column} = value WHERE position <= ?"
             " AND NOT EXISTS (SELECT 1 FROM tombstones WHERE digest = subject AND position <= subjects.position)",
-            (apsw.carray(tuple(records)), through),
+            (apsw.carray(tuple(digests)), through),
         )
         return list(rows)
 

@@ -121,10 +121,6 @@ class Snapshots(Struct):
         """Whether the shard's replicas are being filled from a snapshot, and so take no role."""
         return bool(self.restoring) or shard in self.refills
 
-    def predates_move(self, tenant: bytes) -> bool:
-        """Whether a snapshot may hold one of the tenant's records under a shard that no longer owns it."""
-        return any(tenant in snapshot.ranges for snapshot in self.by_id.values())
-
     def apply(self, command: c.SnapshotCommand) -> None:
         match command:
             case c.TakeSnapshot() if command.id not in self.by_id:

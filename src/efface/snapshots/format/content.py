@@ -61,9 +61,10 @@ class ContentFile(Struct, array_like=True, frozen=True):
 
 @dataclass(frozen=True)
 class Inspection:
+    heads: list[Head]
     index: "Index"
     damaged: NDArray[np.bool_]  # by row
-    mended: bytes | None  # the file as it should be, if one copy of its heads or index differs from the other
+    mended: bytes | None  # the file as it should be, if that is not as it is
 
 
 class Index(Struct, array_like=True, frozen=True):
@@ -95,8 +96,10 @@ def digests(packed: bytes) -> list[bytes]:
     return np.frombuffer(packed, f"V{DIGEST_BYTES}").tolist()  # type: ignore[no-any-return]
 
 
-def all_among(values: NDArray[np.uint64], ordered: NDArray[np.uint64]) -> bool:
-    return bool((ordered.searchsorted(values) < ordered.searchsorted(values, side="right")).all())
+def among(values: NDArray[np.uint64], ordered: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    if not len(ordered):
+        return np.zeros(len(values), np.bool_)
+    return np.equal(ordered.take(ordered.searchsorted(values), mode="clip"), values)
 
 
 def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
@@ -147,16 +150,33 @@ async def read_index(store: ObjectStore, file: ContentFile) -> Index:
     return _index(file, await read(store, file))[0]
 
 
+async def read_heads(store: ObjectStore, file: ContentFile) -> list[Head]:
+    with contextlib.suppress(ArchiveError):
+        sealed = await store.get_range(file.name, file.heads_at, file.index_at)
+        return unseal(file.index_key, f"heads of {file.name}", sealed, list[Head])
+    return _heads(file, await read(store, file))[0]
+
+
+def zeroed(data: bytes, index: Index, rows: NDArray[np.bool_]) -> bytes:
+    """A plain file without the frames of these rows."""
+    changed, (starts, ends) = bytearray(data), index.frames()
+    for start, end in zip(starts[rows].tolist(), ends[rows].tolist(), strict=True):
+        changed[start:end] = bytes(end - start)
+    return bytes(changed)
+
+
 def inspect(file: ContentFile, data: bytes) -> Inspection:
     """Authenticates every byte that a restore would use, and decodes no item."""
-    (_, sound_heads), (index, sound_index) = _heads(file, data), _index(file, data)
+    (heads, sound_heads), (index, sound_index) = _heads(file, data), _index(file, data)
     starts, ends = (bounds.tolist() for bounds in index.frames())
     damaged = np.zeros(file.tree.rows, np.bool_)
     for row, key in enumerate(file.tree.keys()):
         if key and starts[row] < ends[row]:
             damaged[row] = _open(data[starts[row] : ends[row]], key, file) is None
-    ending = (sound_heads + sound_index) * len(file.copies)
-    return Inspection(index, damaged, None if data[file.heads_at :] == ending else data[: file.heads_at] + ending)
+    proper = data[: file.heads_at] + (sound_heads + sound_index) * len(file.copies)
+    if file.plain:  # an old copy has the frames that purges have zeroed since
+        proper = zeroed(proper, index, ~file.tree.held())
+    return Inspection(heads, index, damaged, None if data == proper else proper)
 
 
 def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item | None]:

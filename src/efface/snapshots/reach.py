@@ -1,0 +1,105 @@
+"""Finds out which records an erasure has reached, since a stored row may be older than the subject that was erased.
+
+The replicas know for the records that they hold, and the log for those that a restore or a lost shard has taken away.
+The purge and the verifier each ask for themselves.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.errors import Unavailable
+from efface.base.items import Head, Kind
+from efface.base.tasks import paced
+from efface.cluster.control import local_log
+from efface.cluster.control.follower import StateFollower
+from efface.shard.routing import across_moves
+from efface.snapshots import calls
+from efface.snapshots.dispatch import Waiting
+from efface.snapshots.format import content
+from efface.snapshots.format.content import ContentFile
+from efface.snapshots.format.copies import Damaged
+from efface.snapshots.section import Section
+from efface.snapshots.sites import Site
+
+ASK_S = 20.0
+TOMBSTONES_A_CALL = 1024
+SUBJECTS_A_STEP = 64
+
+_Causes = defaultdict[bytes, list[bytes]]
+
+
+@dataclass(frozen=True)
+class Erased:
+    tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
+    records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, each with the tombstones that did
+    gone_artifacts: bytes  # the keys of the tenant's dead artifacts that will not be rebuilt
+
+
+class Reach:
+    def __init__(self, mirror: StateFollower) -> None:
+        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
+
+    async def of(self, site: Site, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
+        known, own = self._state.tenants[tenant], brief.ticket.shard
+        slots = await _slots_of_records(await Section.read(site, brief.ticket), tenant) if known.flipped_at else None
+
+        async def ask_owners() -> _Causes:
+            """A record that has moved since it was saved may have gained the subject on its new shard."""
+            position, causes = self._state.position, _Causes(list)
+            owners = known.shards if slots is None else map(known.shard_of, slots)
+            for shard in sorted(set(owners) - {own}) if known.flipped_at else ():
+                if shard not in targets.signed:
+                    raise Waiting(f"shard {shard} has yet to sign")
+                try:
+                    await self._ask(targets.signed[shard], shard, position, tenant, targets.tombstones, causes)
+                except Unavailable as failure:
+                    raise Waiting(f"shard {shard} has not said which records were erased") from failure
+            await self._ask(brief.replica, own, position, tenant, targets.tombstones, causes)
+            return causes
+
+        causes = await across_moves(self._mirror, known, ask_owners)
+        if known.gone:
+            raise Unavailable("the tenant has been erased meanwhile, so its replicas know no records")
+        if lost_at := self._state.losses.latest_at:
+            async for subjects in paced(unpack(targets.tombstones), SUBJECTS_A_STEP):
+                for record, subject, _ in self._logged.records(subjects, lost_at):
+                    causes[record].append(subject)
+        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts)
+
+    async def _ask(
+        self, node: str, shard: int, position: int, tenant: bytes, tombstones: bytes, causes: _Causes
+    ) -> None:
+        at = bucket = 0
+        while some := tombstones[at : at + TOMBSTONES_A_CALL * DIGEST_BYTES]:
+            call = calls.ListErased(shard, position, tenant, some, bucket)
+            page = await self._env.net.call(self._env.store_of(node, shard), call, ASK_S)
+            await self._env.disk.run(partial(_note, page.records, causes))
+            at, bucket = at + page.finished * DIGEST_BYTES, page.next_bucket
+
+
+def _note(records: dict[bytes, bytes], causes: _Causes) -> None:
+    for tombstone, keys in records.items():
+        for key in content.digests(keys):
+            causes[key].append(tombstone)
+
+
+async def _slots_of_records(section: Section, tenant: bytes) -> set[bytes] | None:
+    """Of the records that the slice's files can still give, whether or not a snapshot shows them. None if unknown."""
+    site, slots = section.site, set[bytes]()
+    for file in (await section.key_file(tenant)).files:
+        if not file.artifacts:
+            try:
+                slots |= await site.offload(partial(_slots, file, await content.read_heads(site.content, file)))
+            except Damaged:
+                return None
+    return slots
+
+
+def _slots(file: ContentFile, heads: list[Head]) -> set[bytes]:
+    """A slot is the first two bytes of a key."""
+    rows = zip(heads, file.tree.held().tolist(), strict=True)
+    return {head.key[:2] for head, is_held in rows if is_held and head.kind is Kind.RECORD and not head.purged}
