@@ -93,3 +93,12 @@ async def test_a_tenant_that_leaves_takes_all_its_jobs_and_no_others():
     queue.remove_tenant(b"leaving")
     assert [queue.take([EMBED, "summary"], None) for _ in range(2)] == [(b"staying", b"key"), None]
     assert len(queue) == 1
+
+
+async def test_workers_that_alternate_each_go_through_all_their_recipes():
+    queue = JobQueue(purging=lambda: False)
+    for recipe in "abcd":
+        for number in range(10):
+            queue.add((b"t", b"%s%d" % (recipe.encode(), number)), recipe, hold=False)
+    taken = [queue.take(recipes, None) for _ in range(2) for recipes in (["a", "b"], ["c", "d"])]
+    assert {key for _, key in taken} == {b"a0", b"b0", b"c0", b"d0"}

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from tests.simulation.clients import Clients
 from tests.simulation.loop import Violation
@@ -32,6 +33,10 @@ async def _outdated(clients: Clients) -> str | None:
         found = await clients.get_artifact(name)
         if not found or not all(parent.record for parent in found.parents):
             continue
+        if not found.parents:  # it has nothing to be rebuilt from, and must then be listed
+            backlog = await clients.world.ask("list_jobs", history.tenants[name], s.JobsQuery(history.tenants[name]))
+            if any(each.artifact == name for each in backlog.inputs):
+                continue
         if taken := {word for word in words_in(found.text) if word.startswith("qzc")}:
             sources = [parent.record for parent in found.parents]
             if any(parent.artifact for post in history.attempts[name] for parent in post.artifact.parents):

@@ -7,6 +7,7 @@ from typing import Any
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.tasks import insist
+from efface.cluster.control.model import Shard
 from tests.simulation.clients import Clients, vector_of
 from tests.simulation.scenarios import TENANT
 
@@ -29,13 +30,18 @@ def result_of(job: s.Job) -> s.JobResult:
 
 
 class Plain:
-    def __init__(self, clients: Clients) -> None:
-        self.world = clients.world
+    def __init__(self, clients: Clients, tenant: str = TENANT) -> None:
+        self.world, self.tenant = clients.world, tenant
+
+    @property
+    def shards(self) -> list[Shard]:
+        state = self.world.etcd.state
+        return [state.shards[number] for number in state.tenants[self.world.digests.tenant(self.tenant)].shards]
 
     async def ask(self, name: str, request: Any = None, id: str = "") -> Any:
         """Until it is answered. None for a 404."""
         try:
-            return await insist(lambda: self.world.ask(name, TENANT, request, id))
+            return await insist(lambda: self.world.ask(name, self.tenant, request, id))
         except Refused as refusal:
             if refusal.status != 404:
                 raise
@@ -67,7 +73,7 @@ class Plain:
     def named_in(self, shard: int, prefix: str = "r") -> str:
         """An id whose record belongs to this shard."""
         digests = self.world.digests
-        known = self.world.etcd.state.tenants[tenant := digests.tenant(TENANT)]
+        known = self.world.etcd.state.tenants[tenant := digests.tenant(self.tenant)]
         names = (f"{prefix}{number}" for number in range(1000))
         return next(name for name in names if known.shard_of(digests.of(tenant, "record", name)) == shard)
 
@@ -88,6 +94,28 @@ class Plain:
                 ]
             await asyncio.sleep(0.25)
         return done
+
+    async def serve(self, refuses: str | None = None, failures: int = -1) -> int:
+        """A worker that fails jobs with this text, until none waits or it has failed so often. Returns how often."""
+        failed, end_s = 0, self.world.loop.now_s + 300
+        while failed != failures and (await self.ask("list_jobs", s.JobsQuery())).waiting:
+            assert self.world.loop.now_s < end_s, "jobs wait, and are not offered"
+            await asyncio.sleep(0.25)
+            for job in await self.lease():
+                if any(given.text == refuses for given in job.inputs):
+                    failed += 1
+                    await self.ask("fail_jobs", s.FailJobs([job.token]))
+                else:
+                    await self.complete(job)
+        return failed
+
+    async def set_aside(self) -> set[str]:
+        return {each.record or each.artifact for each in (await self.ask("list_jobs", s.JobsQuery())).inputs}
+
+    async def reembed(self, rebuild: bool = False) -> None:
+        cursor = None
+        while cursor := (await self.ask("reembed", s.Reembed(cursor=cursor, rebuild=rebuild))).next:
+            pass
 
     async def fail_over(self, shard: int) -> None:
         """Kills its primary, and starts it again once another has taken over."""

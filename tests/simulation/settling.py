@@ -3,8 +3,9 @@
 import asyncio
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind
+from efface.base.items import SET_ASIDE, Item, Kind, artifact_detail
 from efface.cluster.control.placement import REPLICAS
+from efface.engine.lineage.encoding import decode
 from efface.snapshots.schedule import needs_repair
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
@@ -109,9 +110,18 @@ def _disagreement(world: World) -> str | None:
                 first, *others = copies.values()
                 if tenant.gone or any(essence(other) != essence(first) for other in others):
                     return f"the replicas of shard {shard} differ, or outlive their tenant: {copies}"
-                if first.head.job and first.head.kind is not Kind.REMOTE_RECORD:
+                if first.head.job and first.head.kind is not Kind.REMOTE_RECORD and not _is_orphan(first, held):
                     return f"a job is left in shard {shard}: {first}"
     return None
+
+
+def _is_orphan(item: Item, held: dict[str, dict[bytes, Item]]) -> bool:
+    """An artifact that keeps its content, and whose rebuild is set aside since all its parents are gone for good."""
+    if item.head.kind is not Kind.ARTIFACT or not item.head.job.startswith(SET_ASIDE) or not item.body.chunks:
+        return False
+    detail = artifact_detail(item.body.detail)
+    parents = [items[key] for items in held.values() for key, _ in detail.artifacts]
+    return detail.records is not None and not len(decode(detail.records)) and not any(one.body for one in parents)
 
 
 async def _missing(clients: Clients) -> str | None:

@@ -206,7 +206,11 @@ async def test_an_edit_is_followed_through_a_parent_that_is_gone(clients):
     await plain.store(record("r", "new"))
     await plain.ask("condense")
     await plain.work(5)
-    assert [await plain.text(each) for each in ("mixed", "alone")] == ["other", None]
+    assert [await plain.text(each) for each in ("mixed", "alone")] == ["other", "old"]
+    assert await plain.set_aside() == {"alone"}  # it has nothing to be made from, and only an erasure may remove it
+    await plain.store(summary("p", ["r"]))
+    await plain.work(5)
+    assert (await plain.text("alone"), await plain.set_aside()) == ("new", set())
 
 
 @scenario(shards=2, builtin_workers=False)

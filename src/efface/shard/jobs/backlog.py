@@ -4,12 +4,13 @@ import heapq
 import math
 
 from efface.base.errors import Unavailable
-from efface.base.items import EMBED, Item, record_detail
+from efface.base.items import Item, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move
 from efface.engine.slice import Slice
-from efface.shard.jobs import calls, changes
+from efface.shard.jobs import calls, changes, states
+from efface.shard.jobs.leases import Jobs
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.updates import body_of
 
@@ -45,16 +46,13 @@ async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
     await primary.writable()
     queued, wanted = 0, None if call.keys is None else set(call.keys)
     for slice_ in slices_of(primary, call.tenant):
-        catalog = slice_.catalog
         keys = [key for key in _set_aside_in(slice_) if wanted is None or key in wanted]
-        # What went on without an artifact is rebuilt with it.
-        children = {child: None for key in keys if not catalog.readable(key) for child in catalog.children.get(key, ())}
-        queued += await changes.change_all(primary, slice_.tenant, keys, lambda _, item: changes.taken_back(item))
-        await changes.change_all(primary, slice_.tenant, list(children), changes.to_refresh)
+        queued += await changes.change_all(primary, slice_.tenant, keys, lambda _, item: states.taken_back(item))
     return queued
 
 
-async def reembed_records(primary: Primary, call: calls.ReembedRecords) -> tuple[int, int]:
+async def reembed_records(jobs: Jobs, call: calls.ReembedRecords) -> tuple[int, int]:
+    primary = jobs.primary
     await primary.writable()
     slice_, known = primary.slice(call.tenant), primary.state.tenants[call.tenant]
     if known.flipped_at != call.flipped_at:
@@ -62,24 +60,19 @@ async def reembed_records(primary: Primary, call: calls.ReembedRecords) -> tuple
     size = max(slice_.catalog.chunks, slice_.catalog.records, 1)
     end = min(call.end, call.first + math.ceil(PAGE_CHUNKS * ranges.slots_owned(known)[slice_.shard] / size))
     keys = slice_.catalog.records_in(Move(call.first, end, slice_.shard, slice_.shard))
-
-    def change(_: Slice, record: Item) -> Item | None:
-        return changes.with_outdated_vectors(record) if record.head.chunks else None
-
-    return await changes.change_all(primary, call.tenant, keys, change), end
+    jobs.start_over(call.tenant, keys)
+    return await changes.change_all(primary, call.tenant, keys, lambda _, record: states.to_reembed(record)), end
 
 
-async def reembed_artifacts(primary: Primary, call: calls.ReembedArtifacts) -> tuple[int, bytes | None]:
+async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[int, bytes | None]:
+    primary = jobs.primary
     await primary.writable()
     catalog = primary.slice(call.tenant).catalog
     keys = heapq.nsmallest(PAGE_ARTIFACTS, (key for key in catalog.artifact_keys if key > call.after))
 
     def change(slice_: Slice, artifact: Item) -> Item | None:
-        if call.rebuild and (queued := changes.to_refresh(slice_, artifact)):
-            return queued
-        has_text = any(chunk.text for chunk in body_of(artifact).chunks)
-        return changes.with_job(artifact, EMBED) if has_text and artifact.head.key not in catalog.waiting else None
+        return (states.to_refresh(slice_, artifact) if call.rebuild else None) or states.to_reembed(artifact)
 
-    return await changes.change_all(primary, call.tenant, keys, change), keys[-1] if len(
-        keys
-    ) == PAGE_ARTIFACTS else None
+    jobs.start_over(call.tenant, keys)
+    count = await changes.change_all(primary, call.tenant, keys, change)
+    return count, keys[-1] if len(keys) == PAGE_ARTIFACTS else None

@@ -4,11 +4,13 @@ A failure counts against a job only once a worker has since succeeded with that 
 that evidence, a probe does: a job with a harmless text of ours. So an outage, however long, counts as one failure.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
-from then on, with half as many chunks after each failure, until a single input has struck out.
+from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
+input's and not the job's, so text that replaces it starts with none.
 """
 
 from dataclasses import dataclass
 from enum import Enum, auto
+from typing import NamedTuple
 
 from efface.api.limits import CHUNKS
 from efface.base.tasks import now_s
@@ -26,10 +28,17 @@ class Course(Enum):
     SET_ASIDE = auto()
 
 
+class Attempt(NamedTuple):
+    """What a worker was given."""
+
+    places: tuple[int, ...] = (0,)  # of the chunks, if it is a record
+    content: int = 0  # a hash of the inputs
+
+
 @dataclass
 class _Failure:
     at_s: float
-    places: list[int]
+    attempt: Attempt
     was_alone: bool
     is_probed: bool = False
 
@@ -40,7 +49,7 @@ class _Trouble:
     streak: int = 0  # failures since the last one that counted
     counted: int = 0
     width: int = CHUNKS
-    struck: int = 0  # the place of the input that has the strikes
+    struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
 
 
@@ -54,11 +63,11 @@ class Failures:
     def __bool__(self) -> bool:
         return bool(self._troubles)
 
-    def failed(self, job: JobId, places: list[int], was_alone: bool) -> float:
-        """`places` are those of its chunks, or [0]. Returns how long to pause if the worker has said so itself."""
+    def failed(self, job: JobId, attempt: Attempt, was_alone: bool) -> float:
+        """Returns how long to pause if the worker has said so itself."""
         trouble = self._troubles.setdefault(job, _Trouble())
         # Most lost leases are nobody's fault, so a job's first failure is not worth a probe.
-        trouble.doubtful = _Failure(now_s(), places, was_alone, is_probed=not (trouble.streak or trouble.counted))
+        trouble.doubtful = _Failure(now_s(), attempt, was_alone, is_probed=not (trouble.streak or trouble.counted))
         trouble.streak += 1
         return min(LONGEST_PAUSE_S, 2.0 ** min(trouble.streak + trouble.strikes - 1, 16))
 
@@ -101,11 +110,10 @@ class Failures:
         """The most chunks that the job's next lease may have."""
         return trouble.width if (trouble := self._troubles.get(job)) else CHUNKS
 
-    def culprit(self, job: JobId) -> int:
-        """The place of the input to set aside. The job's other chunks start afresh, but stay suspects."""
-        place = self._troubles[job].struck
-        self._troubles[job] = _Trouble(counted=SUSPECT_AFTER)
-        return place
+    def convict(self, job: JobId, attempt: Attempt) -> bool:
+        """Whether this is what has struck out. Either way the job starts afresh, but stays a suspect."""
+        trouble, self._troubles[job] = self._troubles.get(job), _Trouble(counted=SUSPECT_AFTER)
+        return trouble is not None and trouble.strikes >= STRIKES and trouble.struck == attempt
 
 
 def _count(trouble: _Trouble, failure: _Failure) -> None:
@@ -113,8 +121,8 @@ def _count(trouble: _Trouble, failure: _Failure) -> None:
     trouble.counted += 1
     if trouble.counted < SUSPECT_AFTER:
         return
-    if len(failure.places) > 1:
-        trouble.width = len(failure.places) // 2
+    if len(failure.attempt.places) > 1:
+        trouble.width = len(failure.attempt.places) // 2
     elif failure.was_alone:
-        trouble.strikes = trouble.strikes + 1 if trouble.struck == failure.places[0] else 1
-        trouble.struck = failure.places[0]
+        trouble.strikes = trouble.strikes + 1 if trouble.struck == failure.attempt else 1
+        trouble.struck = failure.attempt

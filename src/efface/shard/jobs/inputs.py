@@ -13,6 +13,7 @@ from efface.api.limits import DIMENSIONS, JOB_INPUT_BYTES
 from efface.base.items import Body, Chunk
 from efface.shard.calls import ArtifactDraft, Described
 from efface.shard.jobs import calls, recipes
+from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Form, Input
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
@@ -28,8 +29,8 @@ REPLY_BYTES = 16 << 20  # of stored items behind one reply
 class Inputs:
     """Of one tenant, by key. An item that is dead, unknown, out of reach, unbuilt or unembedded has none."""
 
-    def __init__(self, primary: Primary, tenant: bytes) -> None:
-        self._primary, self._tenant = primary, tenant
+    def __init__(self, primary: Primary, tenant: bytes, blocked: Blocked) -> None:
+        self._primary, self._tenant, self._blocked = primary, tenant, blocked
         self.remote = RemoteParents(primary, tenant)
         self.found: dict[bytes, Input | None] = {}
         self.unembedded: set[bytes] = set()
@@ -65,8 +66,8 @@ class Inputs:
 
     async def _read(self, records: Iterable[bytes], artifacts: Iterable[bytes], form: Form) -> None:
         async def describer(shard: int, keys: list[bytes], versions: list[int]) -> Described:
-            mirror = self._primary.mirror
-            answer = await ask_primary(mirror, shard, calls.ReadInputs, self._tenant, keys, versions, form)
+            read = ask_primary(self._primary.mirror, shard, calls.ReadInputs, self._tenant, keys, versions, form)
+            answer = await self._blocked.unless_silent(shard, self._tenant, read)
             self._take(keys, answer.inputs, answer.unembedded)
             return answer.described
 

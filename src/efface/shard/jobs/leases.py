@@ -5,7 +5,7 @@ stored only if their text still stands; it then passes the door like any other w
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -20,10 +20,10 @@ from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft
-from efface.shard.jobs import changes, recipes
+from efface.shard.jobs import changes, recipes, states
 from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Input, Ticket
-from efface.shard.jobs.failures import Course, Failures
+from efface.shard.jobs.failures import Attempt, Course, Failures
 from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
@@ -63,6 +63,7 @@ class Lease:
     lease_s: float = 0.0
     expires_s: float = 0.0
     places: list[int] = field(default_factory=list)  # of the chunks to embed
+    attempt: Attempt = field(default_factory=Attempt)
     declared: int = 0  # a hash of an artifact's kind, recipe and parents
     draft: ArtifactDraft | None = None  # None for an embedding
     versions: list[int] = field(default_factory=list)  # of the draft's records
@@ -85,9 +86,9 @@ class Work:
 
 
 class Jobs:
-    def __init__(self, primary: Primary, purging: Callable[[], bool]) -> None:
+    def __init__(self, primary: Primary, purging: Callable[[], bool], silent: set[int]) -> None:
         self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
-        self.blocked = Blocked(primary, self.queue)
+        self.blocked = Blocked(primary, self._hasten, silent)
         self._leases: dict[int, Lease] = {}
         self._outcomes = Outcomes()
         self._holder: dict[JobId, Lease] = {}
@@ -146,8 +147,19 @@ class Jobs:
             self._remove(job)
         if not recipe or (key in catalog.children and catalog.readable(key)):
             for child in catalog.children.get(key, ()):
-                if (slice_.tenant, child) not in self._holder:
-                    self.queue.hasten((slice_.tenant, child))
+                self._hasten((slice_.tenant, child))
+
+    def _hasten(self, job: JobId) -> None:
+        """What it waited for has come. One that is leased is put off for that, and stays so."""
+        if job not in self._holder:
+            self.queue.hasten(job)
+
+    def start_over(self, tenant: bytes, keys: Iterable[bytes]) -> None:
+        """The model has changed, so neither a result that is under way nor a failure says anything any more."""
+        for key in keys:
+            if lease := self._holder.get((tenant, key)):
+                self._end(lease, "expired")
+            self.failures.forget((tenant, key))
 
     def _stands(self, slice_: Slice, lease: Lease) -> bool:
         """Whether the item still waits for this very work. A repeat, or a change of anything but text, leaves it so."""
@@ -157,7 +169,7 @@ class Jobs:
         if (head := slice_.catalog.heads[key]).seqno != lease.seqno:
             item = slice_.stored(key)
             if head.kind is Kind.RECORD:
-                is_due = not lease.places or not set(lease.places).isdisjoint(changes.places_to_embed(item))
+                is_due = not lease.places or not set(lease.places).isdisjoint(states.places_to_embed(item))
                 if not is_due or rewritten_in(item) > lease.version:
                     return False
             elif (head.version, _declared(item)) != (lease.version, lease.declared):
@@ -166,6 +178,9 @@ class Jobs:
         return True
 
     def _remove(self, job: JobId) -> None:
+        """With its lease, which would be taken to cover the item's next job."""
+        if lease := self._holder.pop(job, None):
+            lease.outcome = lease.outcome or "expired"
         self.queue.remove(job)
         self.failures.forget(job)
 
@@ -180,7 +195,7 @@ class Jobs:
         """Returns how long the job should pause."""
         if lease.holder is None or lease.course is Course.PROBE:
             return RETRY_S
-        return self.failures.failed(lease.job, lease.places or [0], lease.course is Course.ALONE)
+        return self.failures.failed(lease.job, lease.attempt, lease.course is Course.ALONE)
 
     async def forget_expired(self) -> None:
         now = now_s()
@@ -226,13 +241,15 @@ class Jobs:
                 await self._take(taken, ask, count, looks)
                 if not taken:
                     return
-                inputs = Inputs(self.primary, taken[0].job[0])
+                inputs = Inputs(self.primary, taken[0].job[0], self.blocked)
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
                     await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
                     if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
                         yield work
+                    else:
+                        self._end(lease, "expired", lease.delay_s)
             finally:
                 for lease in taken:
                     if not lease.expires_s:
@@ -242,9 +259,18 @@ class Jobs:
         slice_ = self.primary.slice(lease.job[0])
         view = self.primary.view(slice_.tenant)
         work = None if lease.outcome or self._is_revoked(lease) else self._work(slice_, view, lease, inputs)
-        if work:
-            self._leases[work.ticket.lease] = lease
-            self._prolong(lease, lease_s)
+        if work is None:
+            return None
+        if lease.holder:
+            content = hash(tuple((one.text, one.vector) for one in work.inputs))
+            lease.attempt = Attempt(tuple(lease.places or [0]), content)
+        if lease.course is Course.SET_ASIDE:
+            if self.failures.convict(lease.job, lease.attempt):
+                self._set_aside(slice_, lease, lease.attempt.places[0])
+            lease.delay_s = 0
+            return None
+        self._leases[work.ticket.lease] = lease
+        self._prolong(lease, lease_s)
         return work
 
     def _prolong(self, lease: Lease, lease_s: float) -> None:
@@ -295,7 +321,7 @@ class Jobs:
         key, catalog = lease.job[1], slice_.catalog
         if self._is_moving(slice_, key):
             return False
-        if catalog.heads[key].kind is Kind.RECORD and lease.course is not Course.SET_ASIDE:
+        if catalog.heads[key].kind is Kind.RECORD:
             return True
         if lease.recipe != EMBED and any(self._awaits(slice_, parent) for parent in catalog.parents.get(key, ())):
             lease.delay_s = PARENT_PENDING_S
@@ -306,12 +332,10 @@ class Jobs:
             lease.draft = draft = draft_of(slice_.catalog, item, body_of(item))
             draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
             lease.left_out = {parent for parent, _ in draft.artifacts if _is_left_out(catalog, parent)}
-            if unembedded := catalog.waiting.among(draft.records):
-                lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
+            awaited = catalog.waiting.among(draft.records) or self.blocked.out_of_reach(slice_.tenant, draft.records)
+            if awaited:
+                lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
                 return False
-        if lease.course is Course.SET_ASIDE:
-            self._set_aside(slice_, lease, self.failures.culprit(lease.job))
-            return False
         return True
 
     def _awaits(self, slice_: Slice, parent: bytes) -> bool:
@@ -332,11 +356,9 @@ class Jobs:
     def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
         item, draft = slice_.stored(lease.job[1]), lease.draft
         if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
-            if not draft.records and not draft.artifacts:
-                return
-            item = derive(self.primary, slice_, draft)
+            item = derive(self.primary, slice_, draft, lease.versions)
         lease.outcome = "expired"
-        changes.store(self.primary, slice_, [changes.set_aside(item, place)])
+        changes.store(self.primary, slice_, [states.set_aside(item, place)])
 
     def _ticket(self, lease: Lease, outputs: int) -> Ticket:
         self._count += 1
@@ -356,7 +378,7 @@ class Jobs:
         if self._is_moving(slice_, key) or not self._stands(slice_, lease) or not (item := view.get(key)):
             return None
         body, version, is_record = body_of(item), item.head.version, item.head.kind is Kind.RECORD
-        lease.version, lease.places = version, changes.places_to_embed(item)[: self.failures.width(lease.job)]
+        lease.version, lease.places = version, states.places_to_embed(item)[: self.failures.width(lease.job)]
         inputs = [
             Input(version, body.chunks[at].text, None, 0, body.id, body.label, at if is_record else None)
             for at in lease.places
@@ -364,23 +386,26 @@ class Jobs:
         return Work(self._ticket(lease, len(inputs)), EMBED, inputs)
 
     def _build(self, slice_: Slice, lease: Lease, draft: ArtifactDraft, inputs: Inputs) -> Work | None:
-        if refusals := inputs.remote.refusals(slice_, draft.records):
-            if "unavailable" in refusals.values():
-                return None
+        refusals = inputs.remote.refusals(slice_, draft.records)
+        awaited = [record for record, refusal in refusals.items() if refusal == "unavailable"]
+        if refusals:
             draft.records = [record for record in draft.records if record not in refusals]
+        if inputs.unembedded and not awaited:
+            awaited = list(filter(inputs.unembedded.__contains__, draft.records))
+        if awaited:
+            lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
+            return None
         if not draft.records and not draft.artifacts:
-            headless = Item(slice_.stored(draft.key).head, None)
-            changes.store(self.primary, slice_, [artifact_stub(slice_, headless)])
-            return None
-        if unembedded := list(filter(inputs.unembedded.__contains__, draft.records)) if inputs.unembedded else []:
-            lease.delay_s = self.blocked.until_embedded(lease.job, unembedded[-1])
-            return None
+            head = slice_.catalog.heads[draft.key]
+            if slice_.catalog.is_dead(head) or not head.chunks or "erased" in refusals.values():
+                changes.store(self.primary, slice_, [artifact_stub(slice_, Item(slice_.stored(draft.key).head, None))])
+                return None
         keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
         found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
         if len(found) < len(keys) or self._judge_parents(slice_, lease, inputs.remote) != "stored":
             return None
-        if not found:  # all its parents are set aside
+        if not found:  # its parents are set aside or gone, and only an erasure may take its content
             self._set_aside(slice_, lease, 0)
             return None
         if draft.order:
@@ -456,7 +481,8 @@ class Jobs:
             items = self._results(slice_, lease, outputs)
             changes.store(self.primary, slice_, items)
         except Unavailable:
-            lease.outcome = "expired"
+            lease.outcome = None
+            self._end(lease, "expired")
             raise
         lease.version, lease.draft, lease.versions, lease.places = items[-1].head.version, None, [], []
         if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
@@ -496,17 +522,12 @@ class Jobs:
         key, catalog = lease.job[1], slice_.catalog
         if lease.draft is None:
             vectors = {at: output.vector for at, output in zip(lease.places, outputs, strict=True)}
-            return [changes.with_vectors(slice_.stored(key), vectors)]
+            return [states.embedded(slice_.stored(key), vectors)]
         head, [content] = catalog.heads[key], outputs
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.versions)
-        children = catalog.children.get(key, ()) if catalog.readable(key) else ()
-        outdated = [slice_.stored(child) for child in children if changes.can_refresh(catalog, child)]
-        return [
-            *filter(None, [changes.to_refresh(slice_, child) for child in outdated]),
-            changes.with_job(built, EMBED if content.text and content.vector is None else ""),
-        ]
+        return [*states.children_to_refresh(slice_, key, is_posted=False), states.built(built)]
 
 
 def _declared(item: Item) -> int:

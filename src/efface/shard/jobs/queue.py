@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from efface.base.items import EMBED
+from efface.base.rota import Rota
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import Catalog
 from efface.shard.jobs.holds import Holds
@@ -43,7 +44,8 @@ class JobQueue:
         self._lines: dict[bytes, _Line] = {}
         self._turns: dict[str, OrderedDict[bytes, None]] = {}  # by recipe, the tenants that may have a job ready
         self._timers: list[tuple[float, bytes, bytes]] = []
-        self._held = self._put_off = self._count = self._turn = 0
+        self._held = self._put_off = self._count = 0
+        self._rota = Rota()
 
     def __len__(self) -> int:
         """How many jobs take more memory than a bit."""
@@ -140,12 +142,12 @@ class JobQueue:
     def take(self, recipes: Sequence[str], tenant: bytes | None) -> JobId | None:
         """A ready job, which the caller must then put off or remove. Recipes take turns, and so do tenants."""
         self._release()
-        for at in range(len(recipes)):
-            recipe = recipes[(self._turn + at) % len(recipes)]
+        caller = tenant, *recipes
+        for at, recipe in enumerate(self._rota.order(caller, recipes)):
             while (turns := self._turns.get(recipe)) and (owner := tenant or next(iter(turns))) in turns:
                 if (key := self._next(self._lines[owner], recipe)) is not None:
                     turns.move_to_end(owner)
-                    self._turn += at + 1
+                    self._rota.advance(caller, at)
                     return owner, key
                 self._pass_over(owner, recipe)
         return None

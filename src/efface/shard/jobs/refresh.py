@@ -16,7 +16,7 @@ from efface.base.errors import Unavailable
 from efface.base.items import Item, artifact_detail, record_detail
 from efface.base.tasks import attempt_all, paced
 from efface.engine.slice import Slice
-from efface.shard.jobs import calls, changes
+from efface.shard.jobs import calls, changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.remote_parents import RemoteParents
@@ -80,10 +80,11 @@ async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
         slice_ = primary.slice(call.tenant)
         for key in artifacts:
-            if key not in outdated and catalog.readable(key) and _is_outdated(slice_, key):
+            is_settled = catalog.readable(key) or key in catalog.set_aside  # any other waits for a build
+            if key not in outdated and is_settled and _is_outdated(slice_, key):
                 outdated |= catalog.descendants(key)
-    due = [key for key in in_order if key in outdated and changes.can_refresh(catalog, key)]
-    queued = await changes.change_all(primary, call.tenant, due, changes.to_refresh)
+    due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
+    queued = await changes.change_all(primary, call.tenant, due, states.to_refresh)
     await primary.committed()  # what an earlier call has queued, too
     return queued
 

@@ -10,7 +10,8 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Chunk
 from efface.base.parts import encoded_size
-from efface.base.tasks import attempt, every, together
+from efface.base.rota import Rota
+from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, refresh
 from efface.shard.jobs.leases import Ask, Jobs, Work
@@ -18,6 +19,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
 
 LEASE_BYTES = 16 << 20
+GATHER_S = 1.0  # after which a worker gets the jobs that it has so far
 BUILTIN_LEASE_S = 60.0
 BUILTIN_BATCH = 32
 SUMMARIES_A_STEP = 8  # they share a sync and a call to each replica
@@ -31,7 +33,8 @@ class JobService:
     def __init__(self, store: Store, purging: Callable[[], bool]) -> None:
         self._store, self._env, self._purging = store, store.env, purging
         self._jobs: dict[Primary, Jobs] = {}
-        self._turn = 0
+        self._rota = Rota()
+        self._silent: set[int] = set()
         store.duties.append(self._serve)
         store.mirror.on_command.append(self._on_command)
         store.env.net.handle(calls.LeaseJobs, self._lease)
@@ -44,8 +47,10 @@ class JobService:
         store.as_primary(calls.CountJobs, self._count)
         store.as_primary(calls.ListBacklog, backlog.list_backlog)
         store.as_primary(calls.RetryJobs, backlog.retry_jobs)
-        store.as_primary(calls.ReembedRecords, backlog.reembed_records)
-        store.as_primary(calls.ReembedArtifacts, backlog.reembed_artifacts)
+        store.as_primary(calls.ReembedRecords, lambda primary, call: backlog.reembed_records(self._of(primary), call))
+        store.as_primary(
+            calls.ReembedArtifacts, lambda primary, call: backlog.reembed_artifacts(self._of(primary), call)
+        )
 
     def gauges(self) -> dict[str, float]:
         parts = (one for jobs in self._jobs.values() for one in census.of_slices(jobs, jobs.primary.replica.slices()))
@@ -56,7 +61,7 @@ class JobService:
             jobs.on_command(entry, command)
 
     async def _serve(self, primary: Primary) -> None:
-        jobs = self._jobs[primary] = Jobs(primary, self._purging)
+        jobs = self._jobs[primary] = Jobs(primary, self._purging, self._silent)
 
         async def forget() -> None:
             await jobs.forget_expired()
@@ -93,10 +98,8 @@ class JobService:
 
     async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
         await self._store.mirror.reach(call.position)
-        self._turn += 1
         everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable and not primary.nearly_full()]
-        turn = self._turn % max(len(everyone), 1)
-        everyone = everyone[turn:] + everyone[:turn]
+        everyone = self._rota.order((call.tenant, *call.recipes), everyone)
         # A suspect is found among the usual jobs, and then waits for a worker that has no other.
         return (
             await _lease_alone(everyone, call)
@@ -104,10 +107,13 @@ class JobService:
             or await _lease_alone(everyone, call)
         )
 
-    async def _count(self, primary: Primary, call: calls.CountJobs) -> list[RecipeBacklog]:
+    def _of(self, primary: Primary) -> Jobs:
         if (jobs := self._jobs.get(primary)) is None:
             raise Unavailable(f"shard {primary.replica.number} has a new primary")
-        return calls.by_recipe(census.of_slices(jobs, backlog.slices_of(primary, call.tenant)))
+        return jobs
+
+    async def _count(self, primary: Primary, call: calls.CountJobs) -> list[RecipeBacklog]:
+        return calls.by_recipe(census.of_slices(self._of(primary), backlog.slices_of(primary, call.tenant)))
 
     async def _extend(self, primary: Primary, call: calls.ExtendLeases) -> list[LeaseStatus]:
         jobs = self._jobs.get(primary)
@@ -175,9 +181,13 @@ async def _condense(primary: Primary, call: calls.Condense) -> int:
 
 async def _lease_some(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
     leased: list[calls.Leased] = []
-    size = 0
+    size, end_s = 0, now_s() + GATHER_S
+
+    def has_room() -> bool:
+        return not leased or (len(leased) < call.count and size < LEASE_BYTES and now_s() < end_s)
+
     for jobs in everyone:
-        while len(leased) < call.count and size < LEASE_BYTES and (one := await attempt(_lease_one(jobs, call, False))):
+        while has_room() and (one := await attempt(_lease_one(jobs, call, False))):
             leased.append(one)
             size += encoded_size(one)
             await asyncio.sleep(0)

@@ -1,0 +1,105 @@
+"""The stored states of a job, and every change between them. journal/job-states.md has the reasons.
+
+An item waits for no job, for a job that is due, or for one that is set aside. A record has that for each chunk. An
+artifact has one job at a time, a build or an embedding. A build comes first: it ends in a vector, or queues one.
+
+    event                      no job      embedding due   embedding aside   build due   build aside
+    its result                 -           no job          -                 *           -
+    it strikes out             -           aside           -                 aside       -
+    retry, or the same post    -           -               due               -           due
+    reembed                    embedding   -               due               -           due
+    an input has changed       build       build           build             -           due
+
+    * no job, or an embedding if the result is only text
+
+An erasure queues a build whatever the state, in engine/door.py. A record's update is in writes/updates.py.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, record_detail
+from efface.engine.catalog import Catalog
+from efface.engine.slice import Slice
+from efface.shard.writes.updates import body_of, revised, unembedded
+
+
+def _with_job(artifact: Item, job: str) -> Item:
+    return Item(replace(artifact.head, job=job), artifact.body)
+
+
+def places_to_embed(item: Item) -> list[int]:
+    body = body_of(item)
+    return unembedded(body.chunks, record_detail(body.detail)) if item.head.kind is Kind.RECORD else [0]
+
+
+def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
+    """By the places of its chunks. One that a client has given a vector meanwhile keeps that."""
+    body, due = body_of(item), vectors.keys() & places_to_embed(item)
+    chunks = [Chunk(chunk.text, vectors[at]) if at in due else chunk for at, chunk in enumerate(body.chunks)]
+    if item.head.kind is Kind.ARTIFACT:
+        return _with_job(Item(item.head, replace(body, chunks=chunks)), "")
+    detail = record_detail(body.detail)
+    return revised(item, chunks, replace(detail, outdated=tuple(at for at in detail.outdated if at not in due)))
+
+
+def built(artifact: Item) -> Item:
+    [content] = body_of(artifact).chunks
+    return _with_job(artifact, EMBED if content.text and content.vector is None else "")
+
+
+def set_aside(item: Item, place: int) -> Item:
+    if item.head.kind is Kind.ARTIFACT:
+        return _with_job(item, SET_ASIDE + item.head.job)
+    body = body_of(item)
+    detail = record_detail(body.detail)
+    places = {*detail.set_aside, *({place} & set(places_to_embed(item)))}
+    return revised(item, body.chunks, replace(detail, set_aside=tuple(sorted(places))))
+
+
+def taken_back(item: Item) -> Item:
+    """With all that was set aside in it queued again."""
+    if item.head.kind is Kind.ARTIFACT:
+        return _with_job(item, item.head.job.removeprefix(SET_ASIDE))
+    body = body_of(item)
+    return revised(item, body.chunks, replace(record_detail(body.detail), set_aside=()))
+
+
+def to_reembed(item: Item) -> Item | None:
+    """Its vectors are served until new ones are stored. None if it has nothing to embed."""
+    body = body_of(item)
+    if item.head.kind is Kind.ARTIFACT:
+        if item.head.job:
+            return taken_back(item)
+        return _with_job(item, EMBED) if any(chunk.text for chunk in body.chunks) else None
+    outdated = tuple(at for at, chunk in enumerate(body.chunks) if chunk.vector)
+    detail = replace(record_detail(body.detail), outdated=outdated, set_aside=())
+    return revised(item, body.chunks, detail) if body.chunks else None
+
+
+def can_refresh(catalog: Catalog, artifact: bytes) -> bool:
+    """Whether it has a recipe, and no build is due. Without content, that is one whose first build is set aside."""
+    return (
+        artifact in catalog.recipes
+        and catalog.waiting.get(artifact) in (None, EMBED)
+        and (artifact in catalog.set_aside or catalog.readable(artifact) is not None)
+    )
+
+
+def to_refresh(slice_: Slice, artifact: Item) -> Item | None:
+    """With a build queued, since an input has changed. Its content is served until that is done."""
+    key, catalog = artifact.head.key, slice_.catalog
+    return _with_job(artifact, catalog.recipes[key]) if can_refresh(catalog, key) else None
+
+
+def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool) -> list[Item]:
+    """Of an artifact that is about to get new content. Any of them may have gone on without it, if it has none now.
+
+    A child that was made from the content that a post replaces stays as it is.
+    """
+    catalog = slice_.catalog
+    children = [child for child in catalog.children.get(artifact, ()) if can_refresh(catalog, child)]
+    if is_posted and catalog.readable(artifact):
+        children = [child for child in children if catalog.set_aside.get(child) == catalog.recipes[child]]
+    return [_with_job(slice_.stored(child), catalog.recipes[child]) for child in children]

@@ -1,0 +1,185 @@
+"""No job is lost, ends in a stale result, or stays set aside once its cause is gone."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from tests.simulation.plain import Plain, record, summary
+from tests.simulation.scenarios import scenario
+
+BAD = "unreadable"
+alone = scenario(nodes=1, builtin_workers=False)
+
+
+async def parent(plain, name):
+    return s.Parent(artifact=name, version=(await plain.ask("get_artifact", id=name)).version)
+
+
+@alone
+async def test_reembed_ends_the_lease_of_a_record(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "text", embedded=False))
+    [old] = await plain.lease(lease_s=3600)
+    await plain.reembed()
+    assert await plain.complete(old) == ["expired"]
+    assert await plain.complete(*await plain.lease()) == ["stored"]
+
+
+@pytest.mark.parametrize("rebuild", [False, True])
+@pytest.mark.parametrize("job", ["first build", "rebuild after an erasure", "embedding"])
+def test_reembed_ends_the_lease_of_an_artifact(job, rebuild):
+    @alone
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("r", "text"), record("gone", "gone"))
+        await plain.store(summary("s", ["r", "gone"], None if job == "first build" else "posted"))
+        if job == "embedding":
+            await plain.reembed()
+        elif job != "first build":
+            await plain.erase("of gone")
+            await asyncio.sleep(5)
+        old = await plain.lease(lease_s=3600)
+        await plain.reembed(rebuild)
+        assert set(await plain.complete(*old)) == {"expired"}
+        await plain.serve()
+        assert await plain.text("s")
+
+    script()
+
+
+@alone
+async def test_a_lease_that_has_run_out_does_not_swallow_the_next_job(clients):
+    plain = Plain(clients)
+    for name in "ab":  # a sweep of old leases may save one of them
+        await plain.store(record(name, "text", embedded=False))
+        await plain.lease(lease_s=1)
+        await plain.store(record(name, "text"))
+        await asyncio.sleep(1.2)
+        assert await plain.lease() == []
+        await plain.store(record(name, "text", "appended", embedded=False))
+        assert await plain.complete(*await plain.lease()) == ["stored"]
+
+
+@pytest.mark.parametrize("recipe", ["embed", "summary"])
+def test_failures_of_old_text_are_not_held_against_new_text(recipe):
+    @alone
+    async def script(clients):
+        plain = Plain(clients)
+
+        async def post(name):
+            await plain.store(record(name, BAD, embedded=recipe != "embed"))
+            if recipe != "embed":
+                await plain.store(summary(f"of {name}", [name]))
+
+        await post("first")
+        fatal = await plain.serve(BAD)
+        await post("second")
+        await plain.serve(BAD, failures=fatal)
+        await plain.store(record("second", "mended", embedded=recipe != "embed"))
+        await plain.ask("condense")
+        await plain.serve(BAD)
+        assert not {"second", "of second"} & await plain.set_aside()
+        await plain.erase("of first")
+
+    script()
+
+
+@pytest.mark.parametrize("cure", ["retry", "post", "edit", "reembed"])
+def test_roll_ups_regain_a_summary_that_they_went_on_without(cure):
+    @alone
+    async def script(clients):
+        plain, text = Plain(clients), "mended" if cure == "edit" else BAD
+        await plain.store(record("bad", BAD), record("good", "good"), record("gone", "gone"))
+        await plain.store(summary("a", ["bad", "gone"], "posted"), summary("b", ["good"], "good"))
+        a, b = await parent(plain, "a"), await parent(plain, "b")
+        await plain.store(summary("top", [], "posted", a, b), summary("only", [], "posted", a))
+        await plain.erase("of gone")
+        await plain.serve(BAD)
+        assert (await plain.set_aside(), await plain.text("top")) == ({"a", "only"}, "good")
+        if cure == "retry":
+            await plain.ask("retry_jobs", s.RetryJobs(plain.tenant, artifacts=["a"]))
+        elif cure == "edit":
+            await plain.store(record("bad", text))
+            await plain.ask("condense")
+        elif cure == "reembed":
+            await plain.reembed()
+        else:
+            await plain.store(summary("a", ["bad"], None if cure == "post" else text))
+        await plain.serve()
+        assert [await plain.text(name) for name in ("a", "only", "top")] == [text, text, f"{text} + good"]
+
+    script()
+
+
+@alone
+async def test_reembed_keeps_a_rebuild_that_is_set_aside(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "card number"))
+    await plain.store(summary("s", ["r"], "card number"))
+    await plain.store(record("r", BAD))
+    await plain.ask("condense")
+    await plain.serve(BAD)
+    assert "s" in await plain.set_aside()
+    await plain.reembed()
+    await plain.serve()
+    assert await plain.text("s") == BAD
+
+
+@alone
+async def test_an_edit_queues_a_first_build_that_is_set_aside(clients):
+    plain = Plain(clients)
+    await plain.ask("put_settings", {"refresh_after_s": 4})
+    await plain.store(record("r", BAD))
+    await plain.store(summary("s", ["r"]))
+    await plain.serve(BAD)
+    assert await plain.set_aside() == {"s"}
+    await plain.store(record("r", "mended"))
+    await plain.work(4)
+    assert await plain.text("s") == "mended"
+
+
+@scenario(shards=2, builtin_workers=False)
+async def test_the_end_of_a_wait_for_a_record_does_not_end_a_lease(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "text", embedded=False), record("other", "other"))
+    await plain.store(summary("s", ["r"]))
+    assert await plain.lease("summary") == []
+    await plain.store(summary("s", ["other"]))
+    [build] = await plain.lease("summary")
+    await plain.complete(*await plain.lease("embed"))
+    await asyncio.sleep(1)
+    assert await plain.lease("summary") == []
+    assert await plain.complete(build) == ["stored"]
+
+
+@pytest.mark.parametrize("hangs", [False, True], ids=["its nodes are dead", "its nodes are silent"])
+def test_builds_that_wait_for_a_lost_shard_hold_up_no_other_job_and_go_on_when_it_is_back(hangs):
+    @scenario(nodes=7, shards=8, builtin_workers=False, audit_pause_s=3600.0)
+    async def script(clients):
+        world, names = clients.world, [f"r{number}" for number in range(40)]
+        large, small = Plain(clients), [Plain(clients, f"small {number}") for number in range(8)]
+        for plain in large, *small:
+            await plain.store(*(record(name, "text") for name in names))
+        await large.store(*(summary(f"s{number}", names) for number in range(30)))
+        lost = next(set(one.members) for one in large.shards if large.shards[0].primary not in one.members)
+        machines = [world.machines[name] for name in sorted(lost)]
+        for machine in machines:
+            machine.kill(power=hangs)
+        await asyncio.sleep(20)
+        small = [plain for plain in small if set(plain.shards[0].members) - lost]
+        for plain in small:
+            await plain.store(record("new", "new", embedded=False))
+        assert len(small) >= 4
+        end_s = world.loop.now_s + 60
+        while world.loop.now_s < end_s:
+            if jobs := await large.lease():
+                await large.complete(*jobs)
+            await asyncio.sleep(0.25)
+        assert [plain.tenant for plain in small if "new" not in await plain.embedded()] == []
+        for machine in machines:
+            machine.start()
+        await large.work(30)
+        assert all([await large.text(f"s{number}") for number in range(30)])
+
+    script()
