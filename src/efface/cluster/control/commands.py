@@ -198,6 +198,14 @@ class Refilled(Base):
     given_up_at: int
 
 
+class NightsDone(Base):
+    """The shard owes no nightly job from before this time, for as long as that job is set to this hour."""
+
+    shard: int
+    nightly_at: str
+    at_ms: int
+
+
 class Release(Base):
     """A former member has deleted its replica."""
 
@@ -638,6 +646,7 @@ Command = (
     | Regroup
     | Emptied
     | Refilled
+    | NightsDone
     | Release
     | Restarted
     | Stopping

@@ -44,6 +44,7 @@ class ClusterState(Keyring, Struct):
     settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
     bundle: BundleState = msgspec.field(default_factory=BundleState)
     losses: Losses = msgspec.field(default_factory=Losses)
+    nights: dict[int, tuple[str, int]] = {}  # by shard, as in its last `NightsDone`
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -133,6 +134,8 @@ class ClusterState(Keyring, Struct):
                 self._spread(command)
             case c.BeginMove() | c.FlipMove() | c.EndMove():
                 self._advance_move(command)
+            case c.NightsDone():
+                self.nights[command.shard] = command.nightly_at, command.at_ms
             case c.AvoidShards():
                 self.avoided_shards = command.shards
             case c.Stopping() if command.node in self.nodes and self.nodes[command.node].boot == command.boot:
