@@ -117,8 +117,9 @@ async def test_a_lost_shard_holds_up_only_its_own_tenants_and_loses_nothing_if_a
     back = world.machines[nodes[-1]]
     back.holds = 0
     back.start()
+    await world.until(lambda: len(back.disk.listdir(f"{replica_keys.FOLDER}/1")) > len(lost), 30)
+    assert back.disk.listdir(f"{replica_keys.FOLDER}/1") == list(map(str, lost))  # before they move to other nodes
     assert await found(world, tenants[0]) == ["bob's"]
-    assert back.disk.listdir(f"{replica_keys.FOLDER}/1") == list(map(str, lost))
     listed = await outcomes(world, erasures[0])
     assert [listed[name] for name in nodes] == ["revoked", "revoked", "verified"]
     assert not openable(world, nodes[0], held[nodes[0]])
