@@ -26,7 +26,7 @@ class Impaired:
         self.is_over = False
 
     def __getattr__(self, name: str) -> object:
-        return self._refuse if name in _WRITES else getattr(self._store, name)
+        return self._refuse if name in _WRITES and not self.is_over else getattr(self._store, name)
 
     async def claim_part(self, _: str) -> "Impaired":
         return self

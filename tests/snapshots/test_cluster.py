@@ -116,6 +116,17 @@ def test_a_folder_that_the_nodes_do_not_share_fails_the_snapshot_and_no_erasure(
             client.rebuild(snapshot.id)
 
 
+def test_a_bucket_without_credentials_fails_the_snapshot_and_no_process(tmp_path, monkeypatch):
+    monkeypatch.delenv("AWS_ENDPOINT_URL", raising=False)
+    cluster = LocalCluster(tmp_path, nodes=1, snapshot_dir="s3://efface/snapshots", **QUICK)
+    with cluster, Client(cluster.client_toml) as client:
+        client.put_records("acme", [ticket("a", "a")])
+        taken = client.create_snapshot(wait=False)
+        until(lambda: client.snapshots()[0].state == "failed")
+        assert [(one.id, "AWS_ENDPOINT_URL" in one.detail) for one in client.snapshots()] == [(taken.id, True)]
+        assert erase(client, tmp_path, "acme", "a")[1].keys() == {"n1"}
+
+
 def test_the_age_of_snapshots_grows_while_none_can_be_taken(tmp_path):
     with LocalCluster(tmp_path, nodes=1, **QUICK) as cluster:
         until(lambda: metric(cluster, "efface_snapshot_age_seconds") > 1)

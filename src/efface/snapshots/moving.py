@@ -48,7 +48,7 @@ class ArchiveMover:
         snapshots = self._snapshots
         move = snapshots.moves[snapshots.moving] if snapshots.moving else None
         stage = move.stage if move and (move.stage != "copying" or move.abandon or not snapshots.marker) else None
-        return stage, snapshots.marker, self._sites.at().stores
+        return stage, snapshots.marker, self._env.settings.snapshot_dir, self._env.settings.bundle_path
 
     async def _advance(self, name: str, archive: Archive | None) -> None:
         move = self._snapshots.moves[name]
