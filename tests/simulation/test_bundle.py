@@ -65,6 +65,25 @@ async def test_no_reply_shows_an_erasure_that_the_bundle_lacks_and_all_else_goes
     assert (await world.ask("cluster")).healthy
 
 
+@scenario()
+async def test_a_preview_shows_an_erasure_only_once_the_bundle_holds_it(clients):
+    async def erased(*subjects):
+        reaches = await clients.world.ask("preview", "own", s.Preview([s.Target(name) for name in subjects]))
+        return [reach.erased for reach in reaches.results]
+
+    def erase(target):
+        return attempt(clients.world.ask("erase", "own", s.Erase([target])))
+
+    assert await erase(s.Target("ann"))
+    with bundle_away(clients.world):
+        assert not await erase(s.Target("bob"))
+        assert await erased("ann", "cat") == [True, False]
+        assert not await attempt(erased("ann", "bob"))
+        assert not await erase(s.Target(everything=True))
+        assert not await attempt(erased("cat"))
+    assert await insist(lambda: erased("bob", "cat")) == [True, True]
+
+
 @scenario(purge_interval_s=2.0)
 async def test_a_later_state_is_shown_only_once_the_bundle_holds_it(clients):
     world, erasure = clients.world, await clients.erase(await write(clients))

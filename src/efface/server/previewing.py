@@ -42,6 +42,8 @@ class Previewing(Front):
             found = await self.matched(key, [target for target, _ in erased])
             for (_, reach), matched in zip(erased, found, strict=True):
                 reach.found = matched
+            shown = [self.names.digest(key, "everything"), *(target for target, _ in erased)]
+            await self.mirror.bundled(self.tombstones.newest(shown))
         return reaches
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:

@@ -96,6 +96,11 @@ class LocalLog:
         rows.close()
         return page
 
+    def entries(self, after: int) -> Iterator[c.Entry]:
+        while page := self.read(after):
+            after += len(page)
+            yield from map(c.decode, page)
+
     def checkpoint(self, state: ClusterState) -> None:
         """Saves the state, and syncs every entry before it."""
         with self._synced():
@@ -129,6 +134,11 @@ class Tombstones:
     def among(self, digests: Sequence[bytes], through: int) -> set[bytes]:
         """Those of the digests that were erased at or before a position."""
         return self._among("tombstones", digests, through)
+
+    def newest(self, digests: Sequence[bytes]) -> int:
+        """The position of the last of these erasures, each counted from when it was first asked for."""
+        query = "SELECT max(position) FROM carray(?) JOIN tombstones ON digest = value"
+        return self._db.execute(query, (apsw.carray(tuple(digests)),)).get or 0
 
     def reached(self, records: Sequence[bytes], through: int) -> set[bytes]:
         """Those of the records that an erasure of one of their subjects had reached by then."""
