@@ -5,9 +5,16 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.base.tasks import insist
+from efface.base.tasks import attempt, insist
+from efface.bundle import succession
+from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
+from efface.cluster.control.store import Tip
+from tests.simulation.bundling import bundle_store
+from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario
+from tests.simulation.test_old_storage import start_bare
 
 TENANT = "own"  # which the clients' history does not judge
 
@@ -86,5 +93,97 @@ def test_a_refusal_takes_back_no_subject_that_another_write_stores(other):
         assert await refused in ("has_erased_subject", "unavailable")
         assert await send(clients, "ann", "bob", "cat") == "has_erased_subject"
         assert not await lives_after_restore(clients, snapshot, "cat")
+
+    run()
+
+
+@scenario()
+async def test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore(clients):
+    assert await insist(lambda: clients.world.ask("put_tenant", TENANT, s.TenantSettings()))
+    snapshot = await take_snapshot(clients)
+    assert [await send(clients, "ann"), await send(clients, "bob")] == ["stored", "stored"]
+    assert not await lives_after_restore(clients, snapshot)
+    assert await (await held_up(clients, "cat", for_s=NEVER_S)) == "unavailable"
+    delay(clients, 2, lambda _, __, call: is_a(call, "Propose") and "Retract" in repr(call.commands))
+    refused = clients.world.spawn(send(clients, "cat", if_version=5))
+    await asyncio.sleep(0.5)
+    assert [await send(clients, "cat"), await refused] == ["stored", "conflict"]
+    assert not await lives_after_restore(clients, snapshot)
+    assert await send(clients, "ann") == "stored"
+    await erase(clients, "cat")
+    assert not await clients.read("get_record", TENANT, id="r")
+
+
+@scenario()
+async def test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_subjects_were_taken_back(clients):
+    world = clients.world
+    await begin(clients)
+    old = world.etcd.state.shards[0].primary
+    delay(clients, NEVER_S, lambda sender, _, call: sender.node == old and is_a(call, "Replicate"))
+    records = s.WriteRecords([s.Record("r", ["ann", "bob", "cat"], [s.Chunk("text")])])
+    world.spawn(attempt(world.ask("write_records", TENANT, records, node=old)))
+    await asyncio.sleep(0.3)
+    async with Faults(clients).down(world.machines[old]):
+        world.wires.taps.clear()
+        await erase(clients, "bob")
+        await world.until(lambda: world.etcd.state.shards[0].primary == old, 30)
+        assert await send(clients, "ann", "bob", "cat") == "has_erased_subject"
+        await start_bare(clients, None, away=old)
+        await world.until(lambda: not world.etcd.state.losses.unmerged, 30)
+    await world.until(lambda: world.etcd.state.losses.unmerged, 30)
+    assert (await clients.read("get_record", TENANT, id="r")).subjects == ["ann"]
+
+
+def append(log: list[bytes], *commands: c.Command) -> bytes:
+    log.append(c.encode(c.Entry(c.FORMAT, len(log) + 1, c.link_of(log[-1]), 0, 0, list(commands))))
+    return log[-1]
+
+
+@scenario()
+async def test_a_fork_of_the_control_store_brings_back_no_subject_that_was_taken_back(clients):
+    entries = clients.world.etcd.entries
+    snapshot, writing = await begin(clients), await held_up(clients, "ann", "bob", "cat")
+    await erase(clients, "bob")
+    assert await writing == "has_erased_subject"
+    await asyncio.sleep(5)
+    backup = entries.tip
+    await erase(clients, "dan")
+    await asyncio.sleep(3)
+    kept = entries.raw[: backup.position]
+    del entries.raw[backup.position :]
+    entries.tip, raw = backup, append(kept, c.SettleControl(0))
+    assert entries.swap(backup, raw, c.link_of(raw)) == Tip(backup.position + 1, c.link_of(raw))
+    await erase(clients, "eve")
+    await asyncio.sleep(30)
+    assert await lives_after_restore(clients, snapshot, "cat")
+
+
+@pytest.mark.parametrize("logged", ["before the fork", "in the fork", "again in the fork"])
+def test_a_retraction_that_only_a_forked_bundle_holds_is_kept(logged):
+    @scenario()
+    async def run(clients):
+        world, snapshot = clients.world, await begin(clients)
+        tenant = world.digests.tenant(TENANT)
+        pair = {world.digests.of(tenant, "record", "r"): world.digests.of(tenant, "subject", "bob")}
+        if logged != "in the fork":
+            assert await (await held_up(clients, "ann", "bob", for_s=NEVER_S)) == "unavailable"
+        log = list(world.etcd.entries.raw)
+        await erase(clients, "dan")
+        if logged == "in the fork":
+            append(log, c.LogSubjects(tenant, pair))
+        seen = len(log)
+        if logged == "again in the fork":
+            append(log, c.LogSubjects(tenant, pair))
+        for commands in [c.RetractSubjects(tenant, pair, seen)], *[[]] * 20:
+            append(log, *commands)
+
+        async def pages():
+            yield log
+
+        bundle = Bundle.of(world.config, bundle_store(world))
+        await insist(lambda: succession.begin(bundle, pages(), world.etcd.state.bundle.origin), 0)
+        await asyncio.sleep(5)
+        await erase(clients, "eve")
+        assert await lives_after_restore(clients, snapshot, "bob") == (logged != "again in the fork")
 
     run()

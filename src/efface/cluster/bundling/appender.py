@@ -16,6 +16,7 @@ from efface.bundle.tail import PARTS, Bundle, Part, Tail
 from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
+from efface.cluster.control.rescue import rescued
 
 log = logging.getLogger(__name__)
 
@@ -132,14 +133,16 @@ class Appender:
         log.critical("the recovery bundle has forked from the control log; keeping every tombstone of both")
         # A node that is itself on the lost side of the fork gets no further than this.
         await self._log.propose([], here=True)
-        agreed = 0
+        agreed, forked = 0, []
         async for page in bundle.pages(tail):
             for raw in page:
                 entry = c.decode(raw)
                 if self._log.archive.link(entry.position) == c.link_of(raw):
                     agreed = entry.position
-                elif commands := c.irrevocable(entry):
-                    await self._log.propose(commands, here=True)
+                else:
+                    forked.append(entry)
+        for entry in rescued(forked):
+            await self._log.propose(entry.commands, here=True)
         return agreed
 
     async def _present(self, bundle: Bundle, parts: list[Part]) -> list[Part]:

@@ -4,6 +4,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Sequence
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
+from efface.cluster.control.rescue import rescued
 
 
 class ForeignLog(Exception):
@@ -31,8 +32,5 @@ async def united(bundled: AsyncIterable[list[bytes]], others: Sequence[LocalLog]
     for at, other in enumerate(others):
         if not (after := agreed[at]):
             raise ForeignLog(f"log number {at + 1} is empty, or of another cluster")
-        while page := other.read(after):
-            after += len(page)
-            for entry in map(c.decode, page):
-                if commands := c.irrevocable(entry):
-                    yield passed([c.encode(c.Entry(c.FORMAT, position + 1, link, entry.at_ms, 0, commands))])
+        for entry in rescued(other.entries(after)):
+            yield passed([c.encode(c.Entry(c.FORMAT, position + 1, link, entry.at_ms, 0, entry.commands))])

@@ -704,9 +704,5 @@ def decode(raw: bytes) -> Entry:
     return entry
 
 
-def irrevocable(entry: Entry) -> list[Command]:
-    return [command for command in entry.commands if isinstance(command, Irrevocable)]
-
-
 def link_of(raw: bytes) -> bytes:
     return hashlib.sha256(raw).digest()

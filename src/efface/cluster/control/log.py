@@ -18,7 +18,7 @@ from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
-from efface.cluster.control import calls, local_log
+from efface.cluster.control import calls, local_log, rescue
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.follower import apply, learn_members
@@ -438,10 +438,7 @@ class Log:
         log.critical("the control store has forked from this node's log; adopting it and keeping every tombstone")
         earlier = self._env.disk.read_file(RESCUED)
         erasures = c.decode(earlier).commands if earlier else []
-        after = 0
-        while page := self.archive.read(after):
-            after += len(page)
-            erasures += [command for raw in page for command in c.irrevocable(c.decode(raw))]
+        erasures += [command for entry in rescue.rescued(self.archive.entries(0)) for command in entry.commands]
         tenants = self.state.links.items()
         striking = [link for tenant, links in tenants for link in links.striking_again(tenant)]
         pending = [link for tenant, links in tenants for link in links.pending_again(tenant)]

@@ -79,23 +79,24 @@ async def _write(
                         break
                 logs |= {key: united(logs.get(key, b""), every) for key, every in plan.unbundled.items()}
                 try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
-                    await bundle_subjects(primary, call.tenant, plan.unbundled, plan.gained)
+                    await bundle_subjects(primary, call.tenant, plan.unbundled, plan.unstored())
                     learnt.bundled |= plan.unbundled
                 except Unavailable:
                     learnt.withheld.update(plan.unbundled)
-        outcomes += await _once_retracted(primary, call.tenant, [draft.head for draft, _ in drafts], plan.outcomes)
+        heads = [draft.head for draft, _ in drafts]
+        outcomes += await _once_retracted(primary, call.tenant, fence, heads, plan.outcomes)
     return outcomes, linked
 
 
 async def _once_retracted(
-    primary: Primary, tenant: bytes, drafts: list[Head], outcomes: list[calls.Outcome | None]
+    primary: Primary, tenant: bytes, fence: Fence, drafts: list[Head], outcomes: list[calls.Outcome | None]
 ) -> list[calls.Outcome | None]:
     """A refusal says that nothing has changed, which holds only once the log has no subject of that write."""
     places = [at for at, outcome in enumerate(outcomes) if outcome and outcome[0] in _REFUSALS]
     refused: dict[bytes, bytes] = {}
     for draft in map(drafts.__getitem__, places):
         refused[draft.key] = refused.get(draft.key, b"") + draft.subjects
-    failed = await retract_subjects(primary, tenant, refused) if refused else set()
+    failed = await retract_subjects(primary, tenant, fence, refused) if refused else set()
     for at in places:
         if drafts[at].key in failed:
             outcomes[at] = "unavailable", None
@@ -157,6 +158,11 @@ class _Plan:
             for key, subjects in self.gained.items()
             if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
         }
+
+    def unstored(self) -> dict[bytes, bytes]:
+        """Of the unbundled subjects, those that their records do not have yet."""
+        heads = self.slice.catalog.heads
+        return {key: self.gained.get(key, b"") if key in heads else every for key, every in self.unbundled.items()}
 
     def _decide(self, draft: Item, terms: calls.Terms) -> calls.Outcome | None:
         head, catalog = draft.head, self.slice.catalog

@@ -8,12 +8,16 @@ A write that is then refused retracts them before it says so, or a restore would
 import contextlib
 from collections.abc import Iterator, Mapping
 
+from msgspec.structs import replace
+
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
+from efface.base.items import Item
 from efface.cluster.control import commands as c
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
+from efface.shard.writes.fence import Fence
 
 COMMAND_BYTES = 64 << 10
 
@@ -29,14 +33,14 @@ def adding(primary: Primary) -> Iterator[dict[bytes, bytes]]:
 
 
 async def bundle_subjects(
-    primary: Primary, tenant: bytes, subjects: Mapping[bytes, bytes], gained: Mapping[bytes, bytes]
+    primary: Primary, tenant: bytes, subjects: Mapping[bytes, bytes], unstored: Mapping[bytes, bytes]
 ) -> None:
     """Both are by record. A pair is logged once, and again only if a retraction of it may be on its way."""
     position, lacking = 0, {record: dict.fromkeys(unpack(packed)) for record, packed in subjects.items()}
     logged, seen = primary.replica.context.door.logged, primary.retracted_through
-    at_risk = logged.retractable(list(gained), 0, max(seen, primary.state.tenants[tenant].flipped_at))
+    at_risk = logged.retractable(list(unstored), 0, max(seen, primary.state.tenants[tenant].flipped_at))
     for record, subject, logged_at in logged.subjects(list(subjects), primary.state.position):
-        if subject in lacking[record] and not ((record, subject) in at_risk and subject in unpack(gained[record])):
+        if subject in lacking[record] and not ((record, subject) in at_risk and subject in unpack(unstored[record])):
             del lacking[record][subject]
             position = max(position, logged_at)
     for some in _in_commands({record: b"".join(left) for record, left in lacking.items() if left}):
@@ -44,7 +48,7 @@ async def bundle_subjects(
     await primary.mirror.bundled(position)
 
 
-async def retract_subjects(primary: Primary, tenant: bytes, refused: Mapping[bytes, bytes]) -> set[bytes]:
+async def retract_subjects(primary: Primary, tenant: bytes, fence: Fence, refused: Mapping[bytes, bytes]) -> set[bytes]:
     """`refused` has the subjects that writes listed, by record. Returns the records that it has failed for.
 
     It must begin in the step of the event loop that refused them. What was logged before a loss may be of a lost write.
@@ -62,12 +66,23 @@ async def retract_subjects(primary: Primary, tenant: bytes, refused: Mapping[byt
     if stray:
         primary.retracted_through = seen
         try:
+            await _stamp_anew(primary, tenant, fence, sorted(filter(heads.__contains__, stray)))
             for some in _in_commands(dict(sorted(stray.items()))):
                 position = await primary.mirror.propose(c.RetractSubjects(tenant, some, seen))
             await primary.mirror.bundled(position)
         except Unavailable:
             failed.update(stray)
     return failed
+
+
+async def _stamp_anew(primary: Primary, tenant: bytes, fence: Fence, records: list[bytes]) -> None:
+    """An earlier try may lie on a former primary's disk. It must lose to what is here, if that disk is ever merged."""
+    slice_ = primary.slice(tenant)
+    stored = enumerate(map(slice_.stored, records), primary.last_seqno(slice_) + 1)
+    items = [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in stored]
+    primary.put(slice_, items)
+    fence.passed(items)
+    await primary.committed()
 
 
 def _in_commands(subjects: dict[bytes, bytes]) -> Iterator[dict[bytes, bytes]]:
