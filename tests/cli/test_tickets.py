@@ -164,7 +164,7 @@ def test_people_are_parted_outside_display_names_or_the_row_is_bad(cell, separat
         "a\n\n,,\nb",
     ],
 )
-@pytest.mark.parametrize("columns", itertools.permutations(["id", "subjects", "text"]))
+@pytest.mark.parametrize("columns", [*itertools.permutations(["id", "subjects", "text"])])
 def test_prose_of_several_lines_is_not_taken_for_rows(text, columns):
     file = io.StringIO()
     csv.writer(file).writerows([columns, [{"id": "1", "subjects": "ada", "text": text}[name] for name in columns]])

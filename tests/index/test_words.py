@@ -35,6 +35,18 @@ async def test_scores_are_bm25_and_forget_purged_rows(node, rng, batch):
         expect_bm25(node.search(text=words), {id: texts[id] for id in texts.keys() - gone}, words)
 
 
+def test_no_hidden_row_counts_for_a_score(node, rng):
+    """Such as an old version, or the copy that a move to another shard leaves, which no tombstone will reach."""
+    texts = zipf_texts(rng, 200)
+    node.add([record(id, (text, None)) for id, text in texts.items()])
+    for turn in range(60):
+        texts["0"] = f"w40 w700 edit{turn}"
+        node.add([record("0", (texts["0"], None))])
+    node.hide(*(moved := [id for id, text in texts.items() if "w3" in text.split() and int(id) % 4]))
+    for words in QUERIES:
+        expect_bm25(node.search(text=words), {id: texts[id] for id in texts.keys() - moved}, words)
+
+
 def test_slices_on_several_nodes_score_as_one(make_node, rng):
     texts = zipf_texts(rng, 1500)
     items = [record(id, (text, None)) for id, text in sorted(texts.items(), key=lambda pair: "w40 " in pair[1])]

@@ -33,7 +33,7 @@ _TURN = 1 << _SCOPE_BITS
 _MAP_FIXED, _MAP_NORESERVE, _MADV_COLLAPSE = 0x10, 0x4000, 25
 
 # An entry of the directory is the kernel's Entry, then the name of its slice, then its folder.
-NEXT, ROOT, SWAPS, GENERATION, COUNTED, LIVE, WORDS, ONLY_LIVE, THINNED, MANY, NAME = range(11)
+NEXT, ROOT, SWAPS, GENERATION, LIVE, WORDS, HAS_HIDDEN, THINNED, MANY, NAME = range(10)
 NAME_FORMAT = struct.Struct("16sII")  # tenant, shard, the folder's bytes
 
 ffi.cdef("""

@@ -1,11 +1,15 @@
 """Works out which of a part's rows a filtered search may return, as a byte for each that the scans test."""
 
+from collections.abc import Mapping
+from typing import Any
+
+from efface.base.digests import unpack
 from efface.engine.index.arena import Arena
 from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.hits import RECORD_LABEL
 from efface.engine.index.kernel import Pointer, ffi, u8
 from efface.engine.index.runs import mark_tagged
-from efface.engine.index.tags import filter_tags, label_tag
+from efface.engine.index.tags import filter_tags, label_tag, meta_tags
 from efface.engine.query import Query
 
 _ONLY_RECORDS = [RECORD_LABEL]
@@ -20,6 +24,12 @@ def plain_kinds(query: Query) -> int:
     return ANY_KIND if query.kinds is None else RECORD if query.kinds == _ONLY_RECORDS else 0
 
 
+def passes(meta: Mapping[str, Any], conditions: Mapping[str, Any]) -> bool:
+    """Whether a search with these conditions may return a record with this `meta`."""
+    carried = set(unpack(meta_tags(meta)))
+    return not any(carried.isdisjoint(unpack(group)) for group in filter_tags(None, conditions))
+
+
 class Filter:
     def __init__(self, query: Query) -> None:
         kinds = _ONLY_RECORDS if query.kinds is None else query.kinds
@@ -27,11 +37,11 @@ class Filter:
         self._labels = b"".join([label_tag(kind) for kind in kinds if kind != RECORD_LABEL])
         self._with_records = RECORD_LABEL in kinds
 
-    def allowed(self, arena: Arena, live_at: int, rows: int, runs: bytes) -> tuple[Pointer, int, Pointer | None]:
+    def allowed(self, arena: Arena, live: bytearray, runs: bytes) -> tuple[Pointer, int, Pointer | None]:
         """A byte for each row, how many are set, and which those are, if they are few."""
-        among, listed = arena.base + live_at, ffi.new("uint32_t[]", _MOST_LISTED)
+        among, rows, listed = u8(live), len(live), ffi.new("uint32_t[]", _MOST_LISTED)
         if self._with_records and not self._groups:
-            marks = bytearray(arena.bytes[live_at : live_at + rows]).translate(_RECORDS_OF)
+            marks = live.translate(_RECORDS_OF)
             mark_tagged(arena, runs, self._labels, among, marks, listed)
             return u8(marks), rows - marks.count(0), None
         for tags in (self._groups if self._with_records else [b""]) if self._groups else [self._labels]:

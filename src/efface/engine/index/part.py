@@ -13,7 +13,7 @@ from typing import Protocol, TypeVar
 import numpy as np
 
 from efface.engine.index import runs
-from efface.engine.index.arena import COUNTED, GENERATION, LIVE, MANY, ONLY_LIVE, ROOT, SWAPS, THINNED, WORDS
+from efface.engine.index.arena import GENERATION, HAS_HIDDEN, LIVE, MANY, ROOT, SWAPS, THINNED, WORDS
 from efface.engine.index.batch import ANY_KIND, RECORD, Batch
 from efface.engine.index.calibration import PART_FORMAT, Rule, calibrate
 from efface.engine.index.heap import STEP_BYTES, Blocks
@@ -21,7 +21,7 @@ from efface.engine.index.kernel import NUMBERS, SIGNS, Array, Pointer, ffi, lib,
 from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
 from efface.engine.index.payloads import LOCATOR_BYTES, Payloads, fine_bytes
-from efface.engine.index.rows import MOST_ROWS, Rows
+from efface.engine.index.rows import MOST_ROWS, Rows, Sweep
 from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, RUNS_A_MERGE, OpenRun, Run, Scratch, described
 from efface.engine.index.training import LEAST_TRAINED_ROWS, SAMPLE_ROWS_A_LIST, lists_for, train
 
@@ -108,17 +108,14 @@ class Part:
         """After rows were shown, hidden or purged: whoever reads the new generation and then searches finds that."""
         arena, rows, entry = self._blocks.arena, self.rows, self.entry
         words, tally, many = arena.words, rows.tally, int((1 - _THINNED_SHARE) * rows.taken)
-        words[entry + COUNTED], words[entry + LIVE], words[entry + WORDS] = rows.taken, rows.live_count, tally[0]
-        words[entry + MANY] = many
+        words[entry + LIVE], words[entry + WORDS], words[entry + MANY] = rows.live_count, tally[0], many
+        # No hidden row counts for a score: it may be an old version, or a moved copy, of one that is then erased.
+        words[entry + HAS_HIDDEN] = rows.taken > rows.live_count
         words[entry + THINNED] = (rows.live_count < many) << ANY_KIND | (tally[RECORD] < many) << RECORD
         arena.publish(entry + GENERATION, generation)
 
     def count_swap(self) -> None:
         self._blocks.arena.publish(self.entry + SWAPS, self._blocks.arena.words[self.entry + SWAPS] + 1)
-
-    def count_only_live(self, only_live: bool) -> None:
-        """Leaving hidden rows out of scores costs a look at every posting, so it waits for an erasure."""
-        self._blocks.arena.publish(self.entry + ONLY_LIVE, only_live)
 
     # Rows
 
@@ -224,20 +221,20 @@ class Part:
         for offset in offsets:
             self._blocks.retire(offset)
 
-    def sweep_lists(self) -> Iterator[None]:
+    def sweep_lists(self, sweep: Sweep) -> Iterator[None]:
         """The part must be frozen."""
         base, lines = self._blocks.arena.base, self.code.lines
         for number, some in enumerate(list(self.loose)):
             if number:
                 yield
             lanes = some.lanes[: some.blocks]
-            lost = lib.zero_dead(base, u64(lanes), len(lanes), lines, self.rows.live_pointer, u8(bytearray(len(lanes))))
+            lost = lib.zero_dead(base, u64(lanes), len(lanes), lines, sweep.stays, u8(bytearray(len(lanes))))
             some.holes, self.vectors, self._changes = some.holes + lost, self.vectors - lost, self._changes + lost
         if lists := self.lists:
             for first, end in lists.steps():
                 if first:
                     yield
-                lost = lists.sweep(self.rows.live_pointer, first, end)
+                lost = lists.sweep(sweep.stays, first, end)
                 self.vectors, self._changes = self.vectors - lost, self._changes + lost
             lists.store_layout()
             self._described = b""
@@ -347,23 +344,23 @@ class Part:
                 await self._rewrite(some, partial(runs.merge, self._blocks, some), run)
             self.publish()
 
-    async def sweep_runs(self, hides: int, run: OnThread, pause: Callable[[], Awaitable[None]]) -> None:
-        """Until no run holds any of the first `hides` rows that were hidden, though small ones merge meanwhile."""
-        effort, rows, base = 0, self.rows, self._blocks.arena.base
+    async def sweep_runs(self, sweep: Sweep, run: OnThread, pause: Callable[[], Awaitable[None]]) -> None:
+        """Until no run holds any of the sweep's rows, though small ones merge meanwhile."""
+        effort, hides, base = 0, sweep.hides, self._blocks.arena.base
         if self._open and self._open.swept < hides:
             self._close_run()
         while stale := [each for each in self.runs if each.swept < hides]:
             for each in filter(self.runs.__contains__, stale):
-                live = ffi.new(KNOWN_POINTER, (rows.live_pointer, rows.live_pointer, rows.high_water))
+                stays = sweep.stays
+                known = ffi.new(KNOWN_POINTER, (stays, stays, self.rows.high_water))
                 effort += STEP_BYTES // _RUNS_A_STEP
-                if not lib.check_run(base, described(each.packed), live, False):
+                if not lib.check_run(base, described(each.packed), known, False):
                     each.swept = hides
                 elif each.postings <= _ON_LOOP_SWEEP_POSTINGS:
-                    self._replace_runs([each], runs.without_dead(self._blocks, each, rows.live_pointer, hides))
+                    self._replace_runs([each], runs.without_dead(self._blocks, each, stays, hides))
                     effort += 4 * each.postings
-                else:  # from a copy, so that no item is hidden half way
-                    work = partial(runs.without_dead, self._blocks, each, u8(rows.live.copy()), hides)
-                    await self._rewrite([each], work, run)
+                else:
+                    await self._rewrite([each], partial(runs.without_dead, self._blocks, each, stays, hides), run)
                 if effort >= STEP_BYTES:
                     self.publish()
                     await pause()

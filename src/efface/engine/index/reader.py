@@ -5,12 +5,13 @@ memory budget. One reader serves one thread.
 """
 
 import math
+import os
 import struct
 from bisect import insort
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
-from itertools import count, pairwise
-from typing import NamedTuple, Protocol, TypeVar
+from itertools import pairwise
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -19,7 +20,7 @@ from efface.engine.index.arena import ANY_TENANT, GENERATION, ROOT, SWAPS, Arena
 from efface.engine.index.batch import ANY_KIND
 from efface.engine.index.filters import Filter, plain_kinds
 from efface.engine.index.hits import encode_hit, make_hit
-from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u16
+from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16
 from efface.engine.index.merging import PRECISE, Ranking, final_reply, merge
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.runs import RUN_FORMAT
@@ -28,11 +29,10 @@ from efface.engine.query import Gathered, Matches, Query
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
-T = TypeVar("T")
 Name = tuple[int, bytes]  # a shard and a tenant
 
 _TRIES = 2  # A row that is gone from the disk has usually just been replaced, which a second search will see.
-_TRIES_AROUND_SWAPS = 3  # The writer may be paused in one, or may never stop replacing.
+_TRIES_BETWEEN_SWAPS = 100  # The writer may be paused in one.
 _REPLY_BYTES = 1 << 20
 _USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more buys more effort.
 _ROWS_A_HIT = 16
@@ -135,9 +135,10 @@ class IndexReader:
         return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
 
     def search(self, slices: Sequence[Name], query: Query) -> tuple[bytes, bool]:
-        """The JSON array of hits, and whether a row had to be left out because it could not be read."""
+        """The JSON array of hits, and whether any may be missing, as when a row could not be read."""
         for _ in range(_TRIES):
-            found = self._pinned(slices, lambda entries: self._search(entries, query, 0))
+            if (found := self._pinned(slices, query, 0)) is None:
+                return b"[]", True
             if isinstance(found, bytes):
                 self._on_disk.discard(slices[0][1] if slices else b"")
                 return found, False
@@ -153,9 +154,8 @@ class IndexReader:
     def gather(self, slices: Sequence[Name], query: Query) -> Gathered:
         """This node's contribution to `merge`."""
         for _ in range(_TRIES):
-            found = self._pinned(slices, lambda entries: self._search(entries, query, lib.FOR_MERGE))
-            if isinstance(found, bytes):
-                return Gathered([], [], False)
+            if not isinstance(found := self._pinned(slices, query, lib.FOR_MERGE), _Found):
+                return Gathered([], [], found is None)
             self._missed, work, counts = False, self._work, found.counts
             nearest, hits = self._nearest(found, query), self._read_hits(found.matches)
             if not self._missed:
@@ -222,23 +222,50 @@ class IndexReader:
             self._sources[name] = sources
         return sources
 
-    def _pinned(self, slices: Sequence[Name], work: Callable[[list[int]], T]) -> T:
-        """A search that overlaps a replacement could see both versions, or neither, so it is made again."""
+    def _pinned(self, slices: Sequence[Name], query: Query, flags: int) -> bytes | _Found | None:
+        """A search that overlaps a replacement could see both versions, or neither. So it is made again, of the rows
+        that were live at one moment between two. None if the writer leaves no such moment."""
         arena, scopes = self._arena, {scope_of(tenant) for _, tenant in slices}
-        for tries in count(1):
+        is_steady = not plain_kinds(query)  # a filter works on a copy anyway
+        while True:
             pin = self._enter(min(scopes) if len(scopes) == 1 else ANY_TENANT)
             try:
                 entries = [entry for name in slices for entry in self._entries_of(name)]
                 if arena.changes != self._changes:
                     continue
-                swaps = [arena.words[at // 8 + SWAPS] & ~1 for at in entries]  # an odd count is then never the same
-                result = work(entries)
-                is_calm = arena.changes == self._changes and swaps == [arena.words[at // 8 + SWAPS] for at in entries]
+                swaps, lives = self._swaps(entries), self._live_between_swaps(entries) if is_steady else None
+                found = None if is_steady and lives is None else self._search(entries, lives, query, flags)
+                is_whole = arena.changes == self._changes and (is_steady or self._is_calm(entries, swaps))
             finally:
                 is_valid = self._leave(pin)
-            if is_valid and (is_calm or tries >= _TRIES_AROUND_SWAPS):
+            if is_valid and is_whole:
+                return found
+            is_steady = True
+
+    def _swaps(self, entries: list[int]) -> list[int]:
+        return [self._arena.words[at // 8 + SWAPS] for at in entries]
+
+    def _is_calm(self, entries: list[int], swaps: list[int]) -> bool:
+        """Whether no replacement has been under way since those counts were read."""
+        return self._is_held and not any(count % 2 for count in swaps) and swaps == self._swaps(entries)
+
+    def _live_between_swaps(self, entries: list[int]) -> list[bytearray] | None:
+        """Each part's bytes of live rows. No purge takes a row that is set there while the pin is held."""
+        for _ in range(_TRIES_BETWEEN_SWAPS):
+            swaps = self._swaps(entries)
+            parts = (self._part(entry)[0] for entry in entries)
+            lives = [bytearray(self._arena.bytes[part.live : part.live + part.capacity]) for part in parts]
+            if self._is_calm(entries, swaps):
+                return lives
+            if not self._is_held:
                 break
-        return result
+            os.sched_yield()
+        return None
+
+    def _part(self, entry: int) -> tuple[Pointer, int]:
+        """A copy of it, and where its runs are."""
+        root = self._arena.words[entry // 8 + ROOT]
+        return ffi.from_buffer("Part *", self._copy_held(root, _PART_BYTES)), root + _PART_BYTES
 
     def _copy_held(self, offset: int, size: int) -> bytes:
         """Zeros once the pin is lost. The offset must have been read before."""
@@ -251,12 +278,15 @@ class IndexReader:
 
     # One search
 
-    def _search(self, entries: list[int], query: Query, flags: int) -> bytes | _Found:
+    def _search(self, entries: list[int], lives: list[bytearray] | None, query: Query, flags: int) -> bytes | _Found:
         if not entries:
             return b"[]"
         kinds, kept = plain_kinds(query), list[Pointer]()
         filter_ = None if kinds else Filter(query)
-        sources = [self._filtered(at, filter_, kept) if filter_ else _SOURCE.pack(at, 0, 0, 0, 0) for at in entries]
+        if lives is None:
+            sources = [_SOURCE.pack(at, 0, 0, 0, 0) for at in entries]
+        else:
+            sources = [self._source(*each, kinds, filter_, kept) for each in zip(entries, lives, strict=True)]
         vector, text = query.vector or b"", query_words(query.text) if query.text else b""
         asked = query.k, query.candidates, flags | lib.DESPITE_SWAPS, kinds or ANY_KIND
         head = _head(len(entries) * _SOURCE.size, len(vector), len(text), *asked)
@@ -271,17 +301,18 @@ class IndexReader:
         nearest, estimates, matches = (self._rows(best, entries) for best in (work.nearest, work.on_disk, work.matches))
         return _Found(nearest, estimates, matches, counts.tobytes())
 
-    def _filtered(self, entry: int, filter_: Filter, kept: list[Pointer]) -> bytes:
+    def _source(self, entry: int, live: bytearray, kinds: int, filter_: Filter | None, kept: list[Pointer]) -> bytes:
         """`kept` keeps the arrays that the source points to."""
-        arena = self._arena
-        root = arena.words[entry // 8 + ROOT]
-        part = ffi.from_buffer("Part *", self._copy_held(root, _PART_BYTES))
-        runs = self._copy_held(root + _PART_BYTES, part.runs * RUN_FORMAT.size)
-        allowed, count, few = filter_.allowed(arena, part.live, part.capacity, runs)
+        if filter_ is None:
+            count = len(live) - live.count(0) if kinds == ANY_KIND else live.count(kinds)
+            kept.append(u8(live))
+            return _SOURCE.pack(entry, _address(kept[-1]), 0, len(live), count)
+        part, runs_at = self._part(entry)
+        allowed, count, few = filter_.allowed(self._arena, live, self._copy_held(runs_at, part.runs * RUN_FORMAT.size))
         kept += allowed, few
         scanned = min(1, max(part.rule.usual_rows, _LEAST_THINNED_ROWS) / (count + 1)) * part.capacity
         is_exact = few and not part.on_disk and count * _SCANS_A_RESCORING < scanned
-        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, part.capacity, count)
+        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, len(live), count)
 
     def _rows(self, best: Pointer, entries: list[int]) -> list[_Row]:
         if not best.count:

@@ -7,7 +7,7 @@ import numpy as np
 from efface.base.digests import DIGEST_BYTES
 from efface.engine.index.batch import ARTIFACT, RECORD
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import NUMBERS, Array, Pointer, ffi, lib, u32
+from efface.engine.index.kernel import NUMBERS, Array, Pointer, ffi, lib, u8, u32
 
 MOST_ROWS = 1 << 24
 NO_ROW = 0xFFFFFFFF
@@ -124,3 +124,22 @@ class Rows:
         some = u32(numbers), len(numbers)
         self._filled -= lib.forget_items(self.pointer, self._slots, self._slot_count, *some)
         return int(lib.wipe_rows(self._blocks.arena.base, self.pointer, *some, dim))
+
+
+class Sweep:
+    """The rows that one purge removes: those that were hidden when it began.
+
+    A row that is hidden later stays whole until the next, since a search that began before may still count on it.
+    """
+
+    def __init__(self, rows: Rows) -> None:
+        self.count, self.hides, self._rows = len(rows.hidden), rows.hides, rows
+        self._stays = np.ones(rows.capacity, np.uint8)
+        self._stays[np.array(rows.hidden)] = 0
+
+    @property
+    def stays(self) -> Pointer:
+        """A byte for each row that there is now, which is 0 if it goes."""
+        if more := self._rows.capacity - len(self._stays):
+            self._stays = np.pad(self._stays, (0, more), constant_values=1)
+        return u8(self._stays)

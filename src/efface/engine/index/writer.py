@@ -19,7 +19,7 @@ from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
 from efface.engine.index.inspection import Findings, Inspection
 from efface.engine.index.kernel import ffi, lib
 from efface.engine.index.part import STEP_ROWS, OnThread, Part
-from efface.engine.index.rows import MOST_ROWS, NO_ROW
+from efface.engine.index.rows import MOST_ROWS, NO_ROW, Sweep
 from efface.engine.index.runs import Scratch, mark_tagged
 
 T = TypeVar("T")
@@ -108,7 +108,6 @@ class SliceIndex:
         self._dim = 0
         self._published = True
         self._closed = False
-        self._erasures = self._purged_erasures = 0
         self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
         self._add_part()
@@ -118,8 +117,6 @@ class SliceIndex:
         entry = self._blocks.store(bytes(8 * NAME) + NAME_FORMAT.pack(tenant, shard, len(folder)) + folder)
         self._parts.append(part := Part(self._blocks, self._writer.scratch, entry))
         part.announce(next(self._writer.generations))
-        if self._erasures > self._purged_erasures:
-            part.count_only_live(True)
         bucket = arena.bucket(self._writer.slot, shard, tenant)
         arena.words[part.entry + NEXT] = arena.words[bucket]
         arena.publish(bucket, entry)
@@ -184,10 +181,7 @@ class SliceIndex:
                     self._announce()
 
     def note_erasure(self) -> None:
-        """From now until the end of a later purge, no hidden row counts for a score: an old version may be hers too."""
-        self._erasures += 1
-        for part in self._parts if self._published and self._erasures == self._purged_erasures + 1 else ():
-            part.count_only_live(True)
+        pass
 
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the items that carry the tag and are not hidden."""
@@ -390,29 +384,24 @@ class SliceIndex:
     async def _purge(self) -> None:
         if not self._published:
             return
-        swept, erasures = [], self._erasures
+        sweeps = [(part, Sweep(part.rows)) for part in self._parts if part.rows.hidden]
         try:
-            for part in list(self._parts):
-                if hidden := len(part.rows.hidden):
-                    hides, part.is_frozen = part.rows.hides, True
-                    for _ in part.sweep_lists():
-                        await self._pause()
-                    await part.sweep_runs(hides, self._run_holding_blocks, self._pause)
-                    swept.append((part, hidden))
+            await self._reclaim_all()  # a search that began while those rows were live may still return them
+            for part, sweep in sweeps:
+                part.is_frozen = True
+                for _ in part.sweep_lists(sweep):
+                    await self._pause()
+                await part.sweep_runs(sweep, self._run_holding_blocks, self._pause)
             await self._reclaim_all()
         finally:
             for part in self._parts:  # Only now may a lane be used again: a reader's older table still counted it.
                 part.is_frozen = part.is_settled = False
-        for part, hidden in swept:
-            numbers = part.rows.hidden[:hidden]
-            del part.rows.hidden[:hidden]
+        for part, sweep in sweeps:
+            numbers = part.rows.hidden[: sweep.count]
+            del part.rows.hidden[: sweep.count]
             for _ in part.release(numbers):
                 await asyncio.sleep(0)
         self._announce()
-        if erasures == self._erasures > self._purged_erasures:
-            self._purged_erasures = erasures
-            for part in self._parts:
-                part.count_only_live(False)
         # A table of rows that grew meanwhile has left a copy behind.
         if self._blocks.retired_bytes:
             await self._reclaim_all()

@@ -26,7 +26,7 @@ typedef struct {
 typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; } Part;
 /* A part's place in the directory. Its runs and its loose blocks follow the Part at `root`. A search is
    thinned if its filter allows fewer than `many` rows, or if it has none and `thinned` has bit number `kinds`. */
-typedef struct { Offset next, root; uint64_t swaps, generation, counted, live, words, only_live, thinned, many; } Entry;
+typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has_hidden, thinned, many; } Entry;
 
 typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {

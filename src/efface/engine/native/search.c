@@ -317,7 +317,7 @@ static View view_of(const Reader *reader, const char *sources, size_t number, ui
     View view = {.number = number, .kinds = kinds};
     memcpy(&view.source, sources + number * sizeof(Source), sizeof(Source));
     const Entry *shared = (const Entry *)(reader->arena + view.source.entry);
-    view.only_live = LOAD(shared->only_live), *entry = *shared; /* first: it is cleared only once the rest is purged */
+    view.only_live = LOAD(shared->has_hidden), *entry = *shared; /* first: it is cleared only once those are purged */
     Offset root = LOAD(shared->root);
     copy_held(reader, &view.part, held(reader) ? root : 0, sizeof(Part));
     view.runs = root + sizeof(Part),
@@ -350,10 +350,7 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     read_terms(reader, vector + asked.vector_bytes, asked.text_bytes);
     FOR(s, work->terms ? asked.sources : 0) {
         View view = view_of(reader, sources, s, asked.kinds, &entry);
-        work->rows += view.only_live ? entry.live : entry.counted;
-        work->words += view.only_live
-                           ? entry.words
-                           : (double)MIN(entry.words, 1ull << 40) * (uint32_t)entry.counted / MAX(1, entry.live);
+        work->rows += entry.live, work->words += entry.words;
         count_holders(reader, &view);
     }
     if (work->terms) weigh_terms(work);

@@ -1,0 +1,83 @@
+"""A search that is not partial has each record once, whatever the writer replaces and purges meanwhile."""
+
+import asyncio
+import json
+
+import pytest
+
+from efface.engine.index import reader
+from efface.engine.index.kernel import lib
+from efface.engine.index.reader import merge
+from efface.engine.index.rows import Rows
+from tests.index.harness import TENANT, clustered, digest, numbered, query
+
+COUNT = 300
+SLICES = [(0, TENANT)]
+EVERYONE = sorted(map(str, range(COUNT)))
+
+
+@pytest.fixture
+def items(node, rng):
+    node.add(made := numbered(clustered(rng, COUNT, 64)))
+    return made
+
+
+def ids(reply):
+    return sorted(hit["record"] for hit in json.loads(reply))
+
+
+def in_the_swap(node, items, monkeypatch, action):
+    """Replaces the items, and acts when their old rows are hidden and their new ones not yet shown."""
+    show = Rows.show
+    with monkeypatch.context() as patch:
+        patch.setattr(Rows, "show", lambda *arguments: (action(), show(*arguments)))
+        node.add(items)
+
+
+@pytest.mark.parametrize("gathers", [False, True])
+@pytest.mark.parametrize(
+    "fields", [{"text": "common"}, {"vector": [1.0] * 64}, {"text": "common", "kinds": ["chunk"]}], ids=str
+)
+def test_every_try_overlaps_a_replacement(node, items, monkeypatch, fields, gathers):
+    class Overlapped:
+        def __getattr__(self, name):
+            return getattr(lib, name)
+
+        def search(self, *arguments):
+            in_the_swap(node, items[:64], monkeypatch, lambda: lib.search(*arguments))
+
+    monkeypatch.setattr(reader, "lib", Overlapped())
+    asked = query(**fields, k=1000)
+    reply, partial = merge([node.reader.gather(SLICES, asked)], asked) if gathers else node.reader.search(SLICES, asked)
+    assert (ids(reply), partial) == (EVERYONE, False)
+
+
+@pytest.mark.parametrize("fields", [{}, {"subject": digest("u7")}], ids=["plain", "filtered"])
+def test_a_writer_that_is_paused_in_a_replacement_makes_a_search_partial(node, items, monkeypatch, fields):
+    asked, partial = query(text="common", **fields), []
+
+    def search():
+        partial.extend([node.reader.search(SLICES, asked)[1], node.reader.gather(SLICES, asked).partial])
+
+    in_the_swap(node, items, monkeypatch, search)
+    assert partial == [True, True]
+
+
+@pytest.mark.parametrize("turns", range(6))
+@pytest.mark.parametrize("fields", [{"text": "common"}, {"vector": [1.0] * 64}], ids=["words", "vector"])
+async def test_no_purge_takes_a_row_that_a_search_counts_on(node, items, monkeypatch, fields, turns):
+    """The search begins some turns of the loop after the purge does, and its rows are replaced at once."""
+    monkeypatch.setattr("efface.engine.index.writer._PATIENCE_POLLS", 1 << 30)
+    node.add(items[:10])
+    purging = asyncio.gather(node.index.purge(), node.index.purge())
+    for _ in range(turns):
+        await asyncio.sleep(0)
+    pin = node.reader._enter(reader.ANY_TENANT)
+    entries = node.reader._entries_of(SLICES[0])
+    lives = node.reader._live_between_swaps(entries)
+    node.add(items)
+    for _ in range(50):
+        await asyncio.sleep(0)
+    reply = node.reader._search(entries, lives, query(**fields, k=1000), 0)
+    assert node.reader._leave(pin) and ids(reply) == EVERYONE
+    await purging
