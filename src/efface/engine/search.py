@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from efface.base.read_index import ReadIndex
 from efface.cluster.control.model import Tenant
+from efface.engine.index import filters
 from efface.engine.index.kernel import lib
 from efface.engine.index.merging import merge
 from efface.engine.index.reader import IndexReader
@@ -16,6 +17,7 @@ from efface.engine.query import Gathered, Query
 from efface.gate.gate import Gate
 
 squared_length = lib.squared_length  # of packed float32s; a quarter of what numpy takes to get started
+passes = filters.passes
 
 
 class SearchView(Struct, gc=False):

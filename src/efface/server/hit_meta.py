@@ -1,7 +1,11 @@
-"""Adds each record's `meta` to its hits. The index holds none, so the stores are asked, through their gate."""
+"""Adds each record's `meta` to its hits. The index holds none, so the stores are asked, through their gate.
+
+That is a second read, and a record may change between the two. A hit stands only if the version that gives its `meta`
+also has its text and passes the filter. Otherwise the search is made again.
+"""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Callable
 
 import msgspec
 
@@ -9,35 +13,61 @@ from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all_for_client
+from efface.engine.query import Query
+from efface.engine.search import passes
 from efface.server.front import Front, group
 from efface.shard import calls
+from efface.shard.reads import text_sum
 from efface.shard.routing import across_moves
 
 RECORDS_A_CALL = 32  # a store reads each whole, in one step
+TRIES = 4  # then the reply is partial
+
+_Metas = dict[str, calls.RecordMeta | None]  # None for a record that has been erased since the search
 
 
-async def add_meta(front: Front, at: ReadIndex, tenant: bytes, reply: bytes | asyncio.Future[bytes]) -> bytes:
-    found = msgspec.json.decode(reply if isinstance(reply, bytes) else await reply, type=s.Hits)
-    keys = {hit.record: front.names.digest(tenant, "record", hit.record) for hit in found.hits if hit.record}
-    known, records = front.state.tenants[tenant], list(keys.values())
-    metas: dict[bytes, bytes | None] = {}  # None for a record that has been erased since the search
+async def search_with_meta(
+    front: Front, at: ReadIndex, tenant: bytes, query: Query, search: Callable[[bool], bytes | asyncio.Future[bytes]]
+) -> bytes:
+    """`search` is told whether a cached result will do."""
+    for tries in range(TRIES):
+        reply = search(not tries)
+        found = msgspec.json.decode(reply if isinstance(reply, bytes) else await reply, type=s.Hits)
+        records = list({hit.record: None for hit in found.hits if hit.record})
+        metas = await _read_metas(front, at, tenant, records)
+        if records and not metas:
+            raise Unavailable("no replica of this tenant can give the hits' `meta` now")
+        living = [hit for hit in found.hits if hit.record is None or metas.get(hit.record)]
+        hits = [hit for hit in living if _add_meta(hit, metas.get(hit.record or ""), query)]
+        if len(hits) == len(living):
+            break
+    is_partial = found.partial or len(metas) < len(records) or len(hits) < len(living)
+    return msgspec.json.encode(s.Hits(hits, is_partial, found.cached))
 
-    async def read(shard: int, places: list[int]) -> None:
+
+def _add_meta(hit: s.Hit, now: calls.RecordMeta | None, query: Query) -> bool:
+    """Whether the hit is one of this version."""
+    if now is None or hit.chunk is None:  # an artifact
+        return True
+    hit.meta = meta = msgspec.json.decode(now.meta)
+    has_text = now.text_sums[hit.chunk : hit.chunk + 1] == [text_sum(hit.text)]
+    return has_text and (not query.meta or passes(meta, query.meta))
+
+
+async def _read_metas(front: Front, at: ReadIndex, tenant: bytes, records: list[str]) -> _Metas:
+    """Leaves out the records of a shard that cannot answer."""
+    known, keys = front.state.tenants[tenant], [front.names.digest(tenant, "record", record) for record in records]
+
+    async def read(shard: int, places: list[int]) -> _Metas:
+        metas: _Metas = {}
         for start in range(0, len(places), RECORDS_A_CALL):
-            some = [records[at] for at in places[start : start + RECORDS_A_CALL]]
-            metas.update(zip(some, await front.readers.read(at, shard, calls.GetMetas, tenant, some), strict=True))
+            some = places[start : start + RECORDS_A_CALL]
+            answers = await front.readers.read(at, shard, calls.GetMetas, tenant, [keys[place] for place in some])
+            metas.update(zip((records[place] for place in some), answers, strict=True))
+        return metas
 
-    def read_all() -> Awaitable[object]:
-        metas.clear()
-        return attempt_all_for_client(read(*each) for each in group(list(map(known.shard_of, records))).items())
+    async def read_all() -> _Metas:
+        parts = await attempt_all_for_client(read(*each) for each in group(list(map(known.shard_of, keys))).items())
+        return {record: meta for part in parts for record, meta in (part or {}).items()}
 
-    await across_moves(front.mirror, known, read_all)
-    if records and not metas:
-        raise Unavailable("no replica of this tenant can give the hits' `meta` now")
-    hits = []
-    for hit in found.hits:
-        if hit.record and (meta := metas.get(keys[hit.record])):
-            hit.meta = msgspec.json.decode(meta)
-        if hit.record is None or hit.meta is not None:
-            hits.append(hit)
-    return msgspec.json.encode(s.Hits(hits, found.partial or len(metas) < len(records), found.cached))
+    return await across_moves(front.mirror, known, read_all)

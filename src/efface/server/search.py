@@ -23,7 +23,7 @@ from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
-from efface.server.hit_meta import add_meta
+from efface.server.hit_meta import search_with_meta
 from efface.server.scatter import NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
 
@@ -48,6 +48,7 @@ class _Search(msgspec.Struct, gc=False):
     query: Query
     at: ReadIndex
     reply: asyncio.Future[bytes]
+    may_recall: bool  # whether a cached result will do
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
     # As they were when it passed the gate:
@@ -97,9 +98,13 @@ class Searcher:
             if request.vector is not None:
                 unit(request.vector)
             return _NOTHING
-        search = _Search(key, known, self._query(key, known, request), at, self._loop.create_future())
-        reply = self._begin(search) or search.reply
-        return add_meta(front, at, key, reply) if request.with_meta else reply
+        query = self._query(key, known, request)
+
+        def begin(may_recall: bool = True) -> bytes | asyncio.Future[bytes]:
+            search = _Search(key, known, query, at, self._loop.create_future(), may_recall)
+            return self._begin(search) or search.reply
+
+        return search_with_meta(front, at, key, query, begin) if request.with_meta else begin()
 
     def _query(self, key: bytes, tenant: Tenant, request: s.Search) -> Query:
         vector = None if request.vector is None else unit(request.vector, tenant.dim)
@@ -111,12 +116,13 @@ class Searcher:
             query.meta = narrowing.meta or None
         return query
 
-    def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]]) -> list[bytes]:
+    def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]], may_recall: bool = True) -> list[bytes]:
         """From the cache, or else by `find`. Empty where that gives nothing."""
         cache, replies, missed = self.cache, [], []
         fills = {}  # by place, for the results that the cache wants: the query, and the writes before the search
         for place, (view, query) in enumerate(searches):
-            if hits := cache.get(view, asked := _encode(query)):
+            asked = _encode(query)
+            if may_recall and (hits := cache.get(view, asked)):
                 self._metrics["efface_cache_hits_total"] += 1
                 replies.append(_CACHED % hits)
                 continue
@@ -150,7 +156,7 @@ class Searcher:
             self._front.mirror.chase(search.awaited)
             self._retry_soon(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
-            if reply := self._replies([(view, search.query)], self._search_singly)[0]:
+            if reply := self._replies([(view, search.query)], self._search_singly, search.may_recall)[0]:
                 return reply
             self._search_widely(search)
         elif search.polls < LAG_POLLS and self._lags(search.at, tenant, tenant.shards):

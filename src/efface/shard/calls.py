@@ -200,9 +200,12 @@ class CountPhrases(ReadRanges[list[int]]):
     phrases: list[str]
 
 
-class GetMetas(ReadRanges[list[bytes | None]]):
-    """The `meta` of each record, as JSON."""
+class RecordMeta(Struct, array_like=True):
+    meta: bytes  # JSON
+    text_sums: list[int]  # of each chunk
 
+
+class GetMetas(ReadRanges[list[RecordMeta | None]]):
     keys: list[bytes]
 
 

@@ -1,6 +1,8 @@
 """What a replica answers from its rows."""
 
-from efface.base.items import Item, Kind, record_detail
+import zlib
+
+from efface.base.items import Body, Item, Kind, record_detail
 from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.writes.artifacts import parents_of
@@ -32,6 +34,13 @@ def count_phrases(view: View, call: calls.CountPhrases) -> list[int]:
     return view.count_phrases(call.phrases)
 
 
-def get_metas(view: View, call: calls.GetMetas) -> list[bytes | None]:
-    items = (_record(view, key) for key in call.keys)
-    return [record_detail(body_of(item).detail).meta if item else None for item in items]
+def get_metas(view: View, call: calls.GetMetas) -> list[calls.RecordMeta | None]:
+    return [_meta_of(body_of(item)) if (item := _record(view, key)) else None for key in call.keys]
+
+
+def _meta_of(body: Body) -> calls.RecordMeta:
+    return calls.RecordMeta(record_detail(body.detail).meta, [text_sum(chunk.text) for chunk in body.chunks])
+
+
+def text_sum(text: str) -> int:
+    return zlib.crc32(text.encode())
