@@ -3,6 +3,7 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from efface.cluster.control.model import Move
 from efface.engine import phrases
 from efface.engine.phrases import Phrases
 
@@ -27,3 +28,34 @@ def test_the_best_phrases_are_those_of_a_plain_count(changes, prefix, count):
         assert {phrase for _, phrase in listed._splits} <= set(listed.listed()) == set(counts)
     finally:
         phrases._BLOCK = block
+
+
+@settings(deadline=None)
+@given(
+    st.lists(st.tuples(st.integers(0, 30), st.lists(words, max_size=4), st.sampled_from([0, 0, 8, 31])), max_size=80)
+)
+def test_the_guests_of_a_move_are_not_counted(changes):
+    block, phrases._BLOCK = phrases._BLOCK, 2
+    try:
+        listed, plain, end = Phrases(), {}, 0
+        for number, some, new_end in changes:
+            listed.remove(key := bytes([0, number]))
+            listed.add(key, some)
+            plain[key], end = set(some), new_end if number % 4 == 0 else end
+            listed.host(Move(0, end, 0, 1) if end else None, lambda move: filter(move.covers, plain))
+            counts = Counter(phrase for key, some in plain.items() if key[1] >= end for phrase in some)
+            assert listed.top("", 3) == sorted(counts.items(), key=lambda p: (-p[1], p[0].casefold(), p[0]))[:3]
+            assert all(listed.count(phrase) == counts[phrase] for phrase in listed.counts)
+    finally:
+        phrases._BLOCK = block
+
+
+def test_a_suggestion_during_a_move_does_not_go_through_its_guests(monkeypatch):
+    listed, move, looked_at = Phrases(), Move(0, 1 << 16, 0, 1), []
+    for number in range(20_000):
+        listed.add(number.to_bytes(2), [f"order {number}"])
+    listed.host(move, lambda _: listed.by_record)
+    assert listed.top("o", 10) == []
+    monkeypatch.setattr(Phrases, "count", lambda _, phrase: looked_at.append(phrase))
+    listed.host(move, looked_at.append)
+    assert listed.top("o", 10) == [] and len(looked_at) <= 4 * phrases._BLOCK

@@ -1,10 +1,12 @@
 """One slice's autocomplete list. A phrase is here only while a living record supports it."""
 
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 
 from efface.api.limits import PHRASE_BYTES
 from efface.base.text import caseless
+from efface.cluster.control.model import Move
 
 _BLOCK = 512
 _LAST = "\U0010ffff" * PHRASE_BYTES  # sorts after any phrase
@@ -20,14 +22,31 @@ class Phrases:
         self._blocks: list[list[tuple[str, str]]] = [[]]
         self._splits: list[tuple[str, str]] = []  # no entry of a block is below the split before it
         self._bounds: list[int] = [0]
+        self._hosted: Move | None = None
+        self._of_guests: Counter[str] = Counter()
+
+    def host(self, move: Move | None, records_in: Callable[[Move], Iterable[bytes]]) -> None:
+        """From now on no answer counts the records of this range, for which another shard answers."""
+        if move == self._hosted:
+            return
+        for phrase in self._of_guests:
+            at = bisect_right(self._splits, (caseless(phrase), phrase))
+            self._bounds[at] = max(self._bounds[at], self.counts[phrase])
+        guests = records_in(move) if move else ()
+        self._hosted, self._of_guests = move, Counter(each for key in guests for each in self.by_record.get(key, ()))
+
+    def count(self, phrase: str) -> int:
+        return self.counts.get(phrase, 0) - self._of_guests.get(phrase, 0)
 
     def add(self, record: bytes, phrases: Sequence[str]) -> None:
         self.by_record[record] = tuple(dict.fromkeys(phrases))
+        if self._hosted and self._hosted.covers(record):
+            self._of_guests.update(self.by_record[record])
         for phrase in self.by_record[record]:
             count = self.counts[phrase] = self.counts.get(phrase, 0) + 1
             entry = (caseless(phrase), phrase)
             at = bisect_right(self._splits, entry)
-            self._bounds[at] = max(self._bounds[at], count)
+            self._bounds[at] = max(self._bounds[at], self.count(phrase))
             if count == 1:
                 insort(self._blocks[at], entry)
                 if len(self._blocks[at]) > 2 * _BLOCK:
@@ -36,11 +55,13 @@ class Phrases:
     def _split(self, at: int) -> None:
         block = self._blocks[at]
         self._blocks[at : at + 1] = halves = [block[:_BLOCK], block[_BLOCK:]]
-        self._bounds[at : at + 1] = [max(self.counts[phrase] for _, phrase in half) for half in halves]
+        self._bounds[at : at + 1] = [max(self.count(phrase) for _, phrase in half) for half in halves]
         self._splits.insert(at, block[_BLOCK])
 
     def remove(self, record: bytes) -> None:
         for phrase in self.by_record.pop(record, ()):
+            if self._hosted and self._hosted.covers(record) and (left := self._of_guests.pop(phrase) - 1):
+                self._of_guests[phrase] = left
             self.counts[phrase] -= 1
             if not self.counts[phrase]:
                 del self.counts[phrase]
@@ -61,10 +82,13 @@ class Phrases:
         best: list[tuple[int, tuple[str, str]]] = []
         for at in sorted(span, key=lambda at: -self._bounds[at]):
             block = self._blocks[at]
-            if len(best) == count and best[-1] < (-self._bounds[at], block[0]):
+            if not self._bounds[at] or (len(best) == count and best[-1] < (-self._bounds[at], block[0])):
                 break
             matches = block[bisect_left(block, low) : bisect_right(block, high)]
-            best = sorted(best + [(-self.counts[entry[1]], entry) for entry in matches])[:count]
+            ranked = [(-times, entry) for entry in matches if (times := self.count(entry[1]))]
+            if len(matches) == len(block):  # so that a block of guests' phrases is not opened again
+                self._bounds[at] = -min(ranked)[0] if ranked else 0
+            best = sorted(best + ranked)[:count]
         return [(entry[1], -negated) for negated, entry in best]
 
     def listed(self) -> list[str]:

@@ -14,6 +14,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.items import Item, Kind, record_detail
 from efface.base.tasks import paced
+from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
@@ -199,8 +200,6 @@ class Slice:
         refused |= {
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
         }
-        if killed:
-            self.index.note_erasure()
         self._hide(list(refused), died)
         if not loading:  # files are read newest first, and `hide_orphans` follows
             self._withhold_orphans(stored, searchable)
@@ -259,8 +258,6 @@ class Slice:
                 self.phrases.remove(key)
             reached = sorted(catalog.ancestry.reached(np.append(catalog.hide(keys), np.array(died, np.uint64))))
             catalog.hide(reached)
-            if keys or reached:
-                self.index.note_erasure()
             self.index.hide(keys + reached)
             if self.on_job:
                 for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
@@ -301,12 +298,14 @@ class Slice:
             for item in items
         ]
 
-    def guests(self) -> set[bytes]:
-        """The records that are here only for a move: their owner answers for them."""
+    def hosted(self) -> Move | None:
+        """The range whose records are here only for a move: their owner answers for them."""
         tenant = self.context.state.tenants[self.tenant]
         move = tenant.move
-        is_host = move and self.shard == (move.source if tenant.has_flipped else move.target)
-        return set(self.catalog.records_in(move)) if move and is_host else set()
+        return move if move and self.shard == (move.source if tenant.has_flipped else move.target) else None
+
+    def guests(self) -> set[bytes]:
+        return set(self.catalog.records_in(move)) if (move := self.hosted()) else set()
 
     async def hide_orphans(self) -> None:
         """Kills artifacts whose lineage names a source that is lost, so that no erasure could reach them."""

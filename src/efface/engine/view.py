@@ -1,9 +1,7 @@
 """The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
 
-from collections import Counter
-
 from efface.base.items import Chunk, Item
-from efface.base.text import caseless
+from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
 
 BATCH_BYTES = 1 << 20
@@ -65,16 +63,11 @@ class View(PeerView):
         return self._slice.index.tagged(tag)
 
     def suggest(self, prefix: str, count: int) -> list[tuple[str, int]]:
-        phrases = self._slice.phrases
-        if not (theirs := self._guest_phrases()):
-            return phrases.top(prefix, count)
-        deeper = sum(caseless(phrase).startswith(caseless(prefix)) for phrase in theirs)
-        ours = [(phrase, times - theirs[phrase]) for phrase, times in phrases.top(prefix, count + deeper)]
-        return sorted((each for each in ours if each[1]), key=lambda each: (-each[1], caseless(each[0])))[:count]
+        return self._own_phrases().top(prefix, count)
 
     def count_phrases(self, phrases: list[str]) -> list[int]:
-        theirs = self._guest_phrases()
-        return [self._slice.phrases.counts.get(phrase, 0) - theirs[phrase] for phrase in phrases]
+        return list(map(self._own_phrases().count, phrases))
 
-    def _guest_phrases(self) -> Counter[str]:
-        return Counter(phrase for key in self.guests() for phrase in self._slice.phrases.by_record.get(key, ()))
+    def _own_phrases(self) -> Phrases:
+        self._slice.phrases.host(self._slice.hosted(), self.catalog.records_in)
+        return self._slice.phrases

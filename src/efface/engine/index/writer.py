@@ -180,9 +180,6 @@ class SliceIndex:
                     part.rows.hide(firsts, self._writer.scratch.rows)
                     self._announce()
 
-    def note_erasure(self) -> None:
-        pass
-
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the items that carry the tag and are not hidden."""
         if not self._published:
