@@ -16,6 +16,14 @@ ADA = "ada@example.com"
         f"mailto:{ADA}?subject=x",
         f"https://x.org/?a=1&to={ADA}&b=2",
         "https://x.org/u/ada%40example.com/",
+        "https://x.org/login?next=%2Faccount%3Femail%3Dada%40example.com%26a%3D1",
+        "https://x.org/?to=https%3A%2F%2Fy.org%2F%3Fu%3Dada%2540example.com",
+        "mailto:help@x.org?subject=Refund%20for%20ada%40example.com",
+        "https://x.org/?q=refund+for+ada%40example.com",
+        "%3Cada%40example.com%3E",
+        "&lt;ada&#64;example.com&gt;",
+        f"&#{'9' * 5000}; {ADA}",
+        f'"Hello\\n{ADA}"',
         f"**{ADA}**",
         f"_{ADA}_",
         f"\u201c{ADA}\u201d",
@@ -39,6 +47,11 @@ def test_a_longer_address_is_somebody_elses(text: str) -> None:
 @pytest.mark.parametrize("name", [f"profile/{ADA}", f"profile-{ADA}-2026", f"a:b.{ADA}.json", f"x_{ADA}_y"])
 def test_an_id_may_join_an_address_to_anything(name: str) -> None:
     assert ADA in addresses_in(name, is_id=True)
+
+
+def test_a_tag_is_found_whether_or_not_its_plus_is_encoded() -> None:
+    for text in "?to=ada%2Bshop%40example.com", "?to=ada+shop%40example.com":
+        assert "ada+shop@example.com" in addresses_in(text)
 
 
 def test_an_id_may_hold_an_address_of_many_parts() -> None:

@@ -93,6 +93,27 @@ def test_near_ids_share_a_form(one: str, other: str) -> None:
     assert near_forms(one) == near_forms(other)
 
 
+@pytest.mark.parametrize(
+    "dress",
+    [
+        *("Ann Lee ({})", "Ann Lee <{}> (Sales)", "{0}<mailto:{0}>", "SMTP:{}", "{} - moved", "{}."),
+        *("'{}'", "'{}", '"{}"', '="{}"', "['{}']", "b'{}'", "`{}`", "{{{}}}", "\u201c{}\u201d"),
+    ],
+)
+def test_an_id_is_near_the_address_that_it_holds(dress: str) -> None:
+    assert near_forms(dress.format("Ann@x.org")) == {"ann@x.org"}
+
+
+@pytest.mark.parametrize("dress", ["'{}", '"{}"', '="{}"', "[{}]", "b'{}'", "('{}.0')"])
+def test_an_id_is_near_itself_in_quotes_or_brackets(dress: str) -> None:
+    assert near_forms(dress.format("8052")) == {"8052"}
+
+
+def test_an_international_domain_is_near_its_ascii_form() -> None:
+    assert near_forms("ann@XN--bcher-kva.example") == near_forms("ann@b\u00fccher.example")
+    assert near_forms("ann@xn--999999999.example") == {"ann@xn--999999999.example"}
+
+
 def test_ids_that_differ_otherwise_are_not_near() -> None:
     forms = [near_forms(name) for name in ("8052", "80520", "8052.5", "a.b@x.org", "ab@x.org", "ab+c@x.org")]
     assert len(set().union(*forms)) == len(forms)

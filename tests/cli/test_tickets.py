@@ -133,6 +133,26 @@ def test_people_in_a_list_of_objects_are_all_read_or_the_row_is_bad(followers, e
 
 
 @pytest.mark.parametrize(
+    ("entry", "is_bad"),
+    [
+        ({"email": "ada@x.org"}, True),
+        ({"user": None, "email": "ada@x.org"}, True),
+        ("ada", True),
+        ({"user": []}, False),
+    ],
+)
+def test_an_entry_that_lacks_a_middle_part_of_the_path_makes_a_bad_row(entry, is_bad):
+    line = {"id": "1", "cc": [{"user": {"email": "ben@x.org"}}, entry], "text": "x"}
+    ((_, found),) = read(read_json_lines, json.dumps(line), subjects=("cc.user.email",))
+    assert found == "someone in 'cc' has no 'user.email'" if is_bad else found.subjects == ["ben@x.org"]
+
+
+@pytest.mark.parametrize("before", range(20, 41))
+def test_an_address_is_not_cut_in_two(before):
+    assert any("ada@example.com" in chunk for chunk in split_text("\u8bf7" * before + "ada@example.com\u8c22", 40))
+
+
+@pytest.mark.parametrize(
     ("cell", "separator", "expected"),
     [
         ('"Lee, Ann" <a@x.org>, b@x.org', ",", ['"Lee, Ann" <a@x.org>', "b@x.org"]),

@@ -190,6 +190,17 @@ async def test_what_holds_the_address_is_named_before_the_erasure_and_after_it(c
     assert ANN not in page + repr(await plain.ask("certificate", id=erasure.id))
 
 
+@scenario(builtin_workers=False)
+async def test_an_artifact_that_will_come_back_is_named_before_its_purge(clients):
+    plain = Plain(clients)
+    await plain.store(record("own", "hello", who=ANN), record("other", "hello"))
+    await plain.store(summary(f"profile/{ANN}", ["own", "other"], "of both"))
+    delay(clients, 5, lambda _, __, call: is_a(call, "Flush"))  # which comes before any purge
+    (erasure,) = (await plain.ask("erase", s.Erase(subjects(ANN)))).erasures
+    assert (await plain.ask("remains", id=erasure.id)).named_artifacts == [f"profile/{ANN}"]
+    assert (await plain.ask("get_erasure", id=erasure.id)).state in ("blocked", "purging")
+
+
 def test_a_preview_reads_only_what_it_names(monkeypatch):
     @scenario(builtin_workers=False)
     async def script(clients):

@@ -4,13 +4,18 @@ Where an address begins is often a guess: `to=ada@x.org` is a valid address itse
 a mention that is missed stays unseen, and a wrong one costs a look.
 """
 
+import html
 import re
 from itertools import pairwise
+from urllib.parse import unquote, unquote_plus
 
 from efface.base.text import UNSPACED, visible
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
 _MOST_CUTS = 8  # on each side, the nearest to the `@`
+_ENCODED_MARK = re.compile(r"%(?:25)?40|&(?:#0{0,5}64|#[xX]0{0,5}40|commat);")
+_ESCAPED_SPACE = re.compile(r"\\[nrt]")
+_LONG_NUMBER = re.compile(r"&#\d{10,}")  # is no character, and Python refuses to read one of thousands of digits
 _LOCAL_BACKWARDS = re.compile(r"""[^\s@<>()\[\]\\,;:"]+""")
 _DOMAIN = re.compile(r"[^\s!-,/:-@\[-`{-~]+")
 # In prose a dot, a hyphen, an underscore or a plus inside an address is part of it. In an id it may join two parts.
@@ -19,27 +24,36 @@ _CUT_IN_ID = re.compile(rf"[\W_]|{UNSPACED}(?<!{UNSPACED}.)")
 
 
 def plain(text: str) -> str:
-    """The text in which `addresses_in` looks."""
-    return (text if text.isascii() else visible(text)).replace("%40", "@")
+    """With each `@` that a link or markup has encoded written out."""
+    return _ENCODED_MARK.sub("@", text if text.isascii() else visible(text))
 
 
 def count_marks(text: str) -> int:
     """At least as many as there are addresses, and far cheaper to find."""
-    marks = text.count("@") + text.count("%40")
+    marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if "%" in text or "&" in text else 0)
     return marks if text.isascii() else marks + text.count("\uff20") + text.count("\ufe6b")
 
 
 def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
-    """Each as it is spelt in `plain(text)`."""
+    """In the text as it stands, and as a link, markup or a quoted string that holds it would be read."""
     found: set[str] = set()
     cut = _CUT_IN_ID if is_id else _CUT_IN_TEXT
-    for before, after in pairwise(plain(text).split("@")):
-        local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])
-        domain = _DOMAIN.match(after, 0, _DOMAIN_CHARS)
-        if local and domain:
-            domains = [name for name in _readings(domain[0], cut) if "." in name]
-            found.update(f"{name[::-1]}@{host}" for name in _readings(local[0], cut) for host in domains)
+    for reading in {plain(text), plain(_decoded(text))}:
+        for before, after in pairwise(reading.split("@")):
+            local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])
+            domain = _DOMAIN.match(after, 0, _DOMAIN_CHARS)
+            if local and domain:
+                domains = [name for name in _readings(domain[0], cut) if "." in name]
+                found.update(f"{name[::-1]}@{host}" for name in _readings(local[0], cut) for host in domains)
     return found
+
+
+def _decoded(text: str) -> str:
+    """Twice, since a link often holds another. Where the `@` is encoded, a plus stands for a space."""
+    text = _ESCAPED_SPACE.sub(" ", html.unescape(_LONG_NUMBER.sub(" ", text)))
+    for _ in range(2) if "%" in text else ():
+        text = " ".join(unquote_plus(word) if "%40" in word else unquote(word) for word in text.split())
+    return text
 
 
 def _readings(outwards: str, cut: re.Pattern[str]) -> list[str]:

@@ -17,11 +17,15 @@ SEVERAL = "may name several people; give each person as an id of their own"
 _LOCAL = r"""[^\s@<>()\[\]\\,;:"]"""
 _LABEL = r"[^\s!-,./:-@\[-`{-~]+"  # of ASCII, only letters, digits and the hyphen
 _ADDRESS = rf"{_LOCAL}+@(?:{_LABEL}\.)+(?![0-9]){_LABEL}"
-_ANY_ADDRESS = re.compile(_ADDRESS)
+_ANY_ADDRESS = re.compile(rf"({_ADDRESS})|{_LOCAL}+")  # what begins none is passed over whole, or it would be quadratic
 _NAME = r"""(?:"(?:[^"\\]|\\.)*"|[^<>;"\r\n])*"""
 _MAILBOX = re.compile(rf"({_ADDRESS})(?:\s*\([^()]*\))?|{_NAME}<\s*({_ADDRESS})\s*>")
-_PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@[\w.-]+[A-Za-z]", re.ASCII)
+_PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@(?!.*--)[\w.-]+[A-Za-z]", re.ASCII)
 _LIST_MARK = re.compile(r"[,;\r\n]")
+_WRAPPED = re.compile(
+    r"""(?:b(?=['"])|=(?="))?['"`*(<\[{\u00ab\u2018-\u201e]*(.*[^\s'"`*)>\]}\u00bb\u2018-\u201e]).*""", re.S
+)
+_ASCII_LABEL = re.compile(r"(?<=[@.])xn--[a-z0-9-]{1,59}(?=\.|\Z)")
 _ZERO_DECIMALS = re.compile(r"(?<=.)(?:\.0+)+\Z")
 
 
@@ -51,17 +55,29 @@ def names_several(subject: str) -> bool:
 
 
 def holds_address(text: str) -> bool:
-    return bool(_ANY_ADDRESS.search(visible(text)))
+    return any(_ANY_ADDRESS.findall(visible(text)))
 
 
 def near_forms(subject: str) -> set[str]:
-    """Two ids are near if they share one of these. A list of people is near each address in it."""
+    """Two ids are near if they share one of these. An id is near each address that it holds, as a list of people is."""
     if _PLAIN.fullmatch(subject):  # nearly every id, on every write
         return {subject.lower()}
-    if names_several(subject):
-        return set(map(caseless, _addresses(visible(subject))))
-    bare = _ZERO_DECIMALS.sub("", caseless(subject).strip())
-    return {address_of(bare) or bare}
+    text = caseless(subject).strip()
+    held = [address] if (address := address_of(text)) else list(_addresses(text))
+    forms = {_ASCII_LABEL.sub(_in_unicode, _unwrapped(address)) for address in held}
+    return forms or {_ZERO_DECIMALS.sub("", _unwrapped(text))}
+
+
+def _unwrapped(text: str) -> str:
+    """Without the quotes or brackets that exports and programs put round a value."""
+    return found[1] if (found := _WRAPPED.match(text)) else text
+
+
+def _in_unicode(label: re.Match[str]) -> str:
+    try:
+        return caseless(label[0].removeprefix("xn--").encode().decode("punycode"))
+    except UnicodeError:
+        return label[0]
 
 
 def lower_case(address: str) -> str:
@@ -73,4 +89,4 @@ def lower_case(address: str) -> str:
 
 
 def _addresses(text: str) -> Iterator[str]:
-    return (lower_case(address.strip("'")) for address in _ANY_ADDRESS.findall(text))
+    return (lower_case(address.strip("'")) for address in _ANY_ADDRESS.findall(text) if address)

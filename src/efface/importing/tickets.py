@@ -5,6 +5,7 @@ cell that may hold several people, or a number that may have been rounded, is a 
 """
 
 import itertools
+import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, TextIO, TypeVar
@@ -13,12 +14,14 @@ import msgspec
 
 from efface.api.schemas import Record
 from efface.base import spellings
+from efface.base.mentions import count_marks
 from efface.base.strict_json import repeated_key
 from efface.importing import ids
 from efface.importing.sheet import BadFile, MissingHeading, Sheet
 
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
+_ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"[\w.%+@-]+", re.ASCII), 256
 _MISSING = object()
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
@@ -55,6 +58,9 @@ def split_text(text: str, most_chars: int) -> list[str]:
             if (found := text.rfind(mark, start + most_chars // 2, end)) >= 0:
                 end = found + len(mark)
                 break
+        else:  # an address that is cut in two would be mentioned by neither chunk
+            around = _ADDRESS_CHARS.finditer(text, max(start + 1, end - _ADDRESS_MOST), end + _ADDRESS_MOST)
+            end = next((run.start() for run in around if run.start() < end < run.end() and count_marks(run[0])), end)
         chunks.append(text[start:end].strip())
         start = end
     chunks.append(text[start:].strip())
@@ -177,13 +183,20 @@ def _field(fields: dict[str, Any], path: str, names_people: bool) -> Any:
     inner, found = fields.get(first), []
     for one in inner if isinstance(inner, list) else [inner]:
         value = _field(one, rest, names_people) if isinstance(one, dict) else _MISSING
-        if names_people and one and "." not in rest and value in (_MISSING, None, ""):
+        # Above a list or an object that may be left out, an object is not yet a person. In a list, it is.
+        is_person = "." not in rest or (isinstance(inner, list) and not _leads_to_nobody(one, rest))
+        if names_people and one and is_person and value in (_MISSING, None, ""):
             raise ValueError(f"someone in {first!r} has no {rest!r}")
         if value is not _MISSING:
             found.append(value)
     if found and isinstance(inner, list):
         return [item for value in found for item in (value if isinstance(value, list) else [value])]
     return found[0] if found else _MISSING
+
+
+def _leads_to_nobody(value: Any, path: str) -> bool:
+    """Whether the path's first field is there and empty, as a comment's `cc` may be."""
+    return isinstance(value, dict) and value.get(path.partition(".")[0]) == []
 
 
 def _record(values: dict[str, Any], layout: Layout) -> Record:

@@ -85,6 +85,7 @@ def _whole(view: View) -> calls.Reached:
 async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], taken: Container[bytes]) -> int:
     """Returns how many distinct records mention any of the targets."""
     unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
+    returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
     async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
@@ -95,12 +96,23 @@ async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reac
             candidates = view.tagged(mention_tag(question.address)) + unparsed.get(question.address, [])
             async for keys in paced(candidates, HEADS_A_STEP):
                 staying += [key for key in keys if key not in taken and _own_record(view, key)]
-            named = view.tagged(name_tag(question.address))
+            named = {*view.tagged(name_tag(question.address)), *returning.get(question.address, ())}
             mentioning.update(staying)
             reached.mentions_count, reached.named_count = len(staying), len(named)
             reached.mentions = await _ids(view, heapq.nsmallest(call.listed, staying))
             reached.named = await _ids(view, heapq.nsmallest(call.listed, named))
     return len(mentioning)
+
+
+async def _named_until_rebuilt(view: View) -> dict[bytes, list[bytes]]:
+    """By address, the hidden artifacts that will come back under an id that holds it. No tag finds what is hidden."""
+    catalog, found = view.catalog, dict[bytes, list[bytes]]()
+    traces = Traces(view.context.env.digests, view.tenant)
+    async for keys in paced(list(filter(catalog.hidden.__contains__, catalog.waiting.by_key)), READS_A_STEP):
+        for key in filter(catalog.recipes.__contains__, keys):
+            for address in traces.addresses(view.get_id(key), is_id=True):
+                found.setdefault(address, []).append(key)
+    return found
 
 
 async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list[bytes]]:
@@ -141,6 +153,6 @@ async def _ids(view: View, keys: Iterable[bytes]) -> list[str]:
     """Of those that still have one: an erasure may come between two steps."""
     catalog, ids = view.catalog, list[str]()
     async for some in paced(keys, READS_A_STEP):
-        kept = (key for key in some if key not in catalog.hidden and (catalog.readable(key) or key in catalog.recipes))
+        kept = (key for key in some if catalog.readable(key) or key in catalog.recipes)
         ids += map(view.get_id, kept)
     return ids
