@@ -41,6 +41,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [The path of a search](search-path.md)
 - [The index for large tenants](vector-index.md)
+- [Recall on data that the rule was not made for](recall.md)
 - [The keyword index](keyword-index.md)
 - [One index in shared memory, read with no lock](shared-memory.md)
 - [Filters that are understood or refused](filters.md)

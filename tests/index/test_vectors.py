@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from tests.index import shapes
 from tests.index.harness import artifact, clustered, digest, numbered, record, unit
 
 
@@ -41,6 +42,31 @@ async def test_recall_is_calibrated(node, rng, draw):
     assert node.recall(vectors, draw(rng, 100)) >= 0.95
     assert node.recall(vectors, draw(rng, 30), k=1) >= 0.9
     assert node.recall(vectors, draw(rng, 5), k=1000) >= 0.95
+
+
+@pytest.mark.parametrize(
+    ("shape", "memory_mb"),
+    [*((shape, 1024) for shape in ("products", "wide", "template", "leaflets", "copies", "curved")), ("cone", 1)],
+)
+async def test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest(make_node, rng, shape, memory_mb):
+    node, data = make_node(memory_mb=memory_mb), shapes.SHAPES[shape](rng, 40)
+    await shapes.load(node, data)
+    nearest = data.groups[np.argmax(data.queries @ data.vectors.T, axis=1)].tolist()
+    for k in 1, 10, 100:
+        for drops_nearest in False, True:
+            found = [
+                shapes.recall(node, data, query, k, [*{*range(shapes.GROUPS)} - {near}] if drops_nearest else None)
+                for query, near in zip(data.queries, nearest, strict=True)
+            ]
+            assert np.mean(found) >= 0.95, (k, drops_nearest)
+
+
+async def test_recall_holds_while_the_nearest_rows_are_hidden(node, rng):
+    data = shapes.products(rng, 200, dim=384)
+    await node.load(numbered(data.vectors))
+    node.hide(*np.flatnonzero(data.groups == 0))
+    queries = data.queries[data.groups[np.argmax(data.queries @ data.vectors.T, axis=1)] == 0]
+    assert node.recall(data.vectors, queries, data.groups != 0) >= 0.95
 
 
 async def test_a_large_slice_is_not_scanned_whole(node, rng):

@@ -35,6 +35,12 @@ async def test_scores_are_bm25_and_forget_purged_rows(node, rng, batch):
         expect_bm25(node.search(text=words), {id: texts[id] for id in texts.keys() - gone}, words)
 
 
+def test_scores_are_bm25_where_nearly_every_chunk_has_no_words(node):
+    texts = {str(n): "" for n in range(1000)} | {"7": "refund please"}
+    node.add([record(id, (text, None)) for id, text in texts.items()])
+    expect_bm25(node.search(text="refund"), texts, "refund")
+
+
 def test_no_hidden_row_counts_for_a_score(node, rng):
     """Such as an old version, or the copy that a move to another shard leaves, which no tombstone will reach."""
     texts = zipf_texts(rng, 200)
@@ -77,6 +83,14 @@ def test_slices_on_several_nodes_score_as_one(make_node, rng):
         ("ขอคืนเงินครับ", "คืนเงิน"),
         ("\uff21\uff22\uff23", "abc"),
         ("a\0b", "x\0b"),
+        ("\u00e9\0b", "b"),
+        ("re\u200bfund", "refund"),
+        ("refund", "re\u200bfund"),
+        ("my Quillpad\u2122 broke", "quillpad"),
+        ("my Quillpad\u2122 broke", "TM"),
+        ("order \u211648213", "48213"),
+        ("l\u00b4imprimante", "imprimante"),
+        ("\u24b6\u24b7\u24b8", "abc"),
         ("x" * 60_000, "x" * 60_000),
     ],
     ids=lambda value: ascii(value[:12]),

@@ -1,6 +1,7 @@
 """Works out how far a search must go in one part, by rehearsing searches whose answers are known.
 
-The queries are rows of items that k-means has not seen. For the rehearsal those items are in no list and no centroid.
+The queries are the rows of items that k-means has not seen, and single rows of others. For its rehearsal, each such
+sample is in no list and no centroid.
 """
 
 import math
@@ -30,20 +31,23 @@ _FIRST_SHARE = 0.3  # of the usual lists are scanned before the rule is first as
 _BY_KTH, _BY_BEST = 0.65, 0.7
 # Rehearsed neighbours are picked by the same codes that picked their lists. Holding much out makes up for that.
 _FLATTERY = {4: 0.0, 2: 0.006}
+_MOST_LATER_CHUNKS = 0.1  # With fewer rows than this beyond their items' first, one rehearsal stands for both.
 _SAMPLING_ERROR = 0.04  # of the recall of one query
-# By bits, in deviations of the codes' error: how far below the last winner's estimate a row is kept, how far below its
-# true score a row is then scored in full, and the same for a row whose rank only adds to a fused score.
-_WINDOWS = {4: (3.2, 2.5, 3.2), 2: (2.7, 2.0, 1.0)}
+# In deviations of the codes' error: how far below the last winner's estimate a row is kept, and how far below that
+# winner's true score it is then scored in full. Among a million like rows, the best estimates are over 4 too high.
+_WINDOWS = 7.0, 3.0
+_USUAL_LEADS = 0.9  # of the rehearsed queries have their best centroid counted in full
 _WHEN_SMALL, _SMALL_ROWS = 1.5, 400  # times as far, where that costs next to nothing
 
 
 class Rule(NamedTuple):
-    """A search stops at a centroid whose cosine is below by_kth * (the tenth best so far) + by_best * (the best
-    centroid's) + constant."""
+    """A search stops at a centroid whose cosine is below by_kth * (the k-th best so far) + by_best * (the best
+    centroid's, but at most `most_lead` above that) + constant."""
 
     by_kth: float = 0
     by_best: float = 0
     constant: float = 0
+    most_lead: float = 0
     usual_rows: int = 0  # how many this makes a typical search scan
     first_lists: int = 1
     groups: int = 0  # only the lists of this many nearest groups are considered
@@ -51,17 +55,47 @@ class Rule(NamedTuple):
 
     def packed(self, code: Code, rows: int) -> bytes:
         error = code.deviation * (_WHEN_SMALL if rows < _SMALL_ROWS else 1)
-        return _RULE_FORMAT.pack(*self[:3], *[error * each for each in _WINDOWS[code.bits]], *self[3:6], 0)
+        return _RULE_FORMAT.pack(*self[:4], *[error * each for each in _WINDOWS], *self[4:7], 0)
 
 
 def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: Rule) -> Rule:
-    arena, count = blocks.arena, len(layout.starts) - 2
-    rows, numbers, places = rows_in(arena, layout.lanes)
+    """A real query may be like the chunks of one stored record, or of none, so both are rehearsed."""
+    rows, numbers, places = rows_in(blocks.arena, layout.lanes)
     wanted = min(max(_LEAST_QUERIES, len(rows) // _ROWS_A_QUERY), _MOST_QUERIES)
     share = min(HELD_OUT, max(4 * wanted / len(rows), 2**-12))
-    held_out = lots(table) < share
-    if not wanted / 8 <= np.count_nonzero(held_out[numbers]) <= len(rows) / 2:  # a few items have most of the rows
-        held_out = np.arange(len(table)) % round(1 / HELD_OUT) == numbers[0] % round(1 / HELD_OUT)
+    samples = []
+    if wanted / 8 <= np.count_nonzero((items := lots(table) < share)[numbers]) <= len(rows) / 2:
+        samples.append(items)
+    if not samples or np.mean(table["chunk"][numbers] > lib.HAS_VECTOR) > _MOST_LATER_CHUNKS:
+        samples.append(np.arange(len(table)) % round(1 / share) == numbers[0] % round(1 / share))
+    flattery = _FLATTERY[code.bits] * (1 - share / HELD_OUT)
+    rules = [
+        _rehearsed(blocks, code, layout, table, (rows, numbers, places), held_out, wanted, flattery)
+        for held_out in samples
+    ]
+    return Rule(
+        _BY_KTH,
+        _BY_BEST,
+        constant=min(rule.constant for rule in rules),
+        most_lead=min(rule.most_lead for rule in rules),
+        usual_rows=min(rule.usual_rows for rule in rules),
+        first_lists=min(rule.first_lists for rule in rules),
+        groups=max(rule.groups for rule in rules),
+        least_fit=before.least_fit if before.usual_rows else rules[0].least_fit,  # later samples hold strays
+    )
+
+
+def _rehearsed(
+    blocks: Blocks,
+    code: Code,
+    layout: Layout,
+    table: Array,
+    listed: tuple[Array, Array, Array],
+    held_out: Array,
+    wanted: int,
+    flattery: float,
+) -> Rule:
+    arena, count, (rows, numbers, places) = blocks.arena, len(layout.starts) - 2, listed
     queries = np.random.default_rng(len(rows)).permutation(rows[held_out[numbers]])[:wanted]
     homes = np.full(len(table) + 1, count, np.uint32)  # the last is for a neighbour that was not found
     homes[numbers] = layout.owners()[places]
@@ -97,11 +131,10 @@ def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: 
         blocks.free(centroids.at)
         blocks.free(layout_at)
     cosines, of_groups = cosines[:, :count], cosines[:, count:]
-    # Set once: later samples hold strays, which would lower it.
-    least_fit = before.least_fit if before.usual_rows else _least_fit(cosines)
+    least_fit = _least_fit(cosines)
     groups = _keep_nearest_groups(of_groups, cosines, found_in) if centroids.groups else 0
     items = min(len(queries), int(np.count_nonzero(table["chunk"][held_out] == lib.HAS_VECTOR)) + 1)
-    target = TARGET_RECALL + _SAMPLING_ERROR / math.sqrt(items) + _FLATTERY[code.bits] * (1 - share / HELD_OUT)
+    target = TARGET_RECALL + _SAMPLING_ERROR / math.sqrt(items) + flattery
     return _fit_rule(kth, cosines, found_in, sizes, target)._replace(groups=groups, least_fit=least_fit)
 
 
@@ -151,8 +184,9 @@ def _least_fit(cosines: Array) -> float:
 def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: float) -> Rule:
     best, needed = cosines.max(axis=1), _needed(cosines, homes)
     needed[needed == best[:, None]] = np.inf
-    misses, moving = max(0, int(needed.size * (1 - target))), (_BY_KTH * kth + _BY_BEST * best)[:, None]
+    misses, lead = max(0, int(needed.size * (1 - target))), float(np.quantile(best - kth, _USUAL_LEADS))
+    moving = (_BY_KTH * kth + _BY_BEST * np.minimum(best, kth + lead))[:, None]
     constant = min(np.partition((needed - moving).ravel(), misses)[misses], (best[:, None] - moving).min())
     scanned = np.count_nonzero(cosines >= moving + constant, axis=0) / len(kth)
     rows, first_lists = int((scanned * sizes[:-1]).sum()), math.ceil(_FIRST_SHARE * scanned.sum())
-    return Rule(_BY_KTH, _BY_BEST, float(constant), max(1, rows), max(2, first_lists))
+    return Rule(_BY_KTH, _BY_BEST, float(constant), lead, max(1, rows), max(2, first_lists))

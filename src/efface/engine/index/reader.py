@@ -39,7 +39,7 @@ _ROWS_A_HIT = 16
 _LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
 _SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
 
-_REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("3Q2I")  # as in native/api.h
+_REQUEST, _SOURCE = struct.Struct("7If2If2I"), struct.Struct("3Q2I")  # as in native/api.h
 _SKIPPED = bytes(_REQUEST.size)
 _PART_BYTES, _TIE = ffi.sizeof("Part"), 0xFFFFFFFF
 
@@ -81,7 +81,8 @@ class _Found(NamedTuple):
     """Copied out of the arena, so that the disk is read with no pin held."""
 
     nearest: list[_Row]
-    estimates: list[_Row]
+    estimates: Array  # the rank, source and locator of each row on disk, best first
+    folders: list[bytes]  # by source
     matches: list[_Row]
     counts: bytes
 
@@ -142,7 +143,7 @@ class IndexReader:
             if isinstance(found, bytes):
                 self._on_disk.discard(slices[0][1] if slices else b"")
                 return found, False
-            if any(not row.hit for row in found.estimates + found.matches):
+            if len(found.estimates) or any(not row.hit for row in found.matches):
                 self._on_disk.add(slices[0][1])
             self._missed = False
             nearest = self._nearest(found, query)
@@ -298,8 +299,11 @@ class IndexReader:
         counts = np.empty(work.matches.count * work.terms if flags else 0, np.uint16)
         if len(counts):
             lib.read_counts(self._reader, u16(counts))
-        nearest, estimates, matches = (self._rows(best, entries) for best in (work.nearest, work.on_disk, work.matches))
-        return _Found(nearest, estimates, matches, counts.tobytes())
+        on_disk = np.frombuffer(ffi.buffer(work.on_disk, 32 * work.on_disk_count), np.int64).reshape(-1, 4)
+        estimates = on_disk[np.argsort(-on_disk[:, 0], kind="stable"), :3] >> [0, 48, 0] & [-1, -1, ON_DISK - 1]
+        folders = [self._arena.folder(entry) for entry in entries] if len(estimates) else []
+        nearest, matches = (self._rows(best, entries) for best in (work.nearest, work.matches))
+        return _Found(nearest, estimates, folders, matches, counts.tobytes())
 
     def _source(self, entry: int, live: bytearray, kinds: int, filter_: Filter | None, kept: list[Pointer]) -> bytes:
         """`kept` keeps the arrays that the source points to."""
@@ -338,16 +342,19 @@ class IndexReader:
         """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
         nearest, work = self._read_hits(found.nearest), self._work
         wanted = work.nearest.room
-        for row in found.estimates:
+        for rank, source, locator in map(np.ndarray.tolist, found.estimates):
+            row = _Row(rank, b"", found.folders[source], locator)
             last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
             if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
                 break
             chunk = self._read(row)
             if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):
                 score = lib.score_vector(self._reader, chunk.vector, len(chunk.vector) // 4)
-                if (ranked := (score << 32 | row.rank & _TIE, _encode(chunk))) not in nearest:
+                rank = score << 32 | rank & _TIE
+                if (last is None or rank > nearest[-1][0]) and (ranked := (rank, _encode(chunk))) not in nearest:
                     insort(nearest, ranked, key=lambda each: -each[0])
-        return nearest[:wanted]
+                    del nearest[wanted:]
+        return nearest
 
     def _read(self, row: _Row) -> StoredChunk | None:
         chunk = self._chunks.read(row.folder.decode(), row.locator)
@@ -369,7 +376,7 @@ def _head(
     thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * k), True
     depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k
     sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes
-    return _REQUEST.pack(*sizes, k, depth, deep, flags, kinds, *usual, *thinned)
+    return _REQUEST.pack(*sizes, k, depth, flags, kinds, *usual, *thinned)
 
 
 def _address(pointer: Pointer) -> int:

@@ -6,7 +6,6 @@ import unicodedata
 from efface.base.text import UNSPACED, caseless
 
 _UNSPACED = re.compile(UNSPACED + "+")
-_UNSEEN_SEPARATORS = re.compile("[\x00-\x1f\x7f-\x9f\u200b]")  # soft hyphens and joiners lie inside words
 
 
 class _Separators(dict[int, int]):
@@ -18,7 +17,19 @@ class _Separators(dict[int, int]):
         return self[code]
 
 
-_SEPARATORS = _Separators()
+class _Signs(dict[int, str]):
+    """A table that keeps the words beside a sign apart, where folding would drop it or make letters or a mark of it."""
+
+    def __missing__(self, code: int) -> str:
+        sign = chr(code)
+        category, folded = unicodedata.category(sign), unicodedata.normalize("NFKC", sign)
+        if category == "Cc" or (category[0] in "PS" and len(folded) > 1):
+            sign = f" {sign} " if any(map(str.isalnum, folded)) else " "
+        self[code] = sign
+        return sign
+
+
+_SEPARATORS, _SIGNS = _Separators(), _Signs()
 _FOLD = bytes(byte if byte >= 128 or chr(byte).isalnum() or byte == ord("_") else 0 for byte in range(256)).lower()
 _END = bytes(8)  # the kernel reads eight bytes at a time
 
@@ -38,7 +49,7 @@ def batch_words(texts: list[str]) -> bytes:
 def _delimited(text: str) -> bytes:
     """Text in which every word is delimited by ASCII."""
     if not text.isascii():
-        folded = caseless(_UNSEEN_SEPARATORS.sub(" ", text)).translate(_SEPARATORS)
+        folded = caseless(text.translate(_SIGNS)).translate(_SEPARATORS)
         text = _UNSPACED.sub(_singles_and_pairs, folded)
     return text.encode()
 

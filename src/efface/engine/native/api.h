@@ -6,7 +6,7 @@ typedef uint64_t Lanes;  /* a block's offset << 16 | a bit for each of its 16 la
 
 enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX_CANDIDATES = 16384, MAX_DOCS = 65536 };
 enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576 };
-enum { OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
+enum { MAX_ON_DISK = 8192, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
 
 /* `place` is the hit's offset << HIT_BITS | its length, or else the top bit | its locator. Before a hit lie the fine
    vector, if there is one, and the locator. `next` is the item's next row, or its own number in the last. */
@@ -20,7 +20,7 @@ typedef struct { uint32_t row, tie; } Document; /* the top bit of `row`: it has 
 /* List `count` holds the strays, and has no centroid. The centroids of the `groups` follow those of the lists. */
 typedef struct { Offset centroids, starts, lanes; uint32_t count, groups, blocks, spare; } Lists;
 typedef struct {
-    float by_kth, by_best, constant, kept, scored, ranked; /* see index/calibration.py */
+    float by_kth, by_best, constant, most_lead, kept, scored; /* see index/calibration.py */
     uint32_t usual_rows, first_lists, groups, spare;
 } Rule;
 typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; } Part;
@@ -30,7 +30,7 @@ typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has
 
 typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
-    uint32_t sources, vector_bytes, text_bytes, k, depth, estimates, flags, kinds;
+    uint32_t sources, vector_bytes, text_bytes, k, depth, flags, kinds;
     Effort usual, thinned;
 } Request;
 /* With a filter, `allowed` has a byte for each of `rows` rows, of which `count` are set. If `few` lists those, nothing
@@ -50,11 +50,12 @@ typedef struct {
     uint64_t candidates[MAX_CANDIDATES], ids[2000];
     Lanes route[2048], queue[QUEUE_BLOCKS];
     Weight weights[MAX_TERMS];
-    Best nearest, on_disk, matches, fused;
+    Best nearest, matches, fused;
+    Found on_disk[MAX_ON_DISK]; /* the best estimates of rows that are not in memory, in no order */
     Probe probe;
     uint64_t rows, words;
-    uint32_t terms, sources;
-    float error, deep_error, word_scale;
+    uint32_t terms, sources, on_disk_count;
+    float error, word_scale;
 } Work;
 
 /* Offsets that were read from the arena are trusted only while `*pin` is still `mine`. */

@@ -9,7 +9,7 @@ enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048 };
 typedef struct {
     Reader *reader;
     const View *view;
-    uint32_t depth, count, queued;
+    uint32_t k, depth, count, queued;
     uint64_t seen;
     int32_t floor;
 } Scan;
@@ -52,6 +52,12 @@ INLINE void sink(Found *heap, size_t count, size_t place, Found found) {
     heap[place] = found;
 }
 
+static void keep(Found *heap, uint32_t *count, uint32_t room, Found found) {
+    if (*count == room) return found.rank > heap->rank ? sink(heap, room, 0, found) : (void)0;
+    heap[(*count)++] = found;
+    for (size_t place = *count == room ? room / 2 : 0; place--;) sink(heap, room, place, heap[place]);
+}
+
 void offer(const Reader *reader, Best *best, Found found) {
     if (found.rank <= bar(best)) return;
     FOR(i, reader && reader->work->sources > 1 ? best->count
@@ -59,10 +65,7 @@ void offer(const Reader *reader, Best *best, Found found) {
         if (best->found[i].rank == found.rank &&
             id_of(row_of(reader, best->found[i].row)) == id_of(row_of(reader, found.row)))
             return;
-    if (best->count == best->room) return sink(best->found, best->count, 0, found);
-    best->found[best->count++] = found;
-    for (size_t place = best->count == best->room ? best->count / 2 : 0; place--;)
-        sink(best->found, best->count, place, best->found[place]);
+    keep(best->found, &best->count, best->room, found);
 }
 
 /* Best first. Counting has no branch to mispredict. */
@@ -136,6 +139,42 @@ INLINE int32_t kth(const Scan *scan, uint32_t k) {
                : floor_for(scan->reader->work->estimates, scan->count, k, k - 1 + (scan->count > k), scan->floor);
 }
 
+/* Scores the candidates whose estimates reach `low` by their fine vectors, and takes them off the list. */
+static void rescore(Scan *scan, int32_t low, uint32_t dim) {
+    Reader *reader = scan->reader;
+    Work *work = reader->work;
+    uint32_t *places = work->touched + MAX_LISTS; /* before them are the lists that wait to be scanned */
+    size_t before = fine_bytes(dim) + 8, lead = 6144 / before + 1;
+    FOR(i, -scan->count % LANES) work->estimates[scan->count + i] = NOTHING;
+    size_t count = places_between(work->estimates, scan->count + -scan->count % LANES, low, INT32_MAX, places);
+    FOR(i, count) __builtin_prefetch(row_of(reader, work->candidates[places[i]]));
+    FOR(i, count + lead) {
+        uint64_t coming = i < count ? row_of(reader, work->candidates[places[i]])->place : 0;
+        if (coming && coming < ON_DISK) fetch(reader->arena + (coming >> HIT_BITS) - before, before);
+        if (i < lead) continue;
+        uint32_t at = places[i - lead];
+        const Row *row = row_of(reader, work->candidates[at]);
+        Found found = {rank_of(work->estimates[at], tie_of(row)), work->candidates[at], LOAD(row->place), 0};
+        work->estimates[at] = NOTHING;
+        if (!(row->chunk & HAS_VECTOR) || !held(reader)) continue;
+        if (found.place < ON_DISK) {
+            int32_t score = fine_score(reader->arena + (found.place >> HIT_BITS) - before, work->turned, dim);
+            found.rank = rank_of(score, found.rank), offer(reader, &work->nearest, found);
+        } else keep(work->on_disk, &work->on_disk_count, MAX_ON_DISK, found);
+    }
+    reader->rescored += count;
+}
+
+/* Scores every candidate that can still win, and empties the list. The best estimates are mostly too high, so it is
+   their true scores that say which those are. */
+static void settle(Scan *scan, uint32_t dim) {
+    Work *work = scan->reader->work;
+    if (scan->count > 2 * scan->depth) rescore(scan, kth(scan, scan->depth + scan->depth / 2), dim);
+    if (work->nearest.count == work->nearest.room)
+        scan->floor = MAX(scan->floor, less_error((bar(&work->nearest) >> 32) / (PRECISE / ONE), work->error));
+    rescore(scan, scan->floor, dim), scan->count = 0;
+}
+
 /* Scans the queued blocks. Whether a row is allowed is asked of the best first, and of no more than need be. */
 static void scan_queue(Scan *scan) {
     Work *work = scan->reader->work;
@@ -152,6 +191,10 @@ static void scan_queue(Scan *scan) {
         work->queue[blocks] = lanes, blocks += (uint16_t)lanes != 0, scan->seen += __builtin_popcount((uint16_t)lanes);
     }
     scan->queued = 0, scan->reader->scanned += blocks * LANES;
+    if (scan->count + blocks * LANES > MAX_CANDIDATES - LANES) { /* a great many rows are nearly equal */
+        if (work->nearest.room) settle(scan, view->part.dim);
+        else scan->count = MAX_CANDIDATES / 2; /* in a rehearsal, any of them will do */
+    }
     score_blocks(arena, work->queue, blocks, view->part.dim, view->part.bits, &work->probe, true, work->scores);
     for (int32_t above = INT32_MAX, wanted = scan->depth + scan->depth / 2; above > scan->floor; wanted *= 4) {
         int32_t low = floor_for(work->scores, blocks * LANES, wanted, 4 * wanted, scan->floor);
@@ -159,8 +202,6 @@ static void scan_queue(Scan *scan) {
         size_t found = places_between(work->scores, blocks * LANES, low, above, places);
         FOR(i, found)
             __builtin_prefetch(view->source.allowed + ((tags[i] = tag_at(arena, work->queue, places[i])) >> 8));
-        if (scan->count + found > MAX_CANDIDATES) /* a great many rows are nearly equal, and the work must be bounded */
-            raise_floor(scan, kth(scan, MAX_CANDIDATES / 2)), scan->count = MIN(scan->count, MAX_CANDIDATES / 2);
         FOR(i, found) {
             work->candidates[scan->count] = view->number << 48 | (view->part.rows + (tags[i] >> 8) * sizeof(Row));
             work->estimates[scan->count] = work->scores[places[i]];
@@ -185,7 +226,8 @@ static void enqueue_list(Scan *scan, uint32_t list) {
     if (lists->starts) enqueue(scan, lists->lanes, LOAD(start[0]), MIN(to, lists->blocks));
 }
 
-/* Each round takes more lists, down to the cosine at which the part's rule stops, given the tenth best so far. */
+/* Each round takes more lists, down to the cosine at which the part's rule stops, given the k-th best so far.
+   The best centroid counts for only so much more than that row: its own rows may be hidden, or not pass the filter. */
 static void scan_part(Scan *scan, const View *view, Effort effort) {
     Work *work = scan->reader->work;
     const char *arena = scan->reader->arena;
@@ -198,7 +240,8 @@ static void scan_part(Scan *scan, const View *view, Effort effort) {
     float best = highest(work->ranks, ranked), least_rows = MAX(effort.share * rule.usual_rows, effort.rows);
     for (int32_t above = INT32_MAX, wanted = rule.first_lists; ranked && above > LOWEST;
          wanted = MIN(wanted * 3, MAX_LISTS)) {
-        float enough = rule.by_kth * kth(scan, REHEARSED) + rule.by_best * best + rule.constant * ONE;
+        float last = kth(scan, scan->k);
+        float enough = rule.by_kth * last + rule.by_best * MIN(best, last + rule.most_lead * ONE) + rule.constant * ONE;
         int32_t low = scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
         if (low >= above) break;
         size_t found =
@@ -220,7 +263,7 @@ void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Of
               uint32_t *neighbours, int32_t *tenth) {
     View view = {.part = *part, .source = {.allowed = allowed, .rows = part->capacity}, .kinds = 1};
     FOR(q, count) {
-        Scan scan = {reader, .depth = REHEARSED, .floor = LOWEST};
+        Scan scan = {reader, .k = REHEARSED, .depth = REHEARSED, .floor = LOWEST};
         probe_of_row(reader->arena + queries[q], part->dim, part->bits, &reader->work->probe);
         scan_part(&scan, &view, (Effort){1, 0, true});
         FOR(i, MIN(scan.count, REHEARSED)) neighbours[q * REHEARSED + i] = reader->work->candidates[i] / sizeof(Row);
@@ -233,43 +276,6 @@ INLINE uint16_t *slot_for(uint16_t *slots, const uint64_t *ids, uint64_t id) {
     size_t slot = id * 0x9E3779B97F4A7C15 >> 53;
     while (slots[slot] && ids[slots[slot] - 1] != id) slot = (slot + 1) % SLOTS;
     return slots + slot;
-}
-
-/* A row below the first k reaches a fused answer only if the words found it too, so only ranks down to the last such
-   row matter, and those less than the first k. */
-static int32_t floor_to_fuse(const Scan *scan, uint32_t k) {
-    Work *work = scan->reader->work;
-    uint16_t slots[SLOTS] = {0};
-    int32_t last = kth(scan, k), floor = less_error(last, work->error);
-    FOR(i, work->matches.count)
-        work->ids[i] = work->matches.found[i].row, *slot_for(slots, work->ids, work->ids[i]) = i + 1;
-    FOR(c, scan->count) last = *slot_for(slots, work->ids, work->candidates[c]) ? MIN(last, work->estimates[c]) : last;
-    return MIN(floor, less_error(last, work->deep_error));
-}
-
-/* Scores the candidates whose estimates reach `low` by their fine vectors, and takes them off the list. */
-static void rescore(Scan *scan, int32_t low, uint32_t dim) {
-    Reader *reader = scan->reader;
-    Work *work = reader->work;
-    size_t before = fine_bytes(dim) + 8, lead = 6144 / before + 1;
-    FOR(i, -scan->count % LANES) work->estimates[scan->count + i] = NOTHING;
-    size_t count = places_between(work->estimates, scan->count + -scan->count % LANES, low, INT32_MAX, work->touched);
-    FOR(i, count) __builtin_prefetch(row_of(reader, work->candidates[work->touched[i]]));
-    FOR(i, count + lead) {
-        uint64_t coming = i < count ? row_of(reader, work->candidates[work->touched[i]])->place : 0;
-        if (coming && coming < ON_DISK) fetch(reader->arena + (coming >> HIT_BITS) - before, before);
-        if (i < lead) continue;
-        uint32_t at = work->touched[i - lead];
-        const Row *row = row_of(reader, work->candidates[at]);
-        Found found = {rank_of(work->estimates[at], tie_of(row)), work->candidates[at], LOAD(row->place), 0};
-        work->estimates[at] = NOTHING;
-        if (!(row->chunk & HAS_VECTOR) || !held(reader)) continue;
-        if (found.place < ON_DISK)
-            found.rank =
-                rank_of(fine_score(reader->arena + (found.place >> HIT_BITS) - before, work->turned, dim), found.rank);
-        offer(reader, found.place < ON_DISK ? &work->nearest : &work->on_disk, found);
-    }
-    reader->rescored += count;
 }
 
 /* Reciprocal rank fusion of two rankings, whose ids follow each other. Ties go to the words, the more specific request.
@@ -345,8 +351,8 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     Best *matches = &work->matches, *nearest = &work->nearest;
     uint32_t dim = asked.vector_bytes / 4 <= MAX_DIM ? asked.vector_bytes / 4 : 0;
     Entry entry;
-    matches->count = nearest->count = work->on_disk.count = 0;
-    matches->room = nearest->room = asked.depth, work->on_disk.room = asked.estimates;
+    matches->count = nearest->count = work->on_disk_count = 0;
+    matches->room = nearest->room = asked.depth;
     read_terms(reader, vector + asked.vector_bytes, asked.text_bytes);
     FOR(s, work->terms ? asked.sources : 0) {
         View view = view_of(reader, sources, s, asked.kinds, &entry);
@@ -355,31 +361,27 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     }
     if (work->terms) weigh_terms(work);
     if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
-    Scan scan = {reader, .depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1), .floor = LOWEST};
+    Scan scan = {reader, .k = MAX(asked.k, REHEARSED), .floor = LOWEST};
+    scan.depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1);
     work->sources = asked.sources;
     FOR(s, asked.sources) {
         View view = view_of(reader, sources, s, asked.kinds, &entry);
         if (work->terms) find_matches(reader, &view);
         if (!dim || view.part.dim != dim) continue;
-        if (!view.source.few)
-            scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual),
-                work->error = view.part.rule.scored, work->deep_error = view.part.rule.ranked;
-        FOR(i, view.source.few ? MIN(view.source.count, MAX_CANDIDATES - scan.count) : 0) /* these are scored at once */
+        if (!view.source.few) {
+            work->error = view.part.rule.scored, scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual);
+            continue;
+        }
+        settle(&scan, dim);
+        FOR(i, view.source.count) /* these are scored at once */
             work->candidates[scan.count] = view.number << 48 | (view.part.rows + view.source.few[i] * sizeof(Row)),
             work->estimates[scan.count++] = LOWEST;
-        if (view.source.few) rescore(&scan, LOWEST, dim), raise_floor(&scan, LOWEST);
+        rescore(&scan, LOWEST, dim), scan.count = 0;
     }
     bool hybrid = dim && asked.text_bytes;
     FOR(i, matches->count) __builtin_prefetch(row_of(reader, matches->found[i].row));
-    if (hybrid && !(asked.flags & FOR_MERGE) && !nearest->count) scan.floor = floor_to_fuse(&scan, asked.k);
-    else if (scan.count >
-             2 * asked.depth) { /* The best estimates are mostly too high, so their true scores set the floor. */
-        rescore(&scan, kth(&scan, asked.depth + asked.depth / 2), dim);
-        if (nearest->count == nearest->room)
-            scan.floor = less_error((bar(nearest) >> 32) / (PRECISE / ONE), work->error);
-    }
-    rescore(&scan, MAX(scan.floor, LOWEST), dim), sort(matches), sort(nearest), sort(&work->on_disk);
-    if (asked.flags & FOR_MERGE || work->on_disk.count) return out;
+    settle(&scan, dim), sort(matches), sort(nearest);
+    if (asked.flags & FOR_MERGE || work->on_disk_count) return out;
     if (!(asked.flags & DESPITE_SWAPS) && (swaps % 2 || swaps != swaps_of(reader, sources, asked.sources))) return out;
     if (!hybrid)
         return render(reader, dim ? nearest : matches, dim || !matches->count ? PRECISE : work->word_scale, out, room);

@@ -275,10 +275,10 @@ static float weigh(Weight *weights, uint32_t terms, uint64_t rows) {
     FOR(t, terms) weights[t].bound *= PRECISE / sum;
     return PRECISE / sum;
 }
-INLINE float per_word(uint64_t rows, uint64_t words) { return MIN(32, K1 * B * rows / MAX(1, words)); }
+INLINE float per_word(uint64_t rows, uint64_t words) { return K1 * B * rows / MAX(1, words); }
 INLINE int32_t weight(float bound, float per_word, uint32_t posting) {
-    int32_t count = (posting & 0xFF00) << 2,
-            damping = (int32_t)(1024 * K1 * (1 - B)) + (int32_t)(1024 * per_word * length_of(posting & 255));
+    int32_t count = (posting & 0xFF00) << 2; /* The damping is whole, so that every kernel rounds it alike. */
+    int32_t damping = (int32_t)(1024 * K1 * (1 - B)) + (int32_t)MIN(0x1p30f, 1024 * per_word * length_of(posting & 255));
     return 1 + (int32_t)(bound * ((float)count / (count + damping)));
 }
 
