@@ -96,6 +96,19 @@ async def test_a_restore_does_not_certify_that_an_erasure_found_nothing(shop):
     assert (await shop.ask("get_erasure", id=erasure)).found is not False
 
 
+@known_bug("found_nothing_after_tenant_left")
+@simulated()
+async def test_a_crash_after_a_tenants_erasure_does_not_certify_that_a_person_was_unknown(shop):
+    await shop.store(*ADAS)
+    erasure = await shop.erase("ada")
+    await shop.erase(everything=True)
+    for machine in shop.world.machines.values():
+        machine.kill()
+        machine.start()
+    await shop.certificate(erasure)
+    assert (await shop.ask("get_erasure", id=erasure)).found is not False
+
+
 @known_bug("verify_takes_foreign_receipt")
 def test_receipts_from_two_histories_do_not_mix_at_different_positions():
     issuer, later = Issuer(), POSITION + 1

@@ -1,5 +1,6 @@
-"""A preview within every limit stops a process, or is never answered."""
+"""A preview or a list within every limit stops a process, or is never answered."""
 
+import asyncio
 import sys
 from collections import Counter
 
@@ -31,16 +32,35 @@ def test_a_preview_of_many_people_who_share_a_record_answers(tmp_path):
         assert preview(nodes, *people[:3000]) == 200
 
 
+async def longest_step(shop, name, request):
+    """The most calls of functions in one step of the event loop, during which nobody else is served."""
+    loop, calls = shop.world.loop, Counter()
+    sys.setprofile(lambda *_: calls.update([loop.steps]))
+    await shop.ask(name, request)
+    sys.setprofile(None)
+    return max(calls.values())
+
+
 @known_bug("big_person")
 @simulated(nodes=1)
 async def test_no_step_of_a_preview_grows_with_the_person(shop):
-    """It counts the calls of functions in each step of the event loop, during which no other tenant is served."""
-    loop, longest = shop.world.loop, []
+    steps = []
     for person, records in ("small", 4000), ("large", 32_000):
         await shop.store(*(s.Record(f"{person}{n}", [person, f"{person} {n}"]) for n in range(records)))
-        calls = Counter()
-        sys.setprofile(lambda *_, calls=calls: calls.update([loop.steps]))
-        await shop.ask("preview", s.Preview([s.Target(person)]))
-        sys.setprofile(None)
-        longest.append(max(calls.values()))
-    assert longest[1] < 4 * longest[0], longest
+        steps.append(await longest_step(shop, "preview", s.Preview([s.Target(person)])))
+    assert steps[1] < 4 * steps[0], steps
+
+
+@known_bug("long_list_stalls_node")
+@simulated(shards=16)
+async def test_no_step_of_a_list_of_open_erasures_grows_with_both_rows_and_shards(shop):
+    tenants, steps = {shop.other("narrow"): 1, shop.other("wide"): 16}, []
+    for tenant, shards in tenants.items():
+        await tenant.spread(shards)
+        await tenant.store(*(s.Record(f"r{n}", ["somebody"]) for n in range(100)))
+    shop.lose("n3")
+    for tenant in tenants:
+        await tenant.ask("erase", s.Erase([s.Target(f"p{n}") for n in range(1000)]))
+        await asyncio.sleep(10)
+        steps.append(await longest_step(shop, "list_erasures", s.ErasureQuery(tenant=tenant.name, limit=1000)))
+    assert steps[1] < 2 * steps[0], steps
