@@ -427,3 +427,44 @@ async def test_a_change_is_dropped_whose_client_went_while_the_node_stood_still(
         client.sendall(change)
     await until(lambda: not site.server._connections)
     assert site.service.calls == []
+
+
+async def test_with_no_idle_connection_the_token_that_holds_most_gives_way(site):
+    await site.start(connections=8)
+
+    async def upload(token):
+        wire = await site.connect()
+        wire.send(padded_write(100_000, token=token)[:50_000])
+        await until(lambda: all(connection._is_busy() for connection in site.server._connections))
+        assert (await site.ask(request("GET", "/healthz", headers=["Connection: close"]))).status == 200
+        return wire
+
+    modest, first, *_ = [await upload(token) for token in ["admin", *["write"] * 7]]
+    assert (await site.ask(erasure())).status == 200
+    assert await first.is_closed()
+    assert (await modest.ask(padded_write(100_000)[50_000:])).status == 200
+
+
+async def test_a_client_that_reads_slowly_and_steadily_gets_its_whole_reply(site):
+    await site.start(stall_s=1.0, **QUICK)
+    site.service.search = lambda *_: b" " * (16 * limits.MIB)
+    loop, read = asyncio.get_running_loop(), 0
+    with socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 * limits.KIB)
+        client.connect(("127.0.0.1", site.server.port))
+        client.sendall(search(headers=["Connection: close"]))
+        client.setblocking(False)
+        while part := await loop.sock_recv(client, 8 * limits.KIB):
+            read += len(part)
+            await asyncio.sleep(0.04 if read < 600_000 else 0)
+    assert read > 16 * limits.MIB
+
+
+async def test_an_erasure_that_is_too_large_to_read_is_in_the_audit_trail(site):
+    assert (await site.ask(head_only("/v1/tenants/t/erasures", limits.BATCH_BODY_BYTES + 1))).status == 413
+    assert site.service.notes == [("admin", "erase", "t", 0, "too_large")]
+
+
+async def test_an_empty_prefix_in_a_url_is_refused(site):
+    reply = await site.ask(request("GET", "/v1/tenants/t/suggest?prefix="))
+    assert (reply.status, reply.error["message"]) == (400, "the parameter `prefix` has no value")

@@ -6,8 +6,10 @@ server hold only a bounded amount for a bounded time, whether it sends too much,
 
 import asyncio
 import socket
-from collections import deque
+import struct
+from collections import Counter, deque
 from collections.abc import Callable
+from itertools import islice
 from typing import cast
 
 from efface.api.routes import JSON
@@ -23,6 +25,13 @@ _NOTHING = memoryview(b"")
 _PIECE_BYTES = 256 << 10  # a transport copies all that it is given
 _FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
 _FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
+_BYTES_ACKED = struct.Struct("120xQ")  # in Linux's tcp_info
+
+
+def _acknowledged(client: socket.socket) -> int:
+    """Our own buffer is no measure of a slow reader: it drains only once a third of the kernel's is free."""
+    taken: int = _BYTES_ACKED.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.size))[0]
+    return taken
 
 
 class Connection(Client):
@@ -38,7 +47,8 @@ class Connection(Client):
         self._exclusive = self._advancing = self.abandoned = self.has_searched = self._has_hung_up = False
         self._hand_over: Callable[[socket.socket], bool] | None = None  # set while it is to leave this process
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
-        self._stalled_bytes = 0  # not 0: the client is behind with reading, by this much at the last look
+        self._is_stalled = False  # the client is behind with reading
+        self._taken_bytes = 0  # by the client's kernel, at the last look
         self._unsent = _NOTHING  # of the first response, once its head has gone
         self._active_s = desk.now_s
 
@@ -46,8 +56,16 @@ class Connection(Client):
         self._transport = cast(asyncio.Transport, transport)
         self._peers[self] = None
         if len(self._peers) > self._desk.capacity.connections:
-            # The oldest idle one gives way, so that hoarding connections cannot lock out an erasure.
-            next(peer for peer in self._peers if not peer._is_busy()).abort()
+            self._least_deserving().abort()
+
+    def _least_deserving(self) -> "Connection":
+        """So that hoarding connections cannot lock out an erasure. The newest quarter may not have been read yet."""
+        older = len(self._peers) * 3 // 4
+        if idle := next((peer for peer in islice(self._peers, older) if not peer._is_busy()), None):
+            return idle
+        tokens = {peer: peer._token() for peer in islice(self._peers, older)}
+        [(greediest, _)] = Counter(tokens.values()).most_common(1)
+        return next(peer for peer, token in tokens.items() if token == greediest)
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self.abandoned:  # `eof_received` was ahead of the transport
@@ -62,7 +80,7 @@ class Connection(Client):
 
     def data_received(self, data: bytes) -> None:
         desk = self._desk
-        is_at_rest = not (self._running or self._held or self._stalled_bytes)
+        is_at_rest = not (self._running or self._held or self._is_stalled)
         if is_at_rest and desk.ordinary.requests > 0 and (search := self._intake.lone_search(data)):
             desk.ordinary.requests -= 1
             self._exclusive, self.has_searched = False, True
@@ -105,7 +123,7 @@ class Connection(Client):
     def hung_up(self) -> None:
         """A client that has given up on a write looks no different from one that only has no more to say."""
         self._has_hung_up = True
-        if any(type(each.match) is Match and each.match.route.overwrites for each in (*self._running, *self._held)):
+        if any(each.overwrites for each in (*self._running, *self._held)):
             self.abort()
             self.connection_lost(None)  # at once: the write's freshness round may end before the transport says so
 
@@ -118,19 +136,19 @@ class Connection(Client):
         return True
 
     def pause_writing(self) -> None:
-        self._stalled_bytes = self._transport.get_write_buffer_size()
+        self._is_stalled = True
         self._active_s = self._desk.now_s
 
     def resume_writing(self) -> None:
-        self._stalled_bytes = 0
+        self._is_stalled = False
         self._advance()
 
     def check_patience(self) -> None:
         capacity, now_s, intake = self._desk.capacity, self._desk.now_s, self._intake
         quiet_s = now_s - self._active_s
-        if unsent := self._transport.get_write_buffer_size():
-            if unsent < self._stalled_bytes:
-                self._stalled_bytes, self._active_s = unsent, now_s
+        if self._transport.get_write_buffer_size():
+            if (taken := _acknowledged(self._transport.get_extra_info("socket"))) > self._taken_bytes:
+                self._taken_bytes, self._active_s = taken, now_s
             elif quiet_s > capacity.stall_s:
                 self.abort()
         elif self._running:
@@ -166,7 +184,7 @@ class Connection(Client):
         self._advancing = True
         desk, held, running, transport, intake = self._desk, self._held, self._running, self._transport, self._intake
         while not transport.is_closing():
-            if running and not self._stalled_bytes and (response := running[0].response):
+            if running and not self._is_stalled and (response := running[0].response):
                 if self._unsent:
                     transport.write(bytes(self._unsent[:_PIECE_BYTES]))
                     self._unsent = self._unsent[_PIECE_BYTES:] or _NOTHING  # an empty slice would keep the body
@@ -181,7 +199,7 @@ class Connection(Client):
                 self._active_s = desk.now_s
                 if not self._unsent:
                     desk.reply_bytes -= running.popleft().reply_bytes
-            elif held and not self._stalled_bytes:
+            elif held and not self._is_stalled:
                 match = held[0].match
                 exclusive = not (type(match) is Match and match.route.reads_only)
                 if running and (
@@ -223,12 +241,16 @@ class Connection(Client):
         return len(self._running) == answering and not self._held and intake.began_s is None and not intake.ended
 
     def _is_busy(self) -> bool:
-        is_answered = bool(self._running) and not self._stalled_bytes
+        is_answered = bool(self._running) and not self._is_stalled
         return is_answered or len(self._intake.body) > self._desk.capacity.unchecked_body_bytes
+
+    def _token(self) -> bytes:
+        exchange = self._running[0] if self._running else self._intake.arriving
+        return exchange.token if exchange else b""
 
     def _drop_held(self) -> None:
         while self._held:
-            self._held.pop().release()
+            self._held.pop().drop()
         self._set_backlog(0)
 
     def _set_backlog(self, size: int) -> None:

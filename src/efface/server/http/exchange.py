@@ -102,6 +102,16 @@ class Exchange(msgspec.Struct, eq=False):
             self._allowance.body_bytes += self._reserved_bytes
             self._reserved_bytes = 0
 
+    @property
+    def overwrites(self) -> bool:
+        return type(self.match) is Match and self.match.route.overwrites
+
+    def drop(self) -> None:
+        """It will not get its turn."""
+        self.release()
+        if type(self.match) is Match and self.overwrites:
+            self.desk.replies[self.match.route.name, _DROPPED.status] += 1
+
     def abandon(self) -> None:
         """Its client has gone."""
         self.desk.reply_bytes -= self.reply_bytes
@@ -172,10 +182,11 @@ class Exchange(msgspec.Struct, eq=False):
                     return
                 response = _success(answer, route.media)
         except Exception as error:
-            response = self._failed(error)
+            response = self.failed(error)
         self._finish(response)
 
-    def _failed(self, error: Exception) -> Response:
+    def failed(self, error: Exception) -> Response:
+        """The response to an error, which the audit trail learns of if it lists such refusals."""
         match, service = self.match, self.desk.service
         if isinstance(error, Refused) and type(match) is Match and match.route.roles is not None:
             with contextlib.suppress(Unavailable):
@@ -190,7 +201,7 @@ class Exchange(msgspec.Struct, eq=False):
         except asyncio.CancelledError:
             response = _DROPPED if self.abandoned else _STOPPED
         except Exception as error:
-            response = self._failed(error)
+            response = self.failed(error)
         self._finish(response)
 
     def _finish(self, response: Response) -> None:

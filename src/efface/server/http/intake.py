@@ -10,6 +10,7 @@ from typing import cast
 import httptools
 
 from efface.api import limits
+from efface.base.errors import Refused
 from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.responses import Response, failure
 from efface.server.http.router import SEARCH, Match
@@ -38,7 +39,7 @@ class Intake:
         # The parser calls these two directly, which costs no Python frame.
         self.on_url, self.on_header = self._url.extend, self._headers.__setitem__
         self._parser = httptools.HttpRequestParser(self)
-        self._arriving: Exchange | None = None
+        self.arriving: Exchange | None = None
         self._chunked = self._keep_alive = False
         self._unparsed_bytes = 0
         self._new_head = b""
@@ -89,10 +90,10 @@ class Intake:
         self._arrived.append(exchange)
 
     def end(self) -> None:
-        if self._arriving:
-            self._arriving.release()
+        if self.arriving:
+            self.arriving.release()
         self.ended, self.owes_continue, self.cut_short = True, False, False
-        self._arriving = self.began_s = None
+        self.arriving = self.began_s = None
         self.body = bytearray()
 
     def close(self) -> None:
@@ -139,20 +140,20 @@ class Intake:
         match = self._desk.router.find(method, bytes(self._url))
         if headers.get(b"content-encoding", b"identity") != b"identity":
             match = _BAD_ENCODING
-        self._arriving = Exchange(self._desk, match, token, self._done, head_only=method == b"HEAD")
+        self.arriving = Exchange(self._desk, match, token, self._done, head_only=method == b"HEAD")
         self._keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
         self._chunked = b"transfer-encoding" in headers
         self.owes_continue = b"expect" in headers
         size = int(headers.get(b"content-length", 0))
         if size > self._desk.capacity.unchecked_body_bytes:
-            self._admit(self._arriving, size)
+            self._admit(self.arriving, size)
         elif head.startswith(b"POST ") and self._keep_alive and not self._chunked and not self.owes_continue:
             self._remember(head, match, token, size)
 
     def on_body(self, part: bytes) -> None:
         self._unparsed_bytes = 0
         if (size := len(self.body) + len(part)) > self._desk.capacity.unchecked_body_bytes:
-            exchange = cast(Exchange, self._arriving)
+            exchange = cast(Exchange, self.arriving)
             if self._chunked:
                 self._admit(exchange, size)
             if not exchange.reserve(size):  # only what has come, or a slow upload would hold room for minutes
@@ -161,9 +162,9 @@ class Intake:
         self.body += part
 
     def on_message_complete(self) -> None:
-        if exchange := self._arriving:
+        if exchange := self.arriving:
             exchange.body, self.body = self.body, bytearray()
-            self._arriving = self.began_s = None
+            self.arriving = self.began_s = None
             self._url.clear()
             self.owes_continue = False
             self.ended = not self._keep_alive or self._desk.draining
@@ -186,7 +187,8 @@ class Intake:
         if not isinstance(match, Match):
             self.refuse(match)
         elif size > match.route.body_bytes:
-            self.refuse(failure(413, "too_large", f"the body is larger than {match.route.body_bytes} bytes"))
+            too_large = Refused(413, "too_large", f"the body is larger than {match.route.body_bytes} bytes")
+            self.refuse(exchange.failed(too_large))
         elif not exchange.is_permitted():
             exchange.body = None
             self.end_with(exchange)

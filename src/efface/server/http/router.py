@@ -137,12 +137,14 @@ def _id(name: str, escaped: bytes) -> str:
 
 
 def _parameters(query: bytes) -> dict[str, str]:
-    """An empty value is kept, and so refused where it is no valid one: dropping it would drop a filter."""
+    """An empty value is refused: dropping it would drop a filter."""
     parameters: dict[str, str] = {}
     for pair in filter(None, query.replace(b"+", b" ").split(b"&")):
         name, _, value = map(_unescape, pair.partition(b"="))
         if name in parameters:
             raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` is given twice")
+        if not value and name != "cursor":
+            raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` has no value")
         parameters[name] = value
     if parameters.get("cursor") == "":  # the first page
         del parameters["cursor"]
