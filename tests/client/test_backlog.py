@@ -65,3 +65,19 @@ async def test_the_queue_is_bounded_and_a_turn_that_comes_to_a_cancelled_call_pa
     cancelled.cancel()
     await last
     assert cancelled.cancelled()
+
+
+async def test_callers_that_never_give_up_do_not_keep_the_oldest_waiting(monkeypatch):
+    monkeypatch.setattr(turns, "AT_ONCE", 1)
+    monkeypatch.setattr(turns, "STANDING_S", -1.0)
+    queue, served = turns.Turns(), []
+
+    async def caller(number):
+        while len(served) < 100:
+            await queue.take()
+            served.append(number)
+            await asyncio.sleep(0)
+            queue.give_back()
+
+    await asyncio.gather(*map(caller, range(10)))
+    assert set(served[:50]) == set(range(10))

@@ -133,3 +133,16 @@ def test_the_client_raises_on_an_erased_subject_and_a_merge_erases(client, tenan
     [merged] = client.put_records(tenant, [Record("r", ["pia"], merge=True)])
     assert (merged.status, client.erasure(merged.erasure).target) == ("erased", "record")
     assert client.get_record(tenant, "r") is None
+
+
+def test_a_result_that_cannot_be_sent_fails_its_own_job(client, own, tenant):
+    class Markup(str):
+        pass
+
+    results = {"cut": "half an emoji \ud83d", "marked": Markup("marked"), "plain": "plain"}
+    client.put_records(tenant, [Record(name, ["u"], [Chunk(name, [1, 1])]) for name in results])
+    client.put_artifacts(tenant, [Artifact(name, "note", [Parent(record=name)], "note") for name in results])
+    worker = Worker(own)
+    worker.recipe("note")(lambda inputs: results[inputs[0].text])
+    assert worker.run_once() == {"failed": 1, "stored": 2}
+    assert [client.get_artifact(tenant, name).text for name in ("marked", "plain")] == ["marked", "plain"]

@@ -1,7 +1,8 @@
 """Which of an asynchronous client's calls go next, when there are more than it sends at once.
 
 They go in order while the queue moves. Once it stands, the newest go first: the oldest would get their turn just as
-their callers give up, and then no call would ever succeed again.
+their callers give up, and then no call would ever succeed again. A share of the turns still goes to the oldest, or
+callers that never give up would keep each other waiting for ever.
 """
 
 import asyncio
@@ -13,11 +14,12 @@ from efface.base.errors import Overloaded
 AT_ONCE = 128
 WAITING = 65_536
 STANDING_S = 0.1
+OLDEST_EVERY = 4  # turns of a queue that stands
 
 
 class Turns:
     def __init__(self) -> None:
-        self._free = AT_ONCE
+        self._free, self._passed_over = AT_ONCE, 0
         self._waiting: OrderedDict[asyncio.Future[None], float] = OrderedDict()  # with the time at which each came
 
     async def take(self) -> None:
@@ -39,7 +41,8 @@ class Turns:
     def give_back(self) -> None:
         while self._waiting:
             is_standing = next(iter(self._waiting.values())) < time.monotonic() - STANDING_S
-            if not (turn := self._waiting.popitem(last=is_standing)[0]).done():
+            self._passed_over = (self._passed_over + 1) % OLDEST_EVERY if is_standing else 0
+            if not (turn := self._waiting.popitem(last=bool(self._passed_over))[0]).done():
                 turn.set_result(None)
                 return
         self._free += 1

@@ -23,7 +23,7 @@ from numpy.typing import ArrayLike, NDArray
 from efface.api.schemas import Job, JobInput, JobOutput, JobResult, JobStatus
 from efface.base.errors import Refused, Unavailable
 from efface.client.blocking import Client
-from efface.client.encoding import pack_vector
+from efface.client.encoding import encode, pack_vector
 
 log = logging.getLogger(__name__)
 
@@ -148,7 +148,8 @@ class Worker:
 
         def work() -> None:
             try:
-                call.set_result(recipe(jobs))
+                encode(results := recipe(jobs))  # a result that cannot be sent is its function's failure
+                call.set_result(results)
             except BaseException as error:
                 call.set_exception(error)
 
@@ -219,7 +220,8 @@ def _build(function: Build, job: Job) -> JobResult:
     if not isinstance(built, Content):
         raise _BadOutput(f"the function must return text or a Content, but returned a {type(built).__name__}")
     vector = None if built.vector is None else pack_vector(np.asarray(built.vector))
-    return JobResult(job.token, [JobOutput(built.text, vector)])
+    text = str.__str__(built.text) if isinstance(built.text, str) else built.text  # libraries return subclasses
+    return JobResult(job.token, [JobOutput(text, vector)])
 
 
 def _content(parent: JobInput) -> Content:
