@@ -4,7 +4,9 @@ import asyncio
 import base64
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -12,7 +14,7 @@ import numpy as np
 import pytest
 
 from efface import AsyncClient, Client
-from efface.client import Refused, Unavailable, encoding, session
+from efface.client import PartlyRefused, Refused, Unavailable, encoding, session
 
 HITS = {"hits": [], "partial": False, "cached": False}
 
@@ -213,12 +215,39 @@ def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, con
     assert client.search("t", "x").hits == []
 
 
-def test_a_delete_whose_reply_was_lost_succeeds(node, connect):
-    answers = iter([b"", problem(404), problem(404)])
-    client = connect(urls=[node(lambda _: next(answers)).url], token="t")
-    client.revoke_token("x")
-    with pytest.raises(Refused):
-        client.revoke_token("x")
+@pytest.mark.parametrize(("status", "raised"), [(400, PartlyRefused), (401, Unavailable)])
+def test_a_refusal_after_some_of_a_batch_was_stored_does_not_say_that_nothing_changed(node, connect, status, raised):
+    def answer(request):
+        if request.body.get("check") or len(ids := [record["id"] for record in request.body["records"]]) > 1:
+            return (413, "too large") if len(request.body["records"]) > 1 else (200, {"results": []})
+        return stored(request) if ids == ["a"] else problem(status)
+
+    with pytest.raises(raised, match="taken effect"):
+        connect(urls=[node(answer).url], token="t").put_records("t", records("a", "b"))
+
+
+def test_a_time_out_ends_the_connections_that_were_idle_meanwhile(node):
+    """A balancer has forgotten them all, with no reset."""
+    together, forgotten = threading.Barrier(4), set()
+
+    def answer(request):
+        if request.body["text"] == "before":
+            forgotten.add(threading.current_thread())
+            together.wait()
+        elif threading.current_thread() in forgotten:
+            return None
+        return 200, HITS
+
+    async def search_with_asyncio(url):
+        async with AsyncClient(urls=[url], token="t") as client:
+            await asyncio.gather(*(client.search("t", "before") for _ in range(4)))
+            await client.search("t", "after")
+
+    asyncio.run(search_with_asyncio((first := node(answer)).url))
+    with Client(urls=[(second := node(answer)).url], token="t") as client, ThreadPoolExecutor(4) as threads:
+        list(threads.map(client.search, "tttt", ["before"] * 4))
+        client.search("t", "after")
+    assert [[r.body["text"] for r in each.requests].count("after") for each in (first, second)] == [2, 2]
 
 
 def test_a_404_from_something_else_is_not_taken_for_an_erased_record(node, connect):
@@ -281,3 +310,12 @@ def test_servers_do_not_import_the_client_and_the_client_does_not_import_numpy()
     script = "import sys, efface; assert 'efface.client' not in sys.modules\n"
     script += "efface.Client; assert 'numpy' not in sys.modules"
     assert subprocess.run([sys.executable, "-c", script], check=False).returncode == 0
+
+
+@pytest.mark.parametrize("fault", [problem(503), None], ids=["503", "silence"])
+def test_a_wait_for_an_erasure_ends_on_time_while_no_node_can_answer(node, connect, monkeypatch, fault):
+    monkeypatch.setitem(session.Session.call.__kwdefaults__, "patience_s", 3600)
+    blocked = 200, {"erasures": [{"id": "e", "state": "blocked"}]}
+    scripted = node(lambda request: blocked if request.method == "POST" else fault)
+    with pytest.raises(TimeoutError, match="1 of 1 erasures are blocked"):
+        connect(urls=[scripted.url], token="t", retry_s=3600).erase("t", "u").wait(0.2)

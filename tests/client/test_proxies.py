@@ -74,3 +74,29 @@ def test_a_path_that_the_proxy_has_rewritten_is_not_taken_for_a_missing_record(c
         for call in (lambda: client.get_record(tenant, "r"), lambda: client.get_tenant(tenant)):
             with pytest.raises(Refused, match="no endpoint has this path"):
                 call()
+
+
+WRONG_RECORDS = {
+    "no subject": {"id": "last", "subjects": []},
+    "several people": Record("last", ["a@example.org, b@example.org"]),
+    "another size of vector": Record("last", ["u"], [Chunk("word", [1, 2, 3])]),
+}
+
+
+@pytest.mark.parametrize("wrong", WRONG_RECORDS)
+def test_a_batch_that_goes_in_parts_is_refused_whole(cluster, connect, tenant, tmp_path, wrong):
+    records = [Record(f"r{n}", ["u"], [Chunk("word " * 12_000, None if n else [1, 2])]) for n in range(30)]
+    with proxy("nginx", cluster.urls[0], tmp_path) as front:
+        client = connect(urls=[front.url], token=cluster.token)
+        with pytest.raises(Refused) as refused:
+            client.put_records(tenant, [*records, WRONG_RECORDS[wrong]])
+        assert (refused.value.status, client.get_tenant(tenant)) == (400, None)
+
+
+def test_an_erasure_that_goes_in_parts_is_refused_whole(cluster, connect, tenant, tmp_path):
+    with proxy("nginx", cluster.urls[0], tmp_path) as front:
+        client = connect(urls=[front.url], token=cluster.token)
+        client.put_records(tenant, [Record("r", ["u"])])
+        with pytest.raises(Refused) as refused:
+            client.erase(tenant, "u", *(f"{n:0500}" for n in range(2500)), "a@example.org, b@example.org")
+        assert (refused.value.code, client.count_erasures(tenant=tenant)) == ("several_people", 0)

@@ -37,6 +37,9 @@ Seen = Annotated[
         "gets `unavailable`; send it again with the new one.",
     ),
 ]
+Check = Annotated[
+    bool, Meta(description="Only refuse the request if it is wrong. Nothing changes, and no item has a result.")
+]
 Time = Annotated[str, Meta(extra_json_schema={"format": "date-time"})]
 Vector = (
     Annotated[list[float], Meta(min_length=1, max_length=limits.DIMENSIONS)]
@@ -158,6 +161,7 @@ class Record(Request):
 class WriteRecords(Request):
     records: Annotated[list[Record], Meta(max_length=limits.BATCH)]
     seen: Seen | None = None
+    check: Check = False
 
 
 WriteStatus = Literal[
@@ -174,17 +178,25 @@ WriteStatus = Literal[
 
 
 class WriteResult(Reply):
-    """`erasure`: the id of the record's own erasure, after a write with `merge`."""
+    """`erasure`: the id of the record's own erasure, after a write with `merge`.
+
+    `doubt` may come with `unavailable`. `unanswered`: this try may have been stored, so send it again with the same
+    `seen`. `replaced`: an earlier try with this `seen`, if there was one, may have been stored and since been replaced.
+    """
 
     id: str
     status: WriteStatus
     version: int | None = None
     erasure: str | None = None
+    doubt: Literal["unanswered", "replaced"] | UnsetType = UNSET
 
 
 class WriteResults(Reply):
+    """`dim`: with `check`, the size of the request's vectors, if it has any."""
+
     results: list[WriteResult]
     seen: str = ""
+    dim: int | UnsetType = UNSET
 
 
 class Lookup(Request):
@@ -254,6 +266,7 @@ class Artifact(Request):
 class WriteArtifacts(Request):
     artifacts: Annotated[list[Artifact], Meta(max_length=limits.BATCH)]
     seen: Seen | None = None
+    check: Check = False
 
 
 class StoredArtifact(Reply):
@@ -320,6 +333,7 @@ class JobResult(Request):
 
 class CompleteJobs(Request):
     results: Annotated[list[JobResult], Meta(max_length=limits.BATCH)]
+    check: Check = False
 
 
 JobStatus = Literal["stored", "erased", "expired", "unavailable"]
@@ -613,6 +627,7 @@ class Erase(Request):
     targets: Targets
     reference: Reference | None = None
     require_tenant: bool = False
+    check: Check = False
 
     def __post_init__(self) -> None:
         check_size("`reference`", self.reference, limits.REFERENCE_BYTES)

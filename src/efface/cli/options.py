@@ -51,10 +51,12 @@ encoding_option = click.option(
 
 
 @contextmanager
-def connected(config: Path, retry_s: float = RETRY_S, urls: list[str] | None = None) -> Iterator[Client]:
+def connected(
+    config: Path, retry_s: float = RETRY_S, urls: list[str] | None = None, token: str | None = None
+) -> Iterator[Client]:
     """A client, whose failures end the command with the right exit code."""
     try:
-        client = Client(config, urls=urls, token=os.environ.get(TOKEN_VARIABLE), retry_s=retry_s)
+        client = Client(config, urls=urls, token=token or os.environ.get(TOKEN_VARIABLE), retry_s=retry_s)
     except ValueError as error:
         raise Stop(Exit.BAD_INPUT, str(error), "Name the cluster with --config or EFFACE_CONFIG.") from error
     try:

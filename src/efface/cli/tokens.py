@@ -9,8 +9,9 @@ from typing import get_args
 import click
 
 from efface.api.schemas import IssuedToken, Role
+from efface.base.errors import Unavailable
 from efface.cli.exits import Exit, Stop
-from efface.cli.options import ID, TOKEN_VARIABLE, confirm, json_option, with_client, yes_option
+from efface.cli.options import ID, TOKEN_VARIABLE, confirm, connected, json_option, with_client, yes_option
 from efface.cli.output import print_json, printable, remark, say, table
 from efface.client import Client
 from efface.client.access import config_file, read_config
@@ -78,10 +79,17 @@ def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_j
         confirm(f"Whatever uses the token {old.id} stops working until it gets the new one. Rotate?")
     issued = client.create_token(old.role, old.tenant)
     _hand_over(issued, as_json)
+    options = click.get_current_context().params
     if old.id == own.id and TOKEN_VARIABLE not in os.environ:
-        _replace_token(config_file(click.get_current_context().params["config"]).resolve(), issued.token)
+        _replace_token(config_file(options["config"]).resolve(), issued.token)
     if not keep_old:
-        client.revoke_token(old.id)
+        # A revocation may have to be sent again, which the token that it revokes cannot do.
+        with connected(options["config"], options["retry_s"], token=issued.token if old.id == own.id else None) as new:
+            try:
+                new.revoke_token(old.id)
+            except Unavailable as error:
+                advice = f"The new token is in force. Finish with `efface token revoke {old.id}`."
+                raise Stop(Exit.UNAVAILABLE, str(error), advice) from error
         remark(f"Revoked the token {old.id}.")
 
 

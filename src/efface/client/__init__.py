@@ -6,6 +6,7 @@ from efface.client.blocking import Client, Erasing
 from efface.client.calls import AsyncClient
 from efface.client.encoding import pack_vector
 from efface.client.erasing import AsyncErasing
+from efface.client.halving import PartlyRefused
 from efface.client.merging import HasErasedSubject
 
 __all__ = [
@@ -17,6 +18,7 @@ __all__ = [
     "Erasing",
     "HasErasedSubject",
     "Parent",
+    "PartlyRefused",
     "Record",
     "Refused",
     "Target",

@@ -1,6 +1,7 @@
 """Every call of the API, written once. Nothing here awaits anything but the transport, so `Client` can run it too."""
 
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+from contextlib import suppress
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -8,15 +9,18 @@ import msgspec
 
 from efface.api import limits, schemas
 from efface.api.schemas import Artifact, Record, Role, State, Target
-from efface.base.errors import Refused
+from efface.base.config import shared
+from efface.base.config.settings import ConfigError
+from efface.base.errors import Refused, Unavailable
 from efface.base.spellings import SubjectMatch
 from efface.client.access import StrPath, find_nodes
 from efface.client.encoding import batches, encode, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing
-from efface.client.halving import send_in_parts
+from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
 from efface.client.session import READ_PATIENCE_S, Session
 from efface.client.transport import AsyncioTransport, Transport
+from efface.client.writing import Writer
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -47,6 +51,7 @@ class AsyncClient:
         transport: Transport | None = None,
     ) -> None:
         self._session = Session(find_nodes(config, urls, token, ca), transport or AsyncioTransport(), retry_s)
+        self._writer = Writer(self._session)
 
     async def __aenter__(self) -> Self:
         return self
@@ -85,7 +90,7 @@ class AsyncClient:
         Raises HasErasedSubject, once all the others are written, if a living record would have gained an erased person.
         """
         path = tenant_path(tenant, "/records")
-        results = await self._session.write(path, b"records", records, schemas.WriteResult, tenant)
+        results = await self._writer.write(path, b"records", records, schemas.WriteResult, tenant)
         if any(result.status == "has_erased_subject" for result in results):
             raise HasErasedSubject(results)
         return results
@@ -99,7 +104,7 @@ class AsyncClient:
     ) -> list[schemas.WriteResult]:
         """Writes any number of artifacts, in batches. One with a recipe and no content is queued for a worker."""
         path = tenant_path(tenant, "/artifacts")
-        return await self._session.write(path, b"artifacts", artifacts, schemas.WriteResult, tenant)
+        return await self._writer.write(path, b"artifacts", artifacts, schemas.WriteResult, tenant)
 
     async def get_artifact(self, tenant: str, artifact: str) -> schemas.StoredArtifact | None:
         """None while the artifact is unknown, erased or waiting to be built."""
@@ -144,7 +149,7 @@ class AsyncClient:
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=_is_partial,
-            may_overlap=True,
+            is_read=True,
         )
 
     async def suggest(self, tenant: str, prefix: str, *, k: int = 10) -> schemas.Suggestions:
@@ -157,7 +162,7 @@ class AsyncClient:
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=_is_partial,
-            may_overlap=True,
+            is_read=True,
         )
 
     async def lineage(
@@ -168,9 +173,7 @@ class AsyncClient:
         async def page(cursor: str | None) -> schemas.Lineage:
             query = {"subject": subject, "record": record, "artifact": artifact, "cursor": cursor, "limit": limits.PAGE}
             path = tenant_path(tenant, "/lookup/lineage")
-            return await self._session.call(
-                b"POST", path, schemas.Lineage, encode(query), tenant=tenant, may_overlap=True
-            )
+            return await self._session.call(b"POST", path, schemas.Lineage, encode(query), tenant=tenant, is_read=True)
 
         lineage = await page(None)
         while lineage.next is not None:
@@ -192,7 +195,7 @@ class AsyncClient:
 
         async def ask(batch: list[bytes]) -> schemas.Reaches:
             body = b'{"targets":[%b]}' % b",".join(batch)
-            return await self._session.call(b"POST", path, schemas.Reaches, body, tenant=tenant, may_overlap=True)
+            return await self._session.call(b"POST", path, schemas.Reaches, body, tenant=tenant, is_read=True)
 
         replies = await send_in_parts(batches(_as_targets(targets), limits.TARGETS), ask)
         if len(replies) == 1:
@@ -210,12 +213,15 @@ class AsyncClient:
         path = tenant_path(tenant, "/erasures")
         options = encode({"reference": reference, "require_tenant": not allow_unknown_tenant})
 
-        async def ask(batch: list[bytes]) -> schemas.Blocked:
-            body = b'{"targets":[%b],%b' % (b",".join(batch), options[1:])
-            return await self._session.call(b"POST", path, schemas.Blocked, body, may_overlap=True)
+        async def ask(batch: list[bytes], more: bytes = b"") -> schemas.Blocked:
+            body = b'{"targets":[%b],%b%b' % (b",".join(batch), more, options[1:])
+            return await self._session.call(b"POST", path, schemas.Blocked, body, is_read=bool(more), may_overlap=True)
+
+        async def check(batch: list[bytes]) -> None:
+            await ask(batch, b'"check":true,')
 
         # Every target is encoded before the first is sent, so that a bad one stops the call with nothing erased.
-        replies = await send_in_parts(list(batches(_as_targets(targets), limits.TARGETS)), ask)
+        replies = await change_in_parts(list(batches(_as_targets(targets), limits.TARGETS)), ask, check)
         accepted = [erasure for reply in replies for erasure in reply.erasures]
         return AsyncErasing(self, tenant, accepted, self._session.transport.sleep)
 
@@ -291,7 +297,7 @@ class AsyncClient:
 
     async def complete_jobs(self, results: Iterable[schemas.JobResult | Mapping[str, Any]]) -> list[schemas.JobStatus]:
         """Hands in results. Each is `stored`, `erased` or `expired`."""
-        outcomes = await self._session.write("/v1/jobs/complete", b"results", results, schemas.JobOutcome)
+        outcomes = await self._writer.write("/v1/jobs/complete", b"results", results, schemas.JobOutcome)
         return [outcome.status for outcome in outcomes]
 
     async def extend_leases(self, tokens: Sequence[str], *, lease_s: float = 30) -> list[schemas.LeaseStatus]:
@@ -355,7 +361,17 @@ class AsyncClient:
 
     async def put_settings(self, changes: schemas.Settings) -> schemas.Settings:
         """Changes those that are given, on every node, and returns all."""
-        return await self._session.call(b"PUT", "/v1/settings", schemas.Settings, encode(changes))
+        body, before, after = encode(changes), schemas.Settings(), schemas.Settings()
+        with suppress(Refused, ConfigError):  # the node then refuses the change itself
+            before, after = await self.settings(), shared.parsed(changes)
+
+        async def refuse_if_changed() -> None:
+            """A second try must not undo what another operator has done since the first."""
+            now = await self.settings()
+            if any(now.get(name) not in (before.get(name), value) for name, value in after.items()):
+                raise Unavailable("a try got no answer, and another caller has changed the same settings since")
+
+        return await self._session.call(b"PUT", "/v1/settings", schemas.Settings, body, after_doubt=refuse_if_changed)
 
     async def add_node(self, node: schemas.NewNode) -> None:
         """Admits a node. `efface cluster add` also writes the folder that it needs."""
@@ -404,7 +420,10 @@ class AsyncClient:
 
     async def delete_snapshot(self, snapshot_id: str) -> None:
         """Removes a snapshot's files."""
-        await self._session.call(b"DELETE", f"/v1/snapshots/{segment(snapshot_id)}", dict)
+        path, was_there = f"/v1/snapshots/{segment(snapshot_id)}", False
+        with suppress(Refused):
+            was_there = bool(await self._get(path, dict))
+        await self._delete(path, "snapshot", was_there)
 
     async def rebuild(self, snapshot_id: str, *, wait: bool = True) -> schemas.Operation:
         """Rebuilds every replica from a snapshot, while serving. With `wait`, the state is `done` or `failed`."""
@@ -435,7 +454,12 @@ class AsyncClient:
 
     async def revoke_token(self, token_id: str) -> None:
         """Ends a token, on every node at once."""
-        await self._session.call(b"DELETE", f"/v1/tokens/{segment(token_id)}", dict)
+        path, was_there = f"/v1/tokens/{segment(token_id)}", False
+        with suppress(Refused):  # only to an admin of all tenants does a node confirm a revocation that has been made
+            was_there = (await self.whoami()).tenant is not None and any(
+                grant.id == token_id for grant in await self.tokens()
+            )
+        await self._delete(path, "token", was_there)
 
     async def whoami(self) -> schemas.Grant:
         """What this client's token may do."""
@@ -443,6 +467,14 @@ class AsyncClient:
 
     async def _get(self, path: str, reply: type[T]) -> T:
         return await self._session.call(b"GET", path, reply)
+
+    async def _delete(self, path: str, what: str, was_there: bool) -> None:
+        """After a lost reply, 404 may mean that the first try has done it, or that the id is wrong."""
+        try:
+            await self._session.call(b"DELETE", path, dict)
+        except Refused as refusal:
+            if not was_there or refusal.code != f"unknown_{what}":
+                raise
 
     async def _find(self, tenant: str, what: str, reply: type[T], name: str | None = None) -> T | None:
         """Only a node's own word that it has no such thing is None. Any other 404 may be a proxy's doing."""
@@ -452,7 +484,7 @@ class AsyncClient:
             method, path, body = b"POST", tenant_path(tenant, f"/lookup/{what}"), encode({"id": name})
         try:
             return await self._session.call(
-                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, may_overlap=True
+                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, is_read=True
             )
         except Refused as refusal:
             if refusal.code == f"unknown_{what}":

@@ -6,6 +6,8 @@ from contextlib import aclosing
 from typing import TYPE_CHECKING
 
 from efface.api.schemas import Accepted, Erasure
+from efface.base.errors import Unavailable
+from efface.client.session import callers_deadline
 
 if TYPE_CHECKING:
     from efface.client.calls import AsyncClient
@@ -45,7 +47,15 @@ class AsyncErasing:
         total = len(self._open) + len(self._complete)
         pause_s = FIRST_PAUSE_S
         while True:
-            await self._look()
+            limited = callers_deadline.set(deadline)
+            try:
+                await self._look()
+            except Unavailable as error:
+                if time.monotonic() < deadline:
+                    raise
+                raise TimeoutError(f"{len(self._open)} of {total} erasures are blocked; {error}") from error
+            finally:
+                callers_deadline.reset(limited)
             if progress:
                 progress(len(self._complete), total)
             if not self._open:

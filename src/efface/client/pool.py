@@ -6,6 +6,7 @@ reply has come, and then used again.
 """
 
 import asyncio
+import math
 from collections import deque
 from contextlib import suppress
 from typing import cast
@@ -72,7 +73,7 @@ class Connection(asyncio.Protocol):
 class Pool:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._idle: list[Connection] = []
+        self._idle: deque[tuple[Connection, float]] = deque()  # and since when
         self._waiting: deque[asyncio.Future[Connection]] = deque()
         self._unheeded: dict[Connection, None] = {}
         self._dials: set[asyncio.Task[None]] = set()
@@ -81,7 +82,7 @@ class Pool:
 
     def take_idle(self) -> Connection | None:
         while self._idle:
-            if not (connection := self._idle.pop()).stream.is_closing():
+            if not (connection := self._idle.pop()[0]).stream.is_closing():
                 return connection
         return None
 
@@ -113,11 +114,14 @@ class Pool:
         self._end(connection, response)
         return response
 
+    def close_idle(self, through: float) -> None:
+        while self._idle and self._idle[0][1] <= through:
+            self._idle.popleft()[0].stream.abort()
+
     def close(self) -> None:
         """Calls that are under way go on, and close their own connections."""
         self._is_closed = True
-        while self._idle:
-            self._idle.pop().stream.abort()
+        self.close_idle(math.inf)
         for connection in list(self._unheeded):
             connection.reset()
         for dial in () if self._waiting else self._dials:
@@ -137,7 +141,7 @@ class Pool:
         if self._is_closed:
             connection.stream.abort()
         else:
-            self._idle.append(connection)
+            self._idle.append((connection, asyncio.get_running_loop().time()))
 
     def _give_up(self, connection: Connection, request: bytes) -> None:
         """A POST that comes late is harmless: a write carries `seen`. A late PUT or DELETE might undo a later one."""

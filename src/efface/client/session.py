@@ -1,7 +1,7 @@
 """Makes a call succeed if any node can answer it: failover, back-off and deadlines.
 
-Every call in the API is safe to repeat, so all are retried alike. A call ends in a reply, in Refused (a 4xx: it is
-wrong, and is never repeated) or, once `retry_s` has passed, in Unavailable.
+A call ends in a reply, in Refused (a 4xx: it is wrong, and is never repeated) or, once `retry_s` has passed, in
+Unavailable. One that is not safe to repeat blindly is told of each try whose fate is unknown.
 """
 
 import functools
@@ -9,21 +9,21 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterable, Sequence
-from typing import Any, Protocol, TypeVar, cast
+from collections.abc import Awaitable, Callable, Sequence
+from contextvars import ContextVar
+from typing import TypeVar, cast
 
 import msgspec
 
-from efface.api import limits
 from efface.api.schemas import Failure, TenantInfo
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.client.access import Node
-from efface.client.encoding import batches, tenant_path
-from efface.client.halving import send_in_parts
+from efface.client.encoding import tenant_path
+from efface.client.halving import after_some
 from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import Router
-from efface.client.transport import Transport, is_interruption
+from efface.client.transport import KeptConnectionLost, Transport, is_interruption
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 READ_PATIENCE_S = 2.0
@@ -34,18 +34,14 @@ SILENCE_S = 0.4
 WRITE_SILENCE_S = 2.0
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
-FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
 PARTIAL_ATTEMPTS = 3
 CROWDED_RETRIES = 10  # a write that a crowd keeps from its turn is tried for up to this many times `retry_s`
 
-
-class _HasStatus(Protocol):
-    @property
-    def status(self) -> str: ...
-
+LAST_TRY_S = 1.0  # the patience that is left for each node when a caller's own time is up
+callers_deadline = ContextVar("callers_deadline", default=math.inf)
+_UNSENT = ConnectionRefusedError, ssl.SSLCertVerificationError
 
 T = TypeVar("T")
-Result = TypeVar("Result", bound=_HasStatus)
 
 
 class Session:
@@ -53,8 +49,7 @@ class Session:
         self.transport = transport
         self._lookout = Lookout(nodes, transport)
         self._router = Router(nodes, self._lookout)
-        self._retry_s = retry_s
-        self._seen: dict[str, str] = {}  # by tenant
+        self.retry_s = retry_s
 
     async def call(
         self,
@@ -66,46 +61,48 @@ class Session:
         tenant: str | None = None,
         patience_s: float = WRITE_PATIENCE_S,
         is_partial: Callable[[T], bool] | None = None,
+        is_read: bool = False,
         may_overlap: bool = False,
         is_fenced: bool = False,
         outlasts_crowds: bool = False,
+        after_doubt: Callable[[], Awaitable[None]] | None = None,
     ) -> T:
         """A partial reply is asked for again on other nodes, and returned only if none of them does better.
 
-        `may_overlap` says that two copies of the call may run at once or out of order, as those of any GET may.
-        `is_fenced` says that it carries `seen`.
+        `is_read` says that the call changes nothing, as no GET does. `may_overlap` says that two copies of it may run
+        at once or out of order, as those of any read may. `is_fenced` says that it carries `seen`. `after_doubt` comes
+        between a try that may have taken effect and the next.
         """
         if tenant is not None and self._router.wants_route(tenant):
             await self._look_up(tenant)
         # Before a node is chosen, or calls would queue for one that has since gone. The wait is no part of `retry_s`.
         await (turn := self.transport.turn()).take()
-        deadline = time.monotonic() + self._retry_s
-        last_deadline = deadline + (CROWDED_RETRIES - 1) * self._retry_s * outlasts_crowds
+        deadline = time.monotonic() + self.retry_s
+        ends = callers_deadline.get()
+        last_deadline = deadline + (CROWDED_RETRIES - 1) * self.retry_s * outlasts_crowds
         tried: list[Node] = []
         untrusted: set[Node] = set()
         partial: T | None = None
-        maybe_done, rounds = False, 0
-        silence_s = SILENCE_S if may_overlap or method == b"GET" else WRITE_SILENCE_S if is_fenced else math.inf
+        maybe_done, may_redial, rounds, is_read = False, True, 0, is_read or method == b"GET"
+        silence_s = SILENCE_S if may_overlap or is_read else WRITE_SILENCE_S if is_fenced else math.inf
         try:
             node = await self._router.choose(tenant, tried)
             while True:
                 tried.append(node)
+                failure: Exception | None = None
+                wait_s = min(patience_s, max(ends - time.monotonic(), LAST_TRY_S))
                 try:
-                    answer = await self._attempt(node, node.request(method, path, body), reply, patience_s, silence_s)
+                    answer = await self._attempt(node, node.request(method, path, body), reply, wait_s, silence_s)
                 except Refused as refusal:
-                    is_missing = refusal.status == 404 and refusal.code not in ("not_efface", "no_such_path")
-                    if method == b"DELETE" and is_missing and maybe_done:
-                        return _decoder(reply).decode(b"{}")
-                    raise
+                    raise after_some(refusal) if refusal.status == 401 and maybe_done else refusal from None
                 except Unavailable as error:
-                    cause, maybe_done = str(error), True
+                    failure, cause = error, str(error)
                     if isinstance(error, Overloaded):
-                        deadline = min(time.monotonic() + self._retry_s, last_deadline)
+                        deadline = min(time.monotonic() + self.retry_s, last_deadline)
                 except OSError as error:
                     if is_interruption(error):
                         raise
-                    cause = error.strerror or str(error) or "timed out"
-                    maybe_done |= not isinstance(error, ConnectionRefusedError)
+                    failure, cause = error, error.strerror or str(error) or "timed out"
                     if isinstance(error, TimeoutError):
                         patience_s = min(2 * patience_s, max(patience_s, deadline - time.monotonic()))
                         silence_s *= 2
@@ -115,8 +112,16 @@ class Session:
                     if is_partial is None or not is_partial(answer):
                         return answer
                     partial, cause = answer, "the reply was partial"
+                if not is_read and not isinstance(failure, _UNSENT):
+                    maybe_done = True
+                    if after_doubt:
+                        await after_doubt()
+                if isinstance(failure, KeptConnectionLost) and may_redial:
+                    may_redial = False
+                    tried.pop()
+                    continue
                 node = await self._router.choose(tenant, tried)
-                out_of_time = time.monotonic() >= deadline and node in tried
+                out_of_time = time.monotonic() >= min(deadline, ends) and node in tried
                 if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
                     return partial
                 if out_of_time or len(untrusted) == len(self._router.nodes):
@@ -124,54 +129,11 @@ class Session:
                 if tried.count(node) > rounds:
                     rounds += 1
                     turn.end()
-                    await self._pause(rounds)
+                    await self.pause(rounds)
                     await turn.take()
                     node = await self._router.choose(tenant, tried)
         finally:
             turn.end()
-
-    async def write(
-        self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None
-    ) -> list[Result]:
-        """Posts items in batches, and again those that come back `unavailable`. One result for each item, in order.
-
-        A tenant's items go with `seen`, so that no try can land over a write that starts after this call has ended.
-        """
-
-        async def post(part: list[bytes]) -> tuple[list[Result], bool]:
-            """The results, and whether `seen` has moved on."""
-            seen = None if tenant is None else self._seen.get(tenant, "")
-            more = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
-            body = b'{"%b":[%b]%b}' % (field, b",".join(part), more)
-            reply = await self.call(
-                b"POST", path, _results_of(result), body, tenant=tenant, is_fenced=bool(more), outlasts_crowds=True
-            )
-            if tenant is not None:
-                self._seen[tenant] = reply.seen
-            return reply.results, seen not in (None, reply.seen)
-
-        results: list[Result] = []
-        for batch in batches(items, limits.BATCH):
-            deadline = time.monotonic() + self._retry_s
-            settled: dict[int, Result] = {}
-            waiting = list(range(len(batch)))
-            rounds, is_fresh = 0, False
-            while waiting:
-                if rounds and time.monotonic() >= deadline:
-                    raise Unavailable(f"{len(waiting)} of a batch of {len(batch)} are still unavailable")
-                # An item that was fenced goes again at once, while its `seen` is fresh. A crowd needs pauses too.
-                if rounds and not (is_fresh and rounds % 2):
-                    await self._pause(min((rounds + 1) // 2, FENCED_PAUSES) if is_fresh else rounds)
-                rounds += 1
-                replies = await send_in_parts([[batch[index] for index in waiting]], post)
-                answered = [each for some, _ in replies for each in some]
-                is_fresh = any(moved for _, moved in replies)
-                settled.update(zip(waiting, answered, strict=True))
-                waiting = [index for index in waiting if settled[index].status == "unavailable"]
-                if len(waiting) < len(answered):
-                    deadline = time.monotonic() + self._retry_s
-            results += settled.values()
-        return results
 
     async def _attempt(self, node: Node, request: bytes, reply: type[T], wait_s: float, silence_s: float) -> T:
         vigil = self._lookout.vigil(node, silence_s) if len(self._router.nodes) > 1 else _wait_on
@@ -179,7 +141,7 @@ class Session:
         try:
             response = await self.transport.exchange(node, request, wait_s, vigil)
         except OSError as error:
-            if not is_interruption(error):
+            if not is_interruption(error) and not isinstance(error, KeptConnectionLost):
                 self._lookout.shun(node, time.monotonic() - began)
             raise
         self._lookout.heard(node)
@@ -200,7 +162,7 @@ class Session:
             if isinstance(error, OSError) and is_interruption(error):
                 raise
 
-    async def _pause(self, rounds: int) -> None:
+    async def pause(self, rounds: int) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))
         await self.transport.sleep(longest_s * random.uniform(0.5, 1))
 
@@ -210,11 +172,6 @@ _decoder = cast("Callable[[type[T]], msgspec.json.Decoder[T]]", functools.cache(
 
 def _wait_on() -> bool:
     return True
-
-
-@functools.cache
-def _results_of(result: type) -> Any:
-    return msgspec.defstruct("Results", [("results", list[result]), ("seen", str, "")])  # type: ignore[valid-type]
 
 
 def _failure(response: Response) -> Refused | Unavailable:

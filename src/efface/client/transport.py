@@ -1,7 +1,8 @@
 """Sends one HTTP request to one node over a kept connection, blocking or on asyncio.
 
 A connection is used again only after a whole reply that no exception interrupted, so no call gets another's answer.
-Every failure is an OSError. The servers may close an idle connection, so a kept one that breaks is replaced unseen.
+Every failure is an OSError. A kept connection that fails takes with it those that have been idle for longer: a restart
+or a balancer has ended them too.
 
 A signal handler, such as a time limit's, may raise TimeoutError between any two lines. So no loop here catches one,
 and ours are told from the caller's by their `errno`.
@@ -34,6 +35,10 @@ Vigil = Callable[[], bool]  # asked after each tick without a reply: whether to 
 Chore = Callable[[], Coroutine[Any, Any, None]]
 
 
+class KeptConnectionLost(ConnectionResetError):
+    """Perhaps only closed for being idle, so it says nothing against the node. But the request may have arrived."""
+
+
 def is_interruption(error: OSError) -> bool:
     """Whether it is the caller's own time limit, and says nothing of the node."""
     return isinstance(error, TimeoutError) and error.errno is None
@@ -45,7 +50,7 @@ def _timed_out() -> TimeoutError:
 
 class Transport(Protocol):
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
-        """With no vigil it is a probe."""
+        """With no vigil it is a probe, which is sent again unseen if a kept connection breaks."""
 
     def turn(self) -> Turn:
         """For one call, which holds it except while it pauses."""
@@ -63,16 +68,19 @@ class BlockingTransport:
 
     def __init__(self) -> None:
         self._pid = os.getpid()
-        self._idle: defaultdict[Node, list[socket.socket]] = defaultdict(list)
+        self._idle: defaultdict[Node, list[tuple[socket.socket, float]]] = defaultdict(list)  # and since when
 
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         if self._pid != os.getpid():  # two processes that read one socket would get each other's replies
             self.close()
             self._pid = os.getpid()
-        pool = self._idle
+        pool, began = self._idle, time.monotonic()
         if kept := self._take_idle(node):
-            with suppress(ConnectionError):
+            try:
                 return self._exchange_on(kept, node, request, timeout_s, vigil)
+            except OSError as error:
+                self._close_idle(node, began)
+                _raise_unless_probe(error, vigil)
         stream = _dial(node, min(timeout_s, CONNECT_TIMEOUT_S))
         if pool is not self._idle and vigil is None:
             stream.close()
@@ -82,10 +90,17 @@ class BlockingTransport:
     def _take_idle(self, node: Node) -> socket.socket | None:
         """One with anything to read has been closed by the node, or is out of step with it."""
         with suppress(IndexError):
-            while _is_ready(stream := self._idle[node].pop(), select.POLLIN, 0):
+            while _is_ready(stream := self._idle[node].pop()[0], select.POLLIN, 0):
                 stream.close()
             return stream
         return None
+
+    def _close_idle(self, node: Node, before: float) -> None:
+        idle = self._idle[node]
+        for entry in [entry for entry in list(idle) if entry[1] < before]:
+            with suppress(ValueError):  # another thread has taken it
+                idle.remove(entry)
+                entry[0].close()
 
     def _exchange_on(
         self, stream: socket.socket, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None
@@ -98,7 +113,7 @@ class BlockingTransport:
             stream.close()
             raise
         if response.keep_alive and pool is self._idle:
-            pool[node].append(stream)
+            pool[node].append((stream, time.monotonic()))
         else:
             stream.close()
         return response
@@ -121,8 +136,16 @@ class BlockingTransport:
         """A probe that is under way closes its own connection."""
         pool, self._idle = self._idle, defaultdict(list)
         while pool:
-            for stream in pool.popitem()[1]:
+            for stream, _ in pool.popitem()[1]:
                 stream.close()
+
+
+def _raise_unless_probe(error: OSError, vigil: Vigil | None) -> None:
+    """For the failure of a kept connection."""
+    if not isinstance(error, ConnectionError):
+        raise error
+    if vigil:
+        raise KeptConnectionLost(error.strerror or str(error)) from error
 
 
 def _dial(node: Node, timeout_s: float) -> socket.socket:
@@ -199,18 +222,22 @@ class AsyncioTransport:
             else:
                 timer = loop.call_later(TICK_S, tick)
 
-        deadline, timer = loop.time() + timeout_s, loop.call_later(TICK_S, tick)
+        deadline, timer = (began := loop.time()) + timeout_s, loop.call_later(TICK_S, tick)
         try:
             async with limit:
                 if connection := pool.take_idle():
-                    with suppress(ConnectionError):
+                    try:
                         return await pool.exchange(connection, request)
+                    except OSError as error:
+                        pool.close_idle(began)
+                        _raise_unless_probe(error, vigil)
                 deadline = loop.time() + min(timeout_s, CONNECT_TIMEOUT_S)
                 connection = await pool.take_next()
                 deadline = loop.time() + timeout_s
                 return await pool.exchange(connection, request)
         except TimeoutError:
             if limit.expired():
+                pool.close_idle(began)
                 raise _timed_out() from None
             raise
         finally:

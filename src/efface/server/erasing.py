@@ -29,11 +29,12 @@ class Erasing(Previewing, Noting):
         """The reply is the acknowledgement: the log, a majority of witnesses and the bundle have the tombstones."""
         key, sealed_name = self.tenant_key(tenant), self.sealer.seal_name(tenant)
         await self._check_targets(key, request)
+        if request.check:
+            await self._digests_of(key, request)
+            return s.Blocked([])
         if key not in self.state.tenants:  # digests depend on its `subject_match`, which a racing PUT may yet choose
             await self.mirror.propose(c.PutTenant(key, sealed_name, 0, 0, DEFAULT_MATCH))
-        digests: list[bytes] = []
-        async for targets in paced(request.targets, TARGETS_A_STEP):
-            digests += [self.names.digest(key, target.kind, target.name) for target in targets]
+        digests = await self._digests_of(key, request)
         # A repeat, such as of the call that erased the tenant, adds no tombstone.
         if self.state.tenants[key].gone and {*digests} - self.tombstones.among(digests, self.state.position):
             self.refuse_if_erased(grant)
@@ -52,6 +53,12 @@ class Erasing(Previewing, Noting):
             state, removed = earlier.get(digest, ("blocked", None))
             erasures.append(s.Accepted(digest.hex(), state, matched if removed is None else removed))
         return s.Blocked(erasures, unknown_tenant=not self.state.tenants[key].shards)
+
+    async def _digests_of(self, key: bytes, request: s.Erase) -> list[bytes]:
+        digests: list[bytes] = []
+        async for targets in paced(request.targets, TARGETS_A_STEP):
+            digests += [self.names.digest(key, target.kind, target.name) for target in targets]
+        return digests
 
     async def _check_targets(self, key: bytes, request: s.Erase) -> None:
         known = self.state.tenants.get(key)

@@ -77,6 +77,8 @@ class Working(Front):
             _check_outputs(at, ticket, result)
         dims: dict[bytes, int] = {}
         results = [(t, self._outputs(t, result, dims)) for t, result in zip(tickets, request.results, strict=True)]
+        if request.check:
+            return s.JobOutcomes([])
         for key, dim in dims.items():
             await self.ensure_tenant(key, self.state.tenants[key].sealed_name, dim)
         statuses = await self._ask_holders(calls.CompleteJobs, tickets, results)

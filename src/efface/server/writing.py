@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
+from msgspec import UNSET
 
 from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
@@ -18,7 +19,7 @@ from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
 from efface.server.naming import DEFAULT_MATCH, several_people
-from efface.server.vectors import units
+from efface.server.vectors import dimensions, units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
 from efface.shard.routing import MOVED_S, ask_primary
@@ -75,12 +76,13 @@ class Writing(Erasing):
             len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
         )
 
-    async def _prepare(self, tenant: str, vectors: Sequence[s.Vector]) -> tuple[bytes, Iterator[bytes]]:
+    async def _prepare(self, tenant: str, vectors: Sequence[s.Vector], check: bool) -> tuple[bytes, Iterator[bytes]]:
         key = self.tenant_key(tenant)
         known = self.state.tenants.get(key)
         checked = units(vectors, known.dim if known else None)
         sealed_name = known.sealed_name if known else self.sealer.seal_name(tenant)
-        await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
+        if not check:
+            await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
         return key, iter(checked)
 
     async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
@@ -93,14 +95,16 @@ class Writing(Erasing):
                 if any(map(names_several, records[at].subjects)):
                     raise several_people(f"a subject of `records[{at}]`")
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
-        key, vectors = await self._prepare(tenant, given)
+        key, vectors = await self._prepare(tenant, given, request.check)
+        drafts: list[Item] = []
+        async for some in paced(records, DRAFTS_A_STEP):
+            drafts += [self._draft(key, record, vectors) for record in some]
+        if request.check:
+            return _checked(given, request.seen)
         known = self.state.tenants[key]
         if known.gone:
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
-        drafts: list[Item] = []
-        async for some in paced(records, DRAFTS_A_STEP):
-            drafts += [self._draft(key, record, vectors) for record in some]
         terms = [calls.Terms(record.if_version, record.merge) for record in records]
         outcomes = await self._send(
             key,
@@ -197,7 +201,10 @@ class Writing(Erasing):
         if not artifacts:
             return s.WriteResults([], request.seen or "")
         self._check_job_sizes(tenant, artifacts)
-        key, vectors = await self._prepare(tenant, [each.vector for each in artifacts if each.vector is not None])
+        given = [each.vector for each in artifacts if each.vector is not None]
+        key, vectors = await self._prepare(tenant, given, request.check)
+        if request.check:
+            return _checked(given, request.seen)
         known = self.state.tenants[key]
         if known.gone:
             await self.mirror.bundled(known.erased_at)
@@ -244,6 +251,10 @@ class Writing(Erasing):
         if None in counts:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
         return s.Queued(sum(filter(None, counts)))
+
+
+def _checked(vectors: Sequence[s.Vector], token: str | None) -> s.WriteResults:
+    return s.WriteResults([], token or "", dimensions(vectors[0]) if vectors else UNSET)
 
 
 def _result(name: str, outcome: calls.Outcome) -> s.WriteResult:

@@ -1,0 +1,120 @@
+"""Posts items in batches, and again those that come back `unavailable`.
+
+A tenant's items go with `seen`, so that no try can land over a write that starts after the call has ended. And a try
+whose fate is unknown goes again with the same `seen`, so that no item is stored twice.
+"""
+
+import functools
+import time
+from collections.abc import Iterable
+from typing import Any, Protocol, TypeVar
+
+import msgspec
+
+from efface.api import limits
+from efface.base.errors import Refused, Unavailable
+from efface.client.encoding import batches
+from efface.client.halving import after_some, change_in_parts
+from efface.client.session import Session
+
+FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
+FENCED_ROUNDS = 3  # that a batch gets whatever `retry_s` is: a new `seen` is no failure of a node
+SEEN_S = (
+    60.0  # a node can tell what became of a try only if the item has had few writes since its `seen`, or that is ""
+)
+
+
+class _HasStatus(Protocol):
+    @property
+    def status(self) -> str: ...
+
+
+Result = TypeVar("Result", bound=_HasStatus)
+
+
+class Writer:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._seen: dict[str, str] = {}  # by tenant
+        self._forgotten_at = time.monotonic()
+
+    async def write(
+        self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None
+    ) -> list[Result]:
+        """One result for each item, in order."""
+
+        async def check(part: list[bytes]) -> int | None:
+            # With the same `seen` as the write, so that it is no smaller.
+            body = _body(field, part, None if tenant is None else self._tokens().get(tenant, ""), b',"check":true')
+            reply = await self._session.call(b"POST", path, _results_of(result), body, tenant=tenant, is_read=True)
+            dim: int | None = reply.dim
+            return dim
+
+        send = functools.partial(self._settle, path, field, result, tenant)
+        return [each for some in await change_in_parts(batches(items, limits.BATCH), send, check) for each in some]
+
+    def _tokens(self) -> dict[str, str]:
+        if time.monotonic() > self._forgotten_at + SEEN_S:
+            self._seen, self._forgotten_at = {}, time.monotonic()
+        return self._seen
+
+    async def _settle(
+        self, path: str, field: bytes, result: type[Result], tenant: str | None, batch: list[bytes]
+    ) -> list[Result]:
+        session, tokens = self._session, self._tokens()
+        seen = None if tenant is None else tokens.get(tenant, "")
+        settled: dict[int, Result] = {}
+        waiting = list(range(len(batch)))
+        doubted: set[int] = set()  # those that a try with this `seen` may have stored
+        deadline, rounds = time.monotonic() + session.retry_s, 0
+
+        async def doubt_all() -> None:
+            doubted.update(waiting)
+
+        while True:
+            rounds += 1
+            body = _body(field, [batch[index] for index in waiting], seen)
+            try:
+                reply = await session.call(
+                    b"POST", path, _results_of(result), body,
+                    tenant=tenant, is_fenced=tenant is not None, outlasts_crowds=True, after_doubt=doubt_all,
+                )  # fmt: skip
+            except Refused as refusal:
+                raise (
+                    after_some(refusal) if rounds > 1 and (doubted or len(waiting) < len(batch)) else refusal
+                ) from None
+            if tenant is not None:
+                tokens[tenant] = reply.seen
+            settled.update(zip(waiting, reply.results, strict=True))
+            if not (left := [index for index in waiting if settled[index].status == "unavailable"]):
+                return list(settled.values())
+            if len(left) < len(waiting):
+                deadline = time.monotonic() + session.retry_s
+            waiting = left
+            doubts = {index: getattr(settled[index], "doubt", None) for index in waiting}
+            if replaced := [index for index in waiting if doubts[index] == "replaced" and index in doubted]:
+                raise Unavailable(
+                    f"{len(replaced)} of a batch of {len(batch)} may have been stored by a try whose reply was lost, "
+                    "and have been written again since"
+                )
+            unanswered = [index for index in waiting if doubts[index] == "unanswered"]
+            doubted.update(unanswered)
+            if is_fresh := not unanswered and seen not in (None, reply.seen):
+                seen = reply.seen
+                doubted.clear()
+            if time.monotonic() >= deadline and not (is_fresh and rounds <= FENCED_ROUNDS):
+                raise Unavailable(f"{len(waiting)} of a batch of {len(batch)} are still unavailable")
+            # An item that was fenced goes again at once, while its `seen` is fresh. A crowd needs pauses too.
+            if not (is_fresh and rounds % 2):
+                await session.pause(min((rounds + 1) // 2, FENCED_PAUSES) if is_fresh else rounds)
+
+
+def _body(field: bytes, items: list[bytes], seen: str | None, more: bytes = b"") -> bytes:
+    token = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
+    return b'{"%b":[%b]%b%b}' % (field, b",".join(items), token, more)
+
+
+@functools.cache
+def _results_of(result: type) -> Any:
+    fields = [("results", list[result]), ("seen", str, ""), ("dim", int | None, None)]  # type: ignore[valid-type]
+    return msgspec.defstruct("Results", fields)  # type: ignore[arg-type]

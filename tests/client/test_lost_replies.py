@@ -1,0 +1,133 @@
+"""A call whose reply is lost takes effect once, and is reported as what it was."""
+
+import http.client
+import json
+from contextlib import closing
+
+import pytest
+
+from efface import Client
+from efface.client import Artifact, Chunk, Parent, Record, Refused, Unavailable
+from efface.node.local import LocalCluster
+
+
+@pytest.fixture(scope="module")
+def real(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("lost"), nodes=1, builtin_workers=False, workers=1, stores=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def direct(real):
+    with Client(real.client_toml) as client:
+        yield client
+
+
+@pytest.fixture
+def lossy(real, node, connect):
+    def start(loses, meanwhile=lambda: None, arrives=True, token=real.token):
+        """A client that gets no reply to the first request of which `loses(request, reply)` holds."""
+        lost = []
+
+        def forward(request):
+            with closing(http.client.HTTPConnection(real.urls[0].removeprefix("http://"))) as connection:
+                body = None if request.body is None else json.dumps(request.body)
+                connection.request(request.method, request.path, body, {"authorization": f"Bearer {token}"})
+                return (reply := connection.getresponse()).status, json.loads(reply.read())
+
+        def answer(request):
+            reply = forward(request) if arrives or lost or not loses(request, None) else None
+            if lost or not loses(request, reply):
+                return reply
+            lost.append(request)
+            meanwhile()
+            return b""
+
+        client = connect(urls=[node(answer).url], token=token)
+        client.whoami()  # so that the connection which breaks is a kept one
+        return client
+
+    return start
+
+
+def is_stored(_, reply):
+    return "'stored'" in str(reply)
+
+
+def is_change(request, _):
+    return request.method != "GET"
+
+
+class Records:
+    def __init__(self, tenant):
+        self.tenant = tenant
+
+    def put(self, client, text):
+        return client.put_records(self.tenant, [Record("x", ["ada"], [Chunk(text)])])[0]
+
+    def text(self, client):
+        return client.get_record(self.tenant, "x").chunks[0].text
+
+
+class Artifacts(Records):
+    def put(self, client, text):
+        return client.put_artifacts(self.tenant, [Artifact("x", "note", [Parent(record="parent")], text=text)])[0]
+
+    def text(self, client):
+        return client.get_artifact(self.tenant, "x").text
+
+
+@pytest.fixture(params=[Records, Artifacts])
+def item(request, direct, tenant):
+    direct.put_records(tenant, [Record("parent", ["ada"])])
+    return request.param(tenant)
+
+
+@pytest.mark.parametrize("earlier", [0, 12], ids=["new", "an update"])
+@pytest.mark.parametrize("arrives", [True, False], ids=["the reply is lost", "the request is lost"])
+def test_a_write_that_nobody_disturbs_is_stored_once(lossy, direct, item, earlier, arrives):
+    versions = [item.put(direct, f"earlier {number}").version for number in range(earlier)]
+    result = item.put(lossy(is_stored if arrives else is_change, arrives=arrives), "mine")
+    assert (result.status, item.text(direct)) == ("stored", "mine")
+    assert not versions or result.version == versions[-1] + 1
+
+
+def test_a_write_that_never_arrived_is_stored_after_anothers(lossy, direct, item):
+    assert item.put(lossy(is_change, lambda: item.put(direct, "another's"), arrives=False), "mine").status == "stored"
+    assert item.text(direct) == "mine"
+
+
+def test_an_update_needs_no_time_for_retries(real, connect, direct, item):
+    item.put(direct, "old")
+    assert item.put(connect(real.client_toml, retry_s=0), "new").status == "stored"
+
+
+@pytest.mark.parametrize("is_limited", [False, True], ids=["an admin", "a tenant's admin"])
+def test_a_revocation_is_confirmed_only_if_the_token_was_there(lossy, real, direct, tenant, is_limited):
+    token = direct.create_token("admin", tenant).token if is_limited else real.token
+    doomed = direct.create_token("read", tenant).id
+    with pytest.raises(Refused, match="token"):
+        lossy(is_change, token=token).revoke_token(doomed + "0")
+    lossy(is_change, token=token).revoke_token(doomed)
+    assert doomed not in [grant.id for grant in direct.tokens()]
+
+
+def test_a_deletion_is_confirmed_only_if_the_snapshot_was_there(lossy, direct):
+    doomed = direct.create_snapshot().id
+    with pytest.raises(Refused, match="snapshot"):
+        lossy(is_change).delete_snapshot(doomed + "0")
+    lossy(is_change).delete_snapshot(doomed)
+    assert doomed not in [snapshot.id for snapshot in direct.snapshots()]
+
+
+def test_a_token_that_has_revoked_itself_is_not_told_that_nothing_changed(lossy, direct):
+    own = direct.create_token("admin")
+    with pytest.raises(Unavailable, match="may have taken effect"):
+        lossy(is_change, token=own.token).revoke_token(own.id)
+
+
+def test_a_change_of_settings_does_not_come_back_over_a_later_one(lossy, direct):
+    assert lossy(is_change).put_settings({"snapshot_keep": "4"})["snapshot_keep"] == 4
+    with pytest.raises(Unavailable, match="another caller has changed"):
+        lossy(is_change, lambda: direct.put_settings({"snapshot_keep": 6})).put_settings({"snapshot_keep": 5})
+    assert direct.settings()["snapshot_keep"] == 6
