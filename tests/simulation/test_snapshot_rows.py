@@ -80,6 +80,23 @@ def test_a_subject_added_after_a_move_reaches_rows_that_no_snapshot_shows(is_reu
     run(script, shards=3, encrypt=encrypt)
 
 
+def test_a_range_that_moves_during_the_archives_purge_leaves_no_row():
+    async def script(clients):
+        world, names = clients.world, await moves.fill(clients, shards=2)
+        await take(clients)
+        latecomer, calls = clients.history.word("u", TENANT), watch(clients, "ListErased")
+        await clients.write([clients.draft(name, [latecomer]) for name in names])
+        delay(clients, 7, lambda _, __, call: is_a(call, "ListErased"))
+        erasure = await clients.erase(latecomer)
+        await world.until(lambda: len(calls) < 2, 30)
+        assert await moves.spread(clients, names)
+        world.wires.taps.clear()
+        await clients.wait_complete(erasure)
+        assert not await words_in_snapshots(world, unshown=True) & names.keys()
+
+    run(script, shards=3)
+
+
 @lost.bare(shards=3, nodes=9)
 async def test_a_lost_shard_holds_up_no_other_tenant_once_the_snapshots_are_newer_than_a_move_to_it(clients):
     world, names = clients.world, [f"r{number}" for number in range(40)]
