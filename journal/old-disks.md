@@ -57,9 +57,8 @@ The disk that it had before still holds replicas and key shares; [keys.md](keys.
 ## What it does not catch, or cannot mend
 
 - A copy that is less than one stamp (200 ms) older than a crash. After a reboot the margin is what peers last heard:
-  up to a second for a node outside the control set.
+  up to a second for a node outside the control set. Its replicas are still compared before they answer (below).
 - A copy made within two seconds of a peer being cut off, if after a reboot that peer alone answers.
-- Some files of `shards` put back by themselves, or all of it from under a second before the node stopped.
 - An old disk on a single node that has also rebooted, with no newer bundle: there is no evidence anywhere. If it has not rebooted, the node
   refuses to serve until it is started with `--trust-disk`, because it has nobody to learn the lost erasures from.
 - Old or empty disks on a majority of the control nodes. The cluster waits, and says so.
@@ -78,3 +77,21 @@ The node passed as current, and its replicas opened before they had been compare
 
 A node that finds the first count behind the second declares its replicas suspect before any opens. With that check
 switched off, all six cases of `tests/simulation/test_old_shards.py` fail. A missing folder, such as an unmounted volume, counts as old.
+
+### Counting changes, not seconds
+
+The count left a second, and a test that ran fast enough met it. It also said nothing of single files.
+
+| Option | Why, or why not |
+| --- | --- |
+| Raise both counts with each commit | Two more fsyncs, and `cp -r` of a running node can still pair old segments with a new count |
+| Only compare with peers before answering | The last living replica would believe an old folder, and nothing could say that it is old |
+| **A manifest in `control`: each segment and its synced slots** | One more fsync a commit. It shows an old folder, an old, short or missing file, and a missing tenant, exactly |
+| **And compare before answering** | For a whole disk that is too young for its stamp to show |
+
+A bad entry of the manifest accuses nobody: a power cut can leave zeros at its end, and all nodes would then be suspect at once.
+
+A replica needs as many disks as a write has, its own among them: one peer up to four nodes, and two from five. With one,
+two young copies vouched for each other and overwrote the third, which was still loading. A peer that is loading counts as
+up. A replica that goes on alone logs `Uncompared` first, so that whoever leads later merges its peers and does not overwrite them.
+[not-landed/old-disks.md](not-landed/old-disks.md) has the cases that led to that, and to `Salvage`.

@@ -1,10 +1,9 @@
 """Faults inside a node's engine, for the schedules."""
 
-import asyncio
 import random
 from unittest import mock
 
-from efface.cluster.keys.replica_keys import FOLDER
+from efface.cluster.keys.replica_keys import FOLDER, manifest_of
 from efface.engine.slice import Slice
 from tests.simulation.loop import current
 from tests.simulation.machine import Machine
@@ -28,8 +27,10 @@ class ShortMemory:
         Slice.admit = admit_or_fail
 
 
-def shards_of(machine: Machine) -> dict[str, bytes]:
-    return {path: machine.disk.read_file(path) for path in machine.disk.paths() if path.startswith(f"{FOLDER}/")}
+def shards_of(machine: Machine, manifests: bool = False) -> dict[str, bytes]:
+    """With `manifests` it stands for a copy of the whole disk that is too young for the node to notice."""
+    folders = (f"{FOLDER}/", f"{manifest_of(FOLDER)}/")[: 1 + manifests]
+    return {path: machine.disk.read_file(path) for path in machine.disk.paths() if path.startswith(folders)}
 
 
 def put_back(machine: Machine, shards: dict[str, bytes]) -> None:
@@ -37,16 +38,3 @@ def put_back(machine: Machine, shards: dict[str, bytes]) -> None:
     machine.disk.remove_tree(FOLDER)
     for path, data in shards.items():
         machine.disk.write_file(path, data)
-
-
-async def outdated_shards(machine: Machine) -> dict[str, bytes] | None:
-    """A copy of the folder after which each store process has run for some seconds, if other faults allow."""
-    old = shards_of(machine)
-    await asyncio.sleep(5)
-    now, ages = shards_of(machine), [path for path in old if "/age-" in path]
-
-    def count(raw: bytes) -> int:
-        return int.from_bytes(raw[:8], "little")
-
-    has_run = all(count(now.get(path, b"")) >= count(old[path]) + 3 for path in ages)
-    return old if has_run and len(ages) == machine.config.settings.stores else None

@@ -337,8 +337,9 @@ class Faults:
                 await self._a_while()
 
     async def old_shards(self, machine: Machine) -> None:
-        """That folder alone."""
-        old = await engine_faults.outdated_shards(machine)
+        """That folder alone, of any age."""
+        old = engine_faults.shards_of(machine)
+        await asyncio.sleep(self._random.choice((0.05, 0.5, 5.0)) * self._random.random())
         if old and machine.running and self._may_damage(machine):
             async with self.down(machine):
                 capacity, machine.disk.capacity_bytes = machine.disk.capacity_bytes, None

@@ -5,7 +5,6 @@ More seeds than the suite runs: `python -m tests.simulation.test_growth spreadin
 
 import asyncio
 import dataclasses
-import re
 import sys
 from functools import partial
 
@@ -115,10 +114,8 @@ class Outages(Faults):
 
 
 def leftovers(removed: Machine) -> list[str]:
-    """It keeps only a count of seconds, and its name, so that no other node is started on its log and its votes."""
-    return [
-        path for path in removed.disk.paths() if not re.fullmatch(rf"{ownership.FILE}|control/shards-age-\d+", path)
-    ]
+    """It keeps only its name, so that no other node is started on its log and its votes."""
+    return [path for path in removed.disk.paths() if path != ownership.FILE]
 
 
 async def change_nodes_under_faults(clients: Clients) -> None:

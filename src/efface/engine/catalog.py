@@ -35,6 +35,11 @@ def seqno_in(state: int) -> int:
     return state >> 2
 
 
+def is_given_up(state: int) -> bool:
+    """Whether it is the state of a purged artifact that will not be rebuilt."""
+    return bool(state & 2)
+
+
 def _packed(numbers: Numbers | Sequence[int]) -> bytes:
     return (numbers if isinstance(numbers, np.ndarray) else array("Q", numbers)).tobytes()
 
@@ -170,6 +175,17 @@ class Catalog:
             found |= dict.fromkeys(fresh)
             queue += fresh
         return found
+
+    def parents_first(self, artifacts: Iterable[bytes]) -> list[bytes]:
+        """The artifacts, each after those of them that are its parents."""
+        unseen, ordered = dict.fromkeys(artifacts, True), list[bytes]()
+        path = [(b"", iter(list(unseen)))]
+        while path:
+            if key := next((key for key in path[-1][1] if unseen.pop(key, False)), None):
+                path.append((key, iter(self.parents.get(key, ()))))
+            else:
+                ordered.append(path.pop()[0])
+        return ordered[:-1]
 
     def enter(self, item: Item) -> None:
         """Adds an item in place of any other with its key."""

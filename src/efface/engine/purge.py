@@ -61,7 +61,7 @@ async def destroy(slice_: Slice) -> None:
 
 
 async def destroy_files(context: EngineContext, path: str) -> None:
-    """A folder or a file that no slice has."""
+    """A folder or a file that no slice has, and that the manifest does not list."""
     disk = context.env.disk
     if disk.is_folder(path):
         await SegmentStore(disk, path, context.cipher).destroy()

@@ -23,6 +23,7 @@ from efface.engine.lineage.encoding import decode
 from efface.engine.phrases import Phrases
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.manifest import Listing, Manifest
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.traces import Traces
 
@@ -58,7 +59,7 @@ def steps(items: Sequence[Item]) -> Iterator[slice]:
 
 @dataclass
 class EngineContext:
-    """What the slices of a store process share."""
+    """What the slices of a replica share."""
 
     env: Environment
     state: ClusterState
@@ -66,6 +67,7 @@ class EngineContext:
     cipher: Cipher
     heap: IndexHeap
     folder: str
+    manifest: Manifest
     on_change: Callable[["Slice"], None]
     on_failure: Callable[["Slice", bool], None]  # with whether something that was synced may be lost
 
@@ -84,7 +86,8 @@ class Slice:
         self.context, self.shard, self.tenant = context, shard, tenant
         self.folder = f"{context.folder}/{shard}/{tenant.hex()}"
         self.catalog = Catalog()
-        self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads)
+        listing = Listing(context.manifest, tenant)
+        self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads, listing)
         self.traces = Traces(context.env.digests, tenant)
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
         self.phrases = Phrases()
@@ -99,8 +102,13 @@ class Slice:
 
     @property
     def is_damaged(self) -> bool:
-        """Whether the load met synced bytes that were bad, so that items may be missing."""
+        """Whether the load met synced bytes that were bad or gone, so that items may be missing."""
         return self.segment_store.damaged
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the load found that its files end before what was synced."""
+        return self.segment_store.outdated
 
     def start_empty(self) -> bool:
         """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""
@@ -108,6 +116,7 @@ class Slice:
 
     async def load(self) -> None:
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
+        unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
         async for stored in paced(self.segment_store.load(), 4 * STEP_ITEMS):
             if self.closed:
                 break
@@ -115,10 +124,18 @@ class Slice:
             screened = self.context.door.screen(self, items)
             refused = {item.head.key: None for item, kept in zip(items, screened, strict=True) if kept is not item}
             self._enter(stored, refused, loading=True)
+            unsourced |= {item.head.key: at for item, at in stored if self._missing_source(item) is not None}
             if (building is None or building.done()) and self.index.due:
                 if building:
                     building.result()
                 building = asyncio.ensure_future(self.index.maintain(growth=1 / self.segment_store.loaded_share))
+        async for keys in paced(unsourced, STEP_ITEMS):
+            if self.closed:
+                break
+            for item in self.segment_store.get_many([key for key in keys if self.catalog.readable(key)]):
+                if (missing := self._missing_source(item)) is not None:
+                    self.catalog.withheld.add(item.head.key, missing, unsourced[item.head.key])
+                    self.index.hide([item.head.key])
         if building:
             await building
         while await self.index.maintain():  # a search of rows that wait for training scans them all
@@ -127,17 +144,32 @@ class Slice:
     def admit(self, items: Sequence[Item]) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
         self._require_open()
-        artifacts = [item for item in items if item.head.kind is Kind.ARTIFACT]
-        if 0 < len(artifacts) < len(items):  # the door judges an artifact by the records that are inside already
-            records = iter(self.admit([item for item in items if item.head.kind is not Kind.ARTIFACT]))
-            derived = iter(self.admit(artifacts))
-            return [next(derived if item.head.kind is Kind.ARTIFACT else records) for item in items]
+        if len(parts := self._in_turn(items)) > 1:
+            kept: dict[int, Item] = {}
+            for part in parts:
+                kept.update(zip(part, self.admit([items[at] for at in part]), strict=True))
+            return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, items)
         try:
             self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {})
         except Exception as error:
             raise self._fail(error) from error
         return screened
+
+    def _in_turn(self, items: Sequence[Item]) -> list[list[int]]:
+        """The items' places, in parts. The door judges an artifact by the sources and parents that are inside already.
+
+        So records go first, and then one by one the artifacts whose ids are in use again.
+        """
+        records, revived, artifacts = list[int](), list[list[int]](), list[int]()
+        for at, item in enumerate(items):
+            if item.head.kind is not Kind.ARTIFACT:
+                records.append(at)
+            elif item.body and not self.has_future(item.head.key):
+                revived.append([at])
+            else:
+                artifacts.append(at)
+        return list(filter(None, [records, *revived, artifacts]))
 
     def _require_open(self) -> None:
         if self.closed or self._failed:
@@ -201,7 +233,7 @@ class Slice:
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
         }
         self._hide(list(refused), died)
-        if not loading:  # files are read newest first, and `hide_orphans` follows
+        if not loading:
             self._withhold_orphans(stored, searchable)
         shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
         self.index.hide([key for key in hidden if key not in shown])
@@ -218,13 +250,13 @@ class Slice:
             searchable |= {key: (self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)}
         for key in list(filter(catalog.artifact_keys.__contains__, searchable)):
             item, locators = searchable[key]
-            if (
-                item.body
-                and item.body.chunks
-                and (missing := catalog.an_unknown(decode(item.head.sources))) is not None
-            ):
+            if (missing := self._missing_source(item)) is not None:
                 catalog.withheld.add(key, missing, locators)
                 del searchable[key]
+
+    def _missing_source(self, item: Item) -> int | None:
+        has_content = item.head.sources and item.body and item.body.chunks
+        return self.catalog.an_unknown(decode(item.head.sources)) if has_content else None
 
     def drop(self, keys: Iterable[bytes]) -> None:
         """Forgets items that the shard as a whole does not have. Durable after the next purge."""
@@ -307,13 +339,32 @@ class Slice:
     def guests(self) -> set[bytes]:
         return set(self.catalog.records_in(move)) if (move := self.hosted()) else set()
 
-    async def hide_orphans(self) -> None:
-        """Kills artifacts whose lineage names a source that is lost, so that no erasure could reach them."""
+    async def hide_orphans(self) -> list[bytes]:
+        """Kills artifacts whose lineage names a source that is lost, so that no erasure could reach them.
+
+        Only for a replica that has been compared with the others: until then a source may yet come.
+        """
+        orphans = []
         async for keys in paced(list(self.catalog.artifact_keys), STEP_ITEMS):
             with self.closing_on_failure():
                 for item in self.segment_store.get_many([key for key in keys if key in self.catalog.heads]):
                     if not self.catalog.knows_all(decode(item.head.sources)):
                         self._hide([item.head.key], [])
+                        orphans.append(item.head.key)
+        return orphans
+
+    def is_better(self, item: Item) -> bool:
+        """Whether another replica's copy should replace this one's.
+
+        At one seqno, it should if an artifact has died here of sources or parents that were out of date.
+        """
+        head, catalog = item.head, self.catalog
+        if (ours := catalog.heads.get(head.key)) is None or ours.seqno != head.seqno:
+            return ours is None or ours.seqno < head.seqno
+        if head.kind is not Kind.ARTIFACT or not catalog.is_dead(ours) or not catalog.knows_all(decode(head.sources)):
+            return False
+        [kept] = self.context.door.screen(self, [item])
+        return not kept.head.purged or (kept.body is not None and not self.has_future(head.key))
 
     async def sync(self) -> None:
         with self.closing_on_failure():

@@ -74,7 +74,7 @@ async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
         disk = RealDisk(config.data)
         for name in disk.listdir(keeper.FOLDER):
             disk.shred_file(f"{keeper.FOLDER}/{name}")
-        disk.remove_tree(replica_keys.FOLDER)
+        replica_keys.remove_replicas(disk, replica_keys.FOLDER)
 
 
 async def _withdrawn(network: TcpNetwork) -> None:

@@ -62,6 +62,10 @@ class Fetch(FromPrimary[list[Item]]):
     keys: list[bytes]
 
 
+class Level(FromPrimary[None]):
+    """The member has been compared, and holds all that the primary does."""
+
+
 class Probe(ToShard[None]):
     """Could this node join the shard now?"""
 

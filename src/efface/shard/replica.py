@@ -15,10 +15,11 @@ from efface.base.read_index import ReadIndex
 from efface.base.tasks import Signal, attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Shard
+from efface.cluster.control.model import Shard, without
 from efface.engine.catalog import BUCKETS
 from efface.engine.purge import destroy, destroy_files, purge
 from efface.engine.slice import EngineContext, Slice, steps
+from efface.engine.storage.errors import Corrupt
 from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
@@ -35,7 +36,8 @@ class Replica:
     - Content comes in only by `apply`, and leaves only by a view. A `View` needs a read index and an open gate.
     - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
       loaded afresh from its files, and after the log has been told that it may have lost items.
-    - It answers readers and signs only while it is open and the log calls it trusted.
+    - It answers readers only while it is open, trusted by the log and vouched for (replication/vouching.py).
+    - It signs only while it is open and trusted.
     """
 
     def __init__(self, mirror: StateFollower, context: EngineContext, number: int) -> None:
@@ -45,10 +47,15 @@ class Replica:
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
-        self.changed = Signal()  # its members, or whether it is open
+        self.has_loaded = False  # once, whatever came of it
+        self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
+        self._compared = 0
+        self.changed = Signal()  # its members, or whether it is open or vouched for
         self.heard = 0  # calls from its primary
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
+        self._unreadable: set[bytes] = set()  # tenants whose last load failed
         self._seen = (0, 0, 0)
+        self._stored = (0, 0, 0, 0)  # the last step of a batch that was applied
         self._gate = Gate(mirror)
 
     @property
@@ -56,13 +63,31 @@ class Replica:
         return self.state.shards[self.number]
 
     @property
+    def is_vouched(self) -> bool:
+        return not self.uncompared
+
+    @property
     def needs_reload(self) -> bool:
         return bool(self._broken)
 
     def publish(self) -> None:
         """Tells the node's other processes whether this replica may answer."""
-        self.env.board.set_serving(self.number, self.open and self.env.node in self.shard.trusted)
+        is_trusted = self.env.node in self.shard.trusted
+        if not is_trusted:  # then the log has it compared
+            self.uncompared = ()
+        self.env.board.set_serving(self.number, self.open and is_trusted and self.is_vouched)
         self.changed.notify()
+
+    def vouch(self) -> None:
+        self.uncompared = ()
+        self.publish()
+
+    def note_merged(self, node: str) -> None:
+        """As many disks as a write has are enough, since one of them is current."""
+        if node in self.uncompared:
+            self.uncompared, self._compared = without(self.uncompared, node), self._compared + 1
+            if not self.uncompared or self._compared + 1 >= self.state.min_disks:
+                self.vouch()
 
     def require_open(self) -> None:
         if not self.open:
@@ -115,24 +140,28 @@ class Replica:
 
     async def load(self) -> None:
         """Opens the replica. If anything may have been lost, the log knows before it opens."""
-        wanted = list(self._broken) or [
-            bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)
-        ]
+        wanted = list(self._broken) or self._tenants_on_disk()
         suspect = any(self._broken.values())
         if self._broken:
             await self._declare_suspect(synced=suspect)
             await asyncio.sleep(0 if all(self._broken.values()) else FAILED_DISK_PAUSE_S)
         # What was condemned meanwhile waits for the next load.
         self._broken = {t: lost for t, lost in self._broken.items() if t not in wanted or (lost and not suspect)}
-        damaged = False
+        loaded = []
         for tenant in wanted:
             await attempt(self._load_slice(tenant))  # a slice that fails condemns itself to the next load
-            damaged |= tenant in self._slices and self._slices[tenant].is_damaged
-        if damaged and not suspect:
+            loaded += [self._slices[tenant]] if tenant in self._slices else []
+        if any(slice_.is_outdated for slice_ in loaded):
+            log.error("this node's folder of shard %d is older than the rest of its disk, or lacks files", self.number)
+        if any(slice_.is_damaged for slice_ in loaded) and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
             await self._declare_suspect(synced=True)
-        self.open = not self._broken
+        self.open, self.has_loaded = not self._broken, True
         self.publish()
+
+    def _tenants_on_disk(self) -> list[bytes]:
+        found = [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]
+        return sorted({*found, *self.context.manifest.tenants()})
 
     async def _load_slice(self, tenant: bytes) -> None:
         await self.destroy_departed(tenant)
@@ -140,17 +169,41 @@ class Replica:
             async with old.upkeep:
                 old.close()
                 await old.wait_closed()
-        if tenant not in self.state.tenants or self.state.tenants[tenant].gone:
-            await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
+        door = self.context.door
+        door.has_old_files |= self.env.node in self.shard.suspect
+        is_wanted = tenant in self.state.tenants and not self.state.tenants[tenant].gone
+        try:
+            if not is_wanted or (tenant in self._unreadable and self._is_spare):
+                await self.context.manifest.strike(tenant, self.context.manifest.slots(tenant))
+                await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
+                self._unreadable.discard(tenant)
+                return
+            self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
+            async with slice_.upkeep:
+                await slice_.load()
+        except (OSError, Corrupt) as error:
+            log.error("a slice of shard %d cannot be loaded: %s", self.number, error)
+            self._unreadable.add(tenant)
+            raise self._disk_failed(tenant) from error
+        self._unreadable.discard(tenant)
+        if slice_.is_damaged and not door.has_old_files:  # its records must pass the door again
+            door.has_old_files = True
+            await self._load_slice(tenant)
             return
-        self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
         async with slice_.upkeep:
-            await slice_.load()
-            # A power cut may keep an unsynced artifact and lose its unsynced source. A replica that is not whole
-            # may yet be given the source, and may hold the artifact's last copy.
-            if not slice_.is_damaged and self.env.node in self.shard.trusted:
-                await slice_.hide_orphans()
             await slice_.sync()  # what a killed process left in the page cache now counts as held
+
+    @property
+    def _is_spare(self) -> bool:
+        """Whether the shard has every acknowledged write twice without this replica, which will be copied afresh."""
+        me, shard = self.env.node, self.shard
+        is_owed = me in shard.trusted or me in self.state.losses.unmerged.get(self.number, ())
+        return len(shard.trusted) >= 2 and not is_owed
+
+    def _disk_failed(self, tenant: bytes) -> Unavailable:
+        self.env.metrics["efface_disk_errors_total"] += 1
+        self.condemn(tenant, lost=False)
+        return Unavailable(f"the disk of {self.env.node} failed for shard {self.number}")
 
     async def _declare_suspect(self, synced: bool) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
@@ -172,6 +225,7 @@ class Replica:
                 self.depart(tenant)
             for tenant in list(self._departed):
                 await self.destroy_departed(tenant)
+            await self.context.manifest.clear()
             for name in self.env.disk.listdir(self.folder):  # no slice has these
                 await destroy_files(self.context, f"{self.folder}/{name}")
             await self.context.heap.wipe_closed(self.number)
@@ -189,9 +243,7 @@ class Replica:
                 try:
                     await destroy(slice_)
                 except OSError as error:
-                    self.env.metrics["efface_disk_errors_total"] += 1
-                    self.condemn(tenant, lost=False)
-                    raise Unavailable(f"the disk of {self.env.node} failed for shard {self.number}") from error
+                    raise self._disk_failed(tenant) from error
                 del self._departed[tenant]
 
     # As a backup
@@ -213,18 +265,18 @@ class Replica:
         await self.follow(call, call.batch)
         order = (call.term, call.link, call.batch)
         touched: dict[Slice, bool] = {}
-        for change in call.changes:
-            for step in steps(change.items):
-                if touched:
-                    await asyncio.sleep(0)
-                # A copy of this batch that comes late must not write over a later one.
-                self._check_link(call)
-                if order < self._seen:
-                    raise Unavailable("a later batch has come")
-                if not self.state.tenants[change.tenant].gone:
-                    slice_ = self.slice(change.tenant)
+        for at, (change, step) in enumerate((each, step) for each in call.changes for step in steps(each.items)):
+            if touched:
+                await asyncio.sleep(0)
+            self._check_link(call)
+            if order < self._seen:
+                raise Unavailable("a later batch has come")
+            if not self.state.tenants[change.tenant].gone:
+                slice_ = self.slice(change.tenant)
+                if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
                     self._overwrite(slice_, change.items[step], [] if step.start else change.drops)
-                    touched[slice_] = touched.get(slice_, False) or bool(change.drops)
+                    self._stored = (*order, at)
+                touched[slice_] = touched.get(slice_, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 
@@ -237,8 +289,12 @@ class Replica:
         """Syncs the slices side by side, and purges those marked."""
 
         async def sync_one(slice_: Slice, purging: bool) -> None:
-            if not slice_.closed:
-                await (purge(slice_) if purging else slice_.sync())
+            try:
+                if not slice_.closed:
+                    await (purge(slice_) if purging else slice_.sync())
+            except Unavailable:
+                if not slice_.closed:  # the erasure of one tenant must not end the wait for the others
+                    raise
 
         if len(touched) == 1:
             await sync_one(*next(iter(touched.items())))
@@ -262,6 +318,10 @@ class Replica:
         found = await states_in(self._slices.get(call.tenant), call.buckets, cells)
         self._check_link(call)
         return cells, found
+
+    async def level(self, call: calls.Level) -> None:
+        await self.follow(call)
+        self.vouch()
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)

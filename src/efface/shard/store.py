@@ -2,7 +2,6 @@
 
 import asyncio
 import inspect
-import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
@@ -11,32 +10,30 @@ from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, attempt, insist, together
+from efface.base.tasks import Signal, attempt, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
-from efface.cluster.keys.replica_keys import FOLDER
+from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.door import Door
 from efface.engine.index.writer import IndexHeap
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.manifest import Manifest
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads
-from efface.shard.age import FolderAge
 from efface.shard.replica import Replica
-from efface.shard.replication import succession
+from efface.shard.replication import succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
 from efface.shard.writes import artifacts, records, subjects
 from efface.shard.writes.refusals import once_bundled
-
-log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
@@ -48,11 +45,14 @@ class Store:
         """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
-        self._door = door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
+        door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
 
         def context(shard: int) -> EngineContext:
             cipher, folder = sealing(shard)
-            return EngineContext(env, self.state, door, cipher, heap, folder, self._slice_changed, self._slice_failed)
+            manifest = Manifest(env.disk, manifest_of(f"{folder}/{shard}"))
+            return EngineContext(
+                env, self.state, door, cipher, heap, folder, manifest, self._slice_changed, self._slice_failed
+            )
 
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
         self.replicas = {number: Replica(mirror, context(number), number) for number in numbers}
@@ -79,6 +79,8 @@ class Store:
         net.handle(calls.Buckets, lambda call: self.replicas[call.shard].buckets(call))
         net.handle(calls.States, lambda call: self.replicas[call.shard].states(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
+        net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
+        net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
         net.handle(calls.Probe, self._probe)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
@@ -96,19 +98,8 @@ class Store:
         self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
         self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
-        age = FolderAge(self.env.disk, f"{FOLDER}/{self.state.nodes[self.env.node].incarnation}", self.env.me.slot)
-        if await age.is_old():
-            await self._distrust_folder()
-        await together(age.run(), *map(self._live, self.replicas.values()))
-
-    async def _distrust_folder(self) -> None:
-        """Before any replica opens. Each then answers and signs only once it has been compared with the others."""
-        log.error("the folder of this node's replicas is older than the rest of its disk, so they will be repaired")
-        self._door.has_old_files = True
-        if doubts := [
-            c.Suspect(n, self.env.node) for n, r in self.replicas.items() if self.env.node in r.shard.holders
-        ]:
-            await insist(lambda: self.mirror.propose(*doubts))
+        replicas = self.replicas.values()
+        await together(*map(self._live, replicas), *map(vouching.vouch_if_alone, replicas))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
@@ -149,6 +140,7 @@ class Store:
     async def _live(self, replica: Replica) -> NoReturn:
         me = self.env.node
         if me not in replica.shard.holders:  # an old disk may bring back a replica that was released
+            await replica.context.manifest.clear()
             await self.env.disk.run(lambda: self.env.disk.remove_tree(replica.folder))
         await replica.load()
         while True:

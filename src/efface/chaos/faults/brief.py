@@ -104,12 +104,12 @@ async def empty_disk(scene: Scene) -> None:
         await scene.hold()
 
 
-async def _with_a_copy(scene: Scene) -> Disk:
-    """A copy is kept from one such fault to the next, so it is between two seconds and a whole run old."""
+async def _with_a_copy(scene: Scene, least_age_s: float = 0.0) -> Disk:
+    """A copy is kept from one such fault to the next, so it may be a whole run old."""
     disk = scene.lab.disks[scene.victim]
     if not disk.has_copy or scene.rng.random() < 0.3:
         await scene.copy_disks([scene.victim])
-        await asyncio.sleep(2)
+        await asyncio.sleep(max(least_age_s, scene.rng.choice((0.02, 0.3, 2))))
     return disk
 
 
@@ -129,7 +129,7 @@ async def old_shards_at_start(scene: Scene) -> None:
 
 
 async def old_disk(scene: Scene) -> None:
-    disk = await _with_a_copy(scene)
+    disk = await _with_a_copy(scene, least_age_s=2)
     with scene.down([scene.victim], reboot=scene.rng.random() < 0.5):
         await asyncio.to_thread(disk.put_back_copy)
         await scene.hold()

@@ -17,7 +17,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.keys import keeper, lease
-from efface.cluster.keys.replica_keys import FOLDER, DataKey
+from efface.cluster.keys.replica_keys import FOLDER, DataKey, remove_replicas
 from efface.cluster.keys.vault import Vault
 
 RETRY_S = 0.1
@@ -45,7 +45,7 @@ class DataKeyHolder:
             if node.revoked_at:
                 # Voters that are cut off may log a revocation which a new control store then lacks.
                 await insist(partial(mirror.published, node.revoked_at))
-                await disk.run(lambda: disk.remove_tree(FOLDER))
+                await disk.run(partial(remove_replicas, disk, FOLDER))
                 if node.leaving:
                     await mirror.wait_until(
                         lambda: mirror.state.is_destroyed(node.secret) and not disk.listdir(keeper.FOLDER)
@@ -80,7 +80,7 @@ class DataKeyHolder:
         env, node, disk = self._env, self._node, self._env.disk
         incarnation, secret, kept = node.incarnation, node.secret, dict(node.kept)
         for path in self._unreadable():
-            await disk.run(partial(disk.remove_tree if disk.is_folder(path) else disk.remove, path))
+            await disk.run(partial(remove_replicas, disk, path))
         try:
             keys = {shard: (await self._vault.open(node.secret_of(shard)), of) for shard, of in kept.items()}
             key = await self._vault.key(secret) if env.settings.encrypt else None

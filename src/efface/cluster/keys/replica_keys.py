@@ -8,10 +8,26 @@ import hmac
 
 from msgspec import Struct
 
+from efface.base.disk import Disk, parent
 from efface.cluster.control.model import Node
 from efface.cluster.keys.vault import Vault
 
 FOLDER = "shards"
+
+
+def manifest_of(folder: str) -> str:
+    """Where a replica's folder has its manifest (engine/storage/manifest.py), or a folder of replicas has theirs."""
+    return f"control/{folder}"
+
+
+def remove_replicas(disk: Disk, path: str) -> None:
+    """Durably deletes a replica's folder, or a folder of replicas. The manifests go first."""
+    for each in manifest_of(path), path:
+        if disk.is_folder(each):
+            disk.remove_tree(each)
+        else:
+            disk.remove(each)
+            disk.sync_folder(parent(each))
 
 
 def derive(node_key: bytes, shard: int) -> bytes:

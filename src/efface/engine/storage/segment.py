@@ -65,11 +65,12 @@ class Segment:
 class Recovery:
     """Reads a segment back and tells what a crash can leave from damage.
 
-    The header counts the slots that are known to have been synced. A bad slot or frame among those is damage, and a
-    later one is a torn append. A frame is zeroed only after its slot is durably shredded, so half a shred is neither.
+    The header and the manifest count the slots that are known to have been synced. A bad slot or frame among those is
+    damage, and a later one is a torn append. A frame is zeroed only after its slot is durably shredded, so half a shred
+    is neither.
     """
 
-    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment) -> None:
+    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment, listed_slots: int) -> None:
         self._disk, self._cipher, self._segment = disk, cipher, segment
         front = disk.read(segment.path, 0, segment.start).ljust(segment.start, b"\0")
         header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
@@ -78,13 +79,15 @@ class Recovery:
         if self._size >= layout.MAX_FILE_BYTES:  # no store wrote that far
             self._size = layout.MAX_FILE_BYTES - 1
             disk.truncate(segment.path, self._size)
-        self._synced = min(synced or 0, segment.capacity)
+        self._synced = min(max(synced or 0, listed_slots), segment.capacity)
         self._window, self._window_offset = b"", 0
         # A new file can be left with no header by a power loss, or with part of one by a full disk.
-        self.damaged = synced is None and header != EMPTY_SLOT and self._size >= SLOT_BYTES
+        self.damaged = synced is None and (bool(listed_slots) or (header != EMPTY_SLOT and self._size >= SLOT_BYTES))
         self.junk: list[Place] = []  # slots and bytes that belong to no item
         self.appendable = synced is not None and self._size >= segment.start
-        segment.slots = max(self._synced, -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES))
+        used_slots = -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES)
+        self.outdated = used_slots < listed_slots
+        segment.slots = max(self._synced, used_slots)
         segment.end = max(self._size, segment.start)
         self._seal_old_slots(synced)
 

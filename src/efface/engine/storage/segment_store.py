@@ -18,6 +18,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame, unpack_id
 from efface.engine.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_offset
+from efface.engine.storage.manifest import Listing
 from efface.engine.storage.notes import Notes
 from efface.engine.storage.segment import Place, Recovery, Segment
 
@@ -48,9 +49,14 @@ async def _by_segment(places: Iterable[Place]) -> dict[int, list[Place]]:
 class SegmentStore:
     """Used from one event loop. `load` comes first, and may run inside `disk.run`."""
 
-    def __init__(self, disk: Disk, folder: str, cipher: Cipher, table: Table | None = None) -> None:
-        """A `table` that will hold the same keys anyway spares it one of its own."""
-        self._disk, self._folder, self._cipher = disk, folder, cipher
+    def __init__(
+        self, disk: Disk, folder: str, cipher: Cipher, table: Table | None = None, listing: Listing | None = None
+    ) -> None:
+        """A `table` that will hold the same keys anyway spares it one of its own.
+
+        Without a `listing`, it cannot tell that a file is old or missing.
+        """
+        self._disk, self._folder, self._cipher, self._listing = disk, folder, cipher, listing
         self._table = Table() if table is None else table
         self._segments: dict[int, Segment] = {}
         self._active: Segment | None = None
@@ -59,11 +65,13 @@ class SegmentStore:
         self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
         self._strays: list[str] = []  # names that are not this store's segments
         self._emptied: list[str] = []  # paths of segments that hold only zeros
+        self._listed: set[int] = set()  # segments that are gone, or hold only zeros, and have yet to be struck out
         self._unsynced: dict[int, Segment] = {}
         self._changes = self._synced_changes = 0
         self._names_changed_at = 0  # `_changes` when a file was last made or removed
         self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
-        self.damaged = False  # load met synced bytes that were bad, so items may be missing
+        self.damaged = False  # load met synced bytes that were bad or gone, so items may be missing
+        self.outdated = False  # its files end before what was synced
         self.failed = (
             False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
         )
@@ -85,15 +93,19 @@ class SegmentStore:
     @property
     def dirty(self) -> bool:
         """Whether anything awaits `shred`."""
-        return bool(self._replaced or self._dropped or self._strays or self._emptied) or self._shredding.locked()
+        waiting = self._replaced or self._dropped or self._strays or self._emptied or self._listed
+        return bool(waiting) or self._shredding.locked()
 
     def load(self) -> Iterator[tuple[Item, Locators]]:
         """The last-written item of each key. Raises Unreadable on another key or format."""
         ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
-        self._serial = serial or self._serial
+        listed = self._listing.slots() if self._listing else {}
+        self._listed = listed.keys() - ids
+        self.damaged = self.outdated = bool(self._listed)
+        self._serial = max([serial, *map(layout.serial_of, self._listed)]) or self._serial
         for done, segment in enumerate(reversed([Segment(self._folder, number) for number in ids]), 1):
             self.loaded_share = done / len(ids)
-            recovery = Recovery(self._disk, self._cipher, segment)
+            recovery = Recovery(self._disk, self._cipher, segment, listed.get(segment.id, 0))
             for key, place, content in recovery.frames():
                 if self._table.place(key) or key in self._dropped:
                     self._replaced.append(place)
@@ -107,7 +119,8 @@ class SegmentStore:
             if not segment.live_bytes:
                 self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
             self.damaged |= recovery.damaged
-            if recovery.appendable and segment.id == ids[-1]:
+            self.outdated |= recovery.outdated
+            if recovery.appendable and segment.id == ids[-1] and not self._listed:
                 self._active = segment
             # What a killed process wrote can be read, and yet not be on the disk.
             self._segments[segment.id] = self._unsynced[segment.id] = segment
@@ -184,13 +197,16 @@ class SegmentStore:
                 self._replaced += replaced + [place for key, place in dropped.items() if key in self._dropped]
                 self._dropped = dropped | self._dropped
                 raise
-            if emptied or self._emptied or self._strays:
+            if emptied or self._emptied or self._strays or self._listed:
                 async with self._syncing:
                     for segment in emptied:
                         self._emptied.append(self._segments.pop(segment.id).path)
                         self._unsynced.pop(segment.id, None)
+                        self._listed.add(segment.id)
+                    if self._listing:
+                        await self._listing.strike(self._listed)
                     await self._disk.run(partial(self._delete, self._emptied, self._strays))
-                self._emptied, self._strays = [], []
+                self._emptied, self._strays, self._listed = [], [], set()
             self.shredded = extent
             return written
 
@@ -217,11 +233,13 @@ class SegmentStore:
         """Overwrites and deletes all files. After a crash in the middle, `load` finds all items or none."""
         async with self._shredding, self._syncing:
             self._table, self._segments, self._unsynced, self._active = Table(), {}, {}, None
-            self._replaced, self._dropped, self._strays, self._emptied = [], {}, [], []
+            self._replaced, self._dropped, self._strays, self._emptied, self._listed = [], {}, [], [], set()
             self._synced_changes, self._serial = self._changes, self._first_serial()
             self.failed = True  # until the files are gone, a put would be destroyed with them
+            if self._listing:
+                await self._listing.strike(self._listing.slots())
             await self._disk.run(self._destroy_files)
-            self.damaged = self.failed = False
+            self.damaged = self.outdated = self.failed = False
             self.shredded, self.notes = None, Notes()
 
     def _first_serial(self) -> int:
@@ -327,9 +345,12 @@ class SegmentStore:
 
     async def _sync_now(self) -> None:
         changes, segments, self._unsynced = self._changes, self._unsynced, {}
-        slots = {segment.path: segment.slots for segment in segments.values()}
+        slots = {segment.id: segment.slots for segment in segments.values()}
+        by_path = {segment.path: segment.slots for segment in segments.values()}
         try:
-            await self._disk.run(partial(self._flush, slots, self._names_changed_at > self._synced_changes))
+            await self._disk.run(partial(self._flush, by_path, self._names_changed_at > self._synced_changes))
+            if self._listing:
+                await self._listing.note(slots)
         except BaseException:
             self._unsynced |= segments
             raise

@@ -11,11 +11,11 @@ from collections.abc import AsyncIterator, Callable
 from typing import Any, NoReturn, TypeVar
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind
+from efface.base.items import Item
 from efface.base.net.rpc import Call
 from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
-from efface.engine.catalog import BUCKETS, seqno_in
+from efface.engine.catalog import BUCKETS, is_given_up, seqno_in
 from efface.engine.slice import size_of
 from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
@@ -103,11 +103,13 @@ class Follower:
         while self._sent < pushed:
             await self._drained.wait(1.0)
 
-    async def _differences(self) -> AsyncIterator[tuple[bytes, dict[bytes, int], dict[bytes, int]]]:
-        """For parts of tenants that differ: the tenant, our states and the member's."""
+    async def _differences(
+        self, tenants: set[bytes] | None = None
+    ) -> AsyncIterator[tuple[bytes, dict[bytes, int], dict[bytes, int]]]:
+        """For parts of these tenants, or of all, that differ: the tenant, our states and the member's."""
         replica = self._replica
         theirs = await self._call(calls.Fingerprints)
-        for tenant in sorted({*theirs, *replica.tenants()}):
+        for tenant in sorted(tenants or {*theirs, *replica.tenants()}):
             slice_ = replica.find(tenant)
             if (slice_.catalog.fingerprint() if slice_ else 0) == theirs.get(tenant, 0):
                 continue
@@ -124,11 +126,13 @@ class Follower:
                 yield tenant, await states_in(replica.find(tenant), buckets, cells), their_states
 
     async def merge(self, adopt: Callable[[bytes, list[Item]], None]) -> None:
-        """Takes every item of which the member has a later seqno. Any of them may have been acknowledged."""
+        """Offers each item of which the member has a later seqno, since it may have been acknowledged.
+
+        Also each of which it has the same seqno, and has kept more.
+        """
         async for tenant, ours, theirs in self._differences():
             newer = sorted(
-                (key for key, state in theirs.items() if seqno_in(state) > seqno_in(ours.get(key, 0))),
-                key=theirs.__getitem__,
+                (key for key, state in theirs.items() if _rank(state) > _rank(ours.get(key, 0))), key=theirs.__getitem__
             )
             while newer and not self._replica.state.tenants[tenant].gone:
                 items = await self._call(calls.Fetch, tenant, newer[:512])
@@ -139,23 +143,51 @@ class Follower:
         self.merged = True
 
     async def reconcile(self) -> int:
-        """Makes the member hold just what the primary holds. Returns how many items differed."""
-        replica, differed = self._replica, 0
+        """Makes the member hold just what the primary holds. Returns how many items differed.
+
+        Its door judges an artifact by its sources and parents, also one that is streamed meanwhile. So artifacts are
+        compared only once the rest is right, and again if a parent was out of date.
+        """
+        differed, tenants = await self._send_records()
+        revived: set[tuple[bytes, bytes]] = set()
+        while tenants:
+            found = await self._send_artifacts(tenants) - revived
+            tenants, revived = {tenant for tenant, _ in found}, revived | found
+        self.reconciled = True
+        return differed
+
+    async def vouch(self) -> None:
+        await self._call(calls.Level, timeout_s=SILENT_S)
+
+    async def _send_records(self) -> tuple[int, set[bytes]]:
+        """All but artifacts. Returns how many items differed, and the tenants among them that have artifacts."""
+        replica, differed, tenants = self._replica, 0, set[bytes]()
         async for tenant, ours, theirs in self._differences():
             if replica.state.tenants[tenant].gone:
                 continue
-            heads = replica.slice(tenant).catalog.heads
-            if extra := [key for key in theirs if key not in heads]:
+            catalog = replica.slice(tenant).catalog
+            if extra := [key for key in theirs if key not in catalog.heads]:
                 self.push(calls.Change(tenant, [], extra), 16 * len(extra))
-            lacking = sorted((key for key, state in ours.items() if theirs.get(key) != state), key=ours.__getitem__)
+            lacking = _lacking(ours, theirs)
             differed += len(extra) + len(lacking)
-            # The member's door judges an artifact by its sources, so those must be right first.
-            artifacts = {key: None for key in lacking if key in heads and heads[key].kind is Kind.ARTIFACT}
-            await self._send(tenant, [key for key in lacking if key not in artifacts])
-            await self._send(tenant, list(artifacts))
+            tenants.add(tenant)
+            await self._send(tenant, [key for key in lacking if key not in catalog.artifact_keys])
         await self.drain()
-        self.reconciled = True
-        return differed
+        return differed, {each.tenant for each in map(replica.find, tenants) if each and each.catalog.artifact_keys}
+
+    async def _send_artifacts(self, tenants: set[bytes]) -> set[tuple[bytes, bytes]]:
+        """Returns the tenant and key of each that the member had given up, and the primary has not."""
+        lacking: dict[bytes, list[bytes]] = {}
+        revived = set()
+        async for tenant, ours, theirs in self._differences(tenants):
+            lacking.setdefault(tenant, []).extend(keys := _lacking(ours, theirs))
+            revived |= {(tenant, key) for key in keys if is_given_up(theirs.get(key, 0)) and not is_given_up(ours[key])}
+        for tenant, keys in lacking.items():
+            if slice_ := self._replica.find(tenant):
+                catalog = slice_.catalog
+                await self._send(tenant, catalog.parents_first(filter(catalog.artifact_keys.__contains__, keys)))
+        await self.drain()
+        return revived
 
     async def _send(self, tenant: bytes, keys: list[bytes]) -> None:
         replica, at = self._replica, 0
@@ -174,3 +206,11 @@ class Follower:
             self._recount_s = now_s() + RECOUNT_S
         if self._crowd > 1:
             await asyncio.sleep(min(busy_s, LONGEST_TURN_S) * (self._crowd - 1))
+
+
+def _rank(state: int) -> tuple[int, int]:
+    return seqno_in(state), -state
+
+
+def _lacking(ours: dict[bytes, int], theirs: dict[bytes, int]) -> list[bytes]:
+    return sorted((key for key, state in ours.items() if theirs.get(key) != state), key=ours.__getitem__)

@@ -5,6 +5,7 @@ until they are reconciled. A deposed primary cannot commit: its successor was a 
 """
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -15,7 +16,7 @@ from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, attempt, attempt_all, every, insist, together
+from efface.base.tasks import Signal, attempt_all, every, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.placement import ranked, spare_order
@@ -30,6 +31,8 @@ from efface.shard.replica import Replica
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.steering import steer
 from efface.shard.replication.turns import Turns
+
+log = logging.getLogger(__name__)
 
 PROBE_S = 0.4
 WRITABLE_S = 4.0
@@ -63,6 +66,7 @@ class Primary:
         self._epoch, self._configured_at = -1, 0
         self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
         self._whole = False  # it has every write that was ever acknowledged
+        self._has_no_orphans = False
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
         self._ticket = self._synced = self._committed = 0
@@ -85,16 +89,24 @@ class Primary:
     async def run(self) -> None:
         """Until cancelled, which the caller does once it is no longer current."""
         try:
+            if not self.replica.shard.trusted:
+                await self._declare_salvage()
             await together(self._keep_links(), self._become_whole(), self._sync_own_disk(), self._steer())
         finally:
             self._ended = True
             self.turns.let_in()
             self._progress.notify()
 
+    async def _declare_salvage(self) -> None:
+        """Before any merge. A record may lack the subject by which it was erased, so the doors must now ask the log."""
+        log.warning("shard %d has no replica that is known to be whole, so all are merged", self.replica.number)
+        await insist(lambda: self.mirror.propose(c.Salvage(self.replica.number)))
+
     async def _keep_links(self) -> None:
         async with self._tasks:
             while True:
                 self._match_members()
+                self._progress.notify()
                 await self.replica.changed.wait(60)
 
     def _match_members(self) -> None:
@@ -119,12 +131,35 @@ class Primary:
         if not self.replica.shard.trusted:
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
-            for slice_ in self.replica.slices():
-                await slice_.hide_orphans()
+            while await insist(self._merge_again):
+                pass
             while self._synced < self._ticket:
                 await self._progress.wait(1.0)
         self._whole = True
         self._progress.notify()
+        while not self._is_level:
+            await self._progress.wait(1.0)
+        await insist(self._kill_orphans)
+        self._has_no_orphans = True
+        self._progress.notify()
+
+    async def _merge_again(self) -> bool:
+        """Whether that brought anything: an artifact may have died here of a source that another member has mended."""
+        ticket = self._ticket
+        for node in self._to_merge():
+            if node not in self._links:
+                raise Unavailable(f"{node} has left shard {self.replica.number}")
+            await self._links[node][0].merge(self._adopt)
+        return self._ticket > ticket
+
+    async def _kill_orphans(self) -> None:
+        """A power cut may keep an unsynced artifact and lose its unsynced source. Until now it was only withheld."""
+        for slice_ in self.replica.slices():
+            orphans = await slice_.hide_orphans() if slice_.catalog.withheld else []
+            while orphans:
+                stubs, used = self.replica.peer_view(slice_.tenant).export(orphans)
+                self.put(slice_, stubs)
+                del orphans[:used]
 
     def _to_merge(self) -> list[str]:
         return list(filter(self.state.usable, self._others(merged_from(self.replica.shard, self.state.min_disks))))
@@ -138,27 +173,32 @@ class Primary:
             self._progress.notify()
         while not self._whole:
             await self._progress.wait(1.0)
-        if link.node in self._unmerged() and not link.merged:
+        if link.node in (*self._unmerged(), *self.replica.uncompared) and not link.merged:
             for artifacts in False, True:  # an artifact is judged by its sources
                 await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
+        if link.merged:
+            self.replica.note_merged(link.node)
+        while not self.replica.is_vouched:  # or an old copy might overwrite the member
+            await self._progress.wait(1.0)
         while True:
             self.env.metrics["efface_items_levelled_total"] += await insist(link.reconcile)
             self._progress.notify()
+            await insist(link.vouch)
             await asyncio.sleep(RECOMPARE_S)
 
     def _adopt(self, tenant: bytes, items: list[Item]) -> None:
         self.check()
         slice_ = self.slice(tenant)
-        heads = slice_.catalog.heads
-        newer = [i for i in items if i.head.key not in heads or heads[i.head.key].seqno < i.head.seqno]
-        if self._whole:
+        if not (newer := list(filter(slice_.is_better, items))):
+            return
+        if self._whole and self.replica.is_vouched:
             self.put(slice_, newer)
         else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
             self.replica.apply(tenant, newer)
             self._send(slice_, calls.Change(tenant, [], []), 0)
 
     def _unmerged(self) -> list[str]:
-        """After a start with a bare majority (cluster/control/losses.py)."""
+        """After a start with a bare majority, or of a replica that went on alone (cluster/control/losses.py)."""
         nodes = self.state.losses.unmerged.get(self.replica.number, ())
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
 
@@ -260,9 +300,14 @@ class Primary:
 
     @property
     def is_writable(self) -> bool:
+        return self._is_level and self._has_no_orphans
+
+    @property
+    def _is_level(self) -> bool:
         shard = self.replica.shard
         return (
             self._whole
+            and self.replica.is_vouched
             and shard.epoch == self._epoch
             and len(shard.members) >= self.state.min_disks
             and self.env.node in shard.trusted
@@ -333,7 +378,7 @@ class Primary:
             if not self._unsynced:
                 await self._written.wait(60)
             ticket, touched, self._unsynced = self._ticket, self._unsynced, {}
-            await attempt(self.replica.sync(touched))
+            await insist(partial(self.replica.sync, touched))
             if self.current:  # a failed sync has closed the replica
                 self._synced = ticket
                 self._advance()
