@@ -34,7 +34,6 @@ from efface.engine.lineage.encoding import encode, union
 from efface.engine.purge import purge
 from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.manifest import Manifest
 
 FIRST = 1 << 32
 ERASED_RECORDS = 100_000
@@ -79,9 +78,8 @@ class Rig:
         env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board, digests=Digests(bytes(32)))
         door = Door(state, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests)))
         heap = IndexHeap(create_arena(1, 1, 0), 0, asyncio.to_thread)
-        manifest = Manifest(env.disk, "manifest")
         self.context = EngineContext(
-            env, state, door, Cipher(bytes(32)), heap, "shards", manifest, lambda _: None, lambda *_: None
+            env, state, door, Cipher(bytes(32)), heap, "shards", lambda _: None, lambda *_: None
         )
         self.cpu_s: dict[str, float] = defaultdict(float)
 

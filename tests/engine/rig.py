@@ -22,7 +22,6 @@ from efface.engine.lineage.encoding import encode
 from efface.engine.query import Query
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.manifest import Manifest
 from efface.engine.storage.reader import ChunkReader
 from efface.node.context import BOARD_BYTES
 from tests.fakes.disk import MemoryDisk
@@ -53,9 +52,9 @@ class Rig:
         board = SharedCounters(bytearray(BOARD_BYTES), 1)
         env = SimpleNamespace(disk=self.disk, metrics=Counter(), board=board, digests=Digests(bytes(32)), node="n1")
         heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db))
-        reports = (lambda _: None, lambda *f: self.failures.append(f))
-        manifest = Manifest(self.disk, "manifest")
-        context = EngineContext(env, self.state, self.door, Cipher(None), heap, "shards", manifest, *reports)
+        context = EngineContext(
+            env, self.state, self.door, Cipher(None), heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
+        )
         self.slice = Slice(context, 0, TENANT)
 
     def erase(self, *names: str, kind: str = "subject", applied: bool = True) -> None:

@@ -16,13 +16,13 @@ class ShortMemory:
         self.short: set[str] = set()
         admit = Slice.admit
 
-        def admit_or_fail(slice_: Slice, items):
+        def admit_or_fail(slice_: Slice, *given):
             if (node := current().name.partition("/")[0]) not in self.short:
-                return admit(slice_, items)
+                return admit(slice_, *given)
             self.short.discard(node)
             owner, step = rng.choice([(slice_.catalog, "enter"), (slice_.index, "hide"), (slice_.index, "add")])
             with mock.patch.object(owner, step, side_effect=MemoryError):
-                return admit(slice_, items)
+                return admit(slice_, *given)
 
         Slice.admit = admit_or_fail
 

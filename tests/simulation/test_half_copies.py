@@ -7,8 +7,10 @@ from itertools import pairwise
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.keys.replica_keys import FOLDER, manifest_of
@@ -81,11 +83,11 @@ async def test_artifacts_that_are_posted_while_a_replica_holds_their_source_as_d
     assert [name for name in notes if not await plain.text(name)] == []
 
 
-@pytest.mark.parametrize("states_a_call", [1, follower.STATES_A_CALL], ids=["in parts", "at once"])
+@pytest.mark.parametrize("states_a_call", [0, follower.STATES_A_CALL], ids=["in parts", "at once"])
 def test_a_replica_that_returns_judges_artifacts_only_once_their_source_is_right(states_a_call):
     @scenario(**QUIET)
     async def script(clients):
-        plain, notes, follower.STATES_A_CALL = Plain(clients), [f"note{n}" for n in range(20)], states_a_call
+        plain, notes, follower.STATES_A_CALL = Plain(clients), [f"note{n}" for n in range(200)], states_a_call
         await plain.store(record("ticket", "first"))
         await plain.store(*(summary(name, ["ticket"], "a note") for name in notes))
         machine = await strand_a_subject(clients)
@@ -118,7 +120,7 @@ async def test_a_merge_of_doubted_replicas_takes_the_living_copy_of_an_artifact(
     assert (await plain.text("ticket"), await plain.text("note")) == ("edited", "a note")
 
 
-@pytest.mark.parametrize("states_a_call", [1, follower.STATES_A_CALL], ids=["in parts", "at once"])
+@pytest.mark.parametrize("states_a_call", [0, follower.STATES_A_CALL], ids=["in parts", "at once"])
 @pytest.mark.parametrize("newer", ["child", "parent"])
 def test_a_replica_that_returns_keeps_the_recipes_above_an_id_that_is_in_use_again(newer, states_a_call):
     @scenario(**QUIET)
@@ -223,31 +225,21 @@ async def test_a_file_that_cannot_be_read_is_replaced_from_the_other_replicas(cl
 @scenario(**QUIET)
 async def test_a_second_copy_of_a_batch_that_is_cut_short_leaves_the_newest_version(clients):
     world, plain, batches = clients.world, Plain(clients), []
+    backup = Address(next(name for name in world.machines if name != primary_of(world).name), "store", 0)
+    delay(clients, 0, lambda _, to, call: to == backup and is_a(call, "Replicate") and batches.append(call))
     await plain.store(record("ticket", "first"))
-    backup = next(machine for machine in world.machines.values() if machine is not primary_of(world))
-
-    def hold(_, to, call) -> float | None:
-        if to.node == backup.name and is_a(call, "Replicate"):
-            batches.append((to, call))
-            return 0.3
-        return None
-
-    world.wires.taps.append(hold)
-    world.spawn(plain.store(record("ahead", "text")))  # so that all steps of the next write wait for one batch
-    while not any(call.changes for _, call in batches):
+    await plain.store(*(record(f"r{n}", "text") for n in range(2 * STEP_ITEMS)), record("ticket", "last"))
+    while batches[-1].changes:
         await asyncio.sleep(0.01)
-    others = [record(f"r{n}", "text") for n in range(2 * STEP_ITEMS)]
-    await plain.store(record("other", "text"), *others, record("ticket", "second"), *others, record("ticket", "third"))
-    world.wires.taps.clear()
-    to, last = batches[-1]
-    assert sum(item.body.id == "ticket" for change in last.changes for item in change.items) == 2
-    end = world.wires.endpoints[to]
-    again = world.loop.start(end.process, attempt(end.handlers[type(last)](last)))
+    both = replace(batches[-1], changes=[change for call in batches for change in call.changes])
+    end = world.wires.endpoints[backup]
+    await world.loop.start(end.process, end.handlers[calls.Replicate](both))
+    again = world.loop.start(end.process, end.handlers[calls.Replicate](both))
     shown = set()
     while not again.done():
         shown.add(end.handlers[calls.GetRecord](calls.GetRecord(0, 0, *key_of(world, "ticket"))).body.chunks[0].text)
         await asyncio.sleep(0)
-    assert shown == {"third"}
+    assert shown == {"last"}
 
 
 def key_of(world: World, name: str) -> tuple[bytes, bytes]:

@@ -106,7 +106,7 @@ async def test_a_record_that_has_outlived_its_source_can_be_summarised_again(cli
     """As after a restore, or a failed write of version 0.1.0."""
     world, record, admit, slices = clients.world, await write(clients, shard=1), Slice.admit, set()
     key = world.digests.of(world.digests.tenant(TENANT), "record", record)
-    with patch.object(Slice, "admit", lambda slice_, items: slices.add(slice_) or admit(slice_, items)):
+    with patch.object(Slice, "admit", lambda slice_, *given: slices.add(slice_) or admit(slice_, *given)):
         first = await summarise(clients, [record])
     for slice_ in slices:
         slice_.erase([key])

@@ -177,7 +177,7 @@ def test_three_old_copies_bring_back_no_erased_record_and_their_merge_is_reporte
                 for machine in replicas:
                     machine.start()
                 await asyncio.sleep(8)
-                assert bool(world.etcd.state.shards[0].trusted) == (restart == "after the merge")
+                assert any("so all are merged" in note for note in world.notes) == (restart == "after the merge")
                 for machine in world.machines.values():
                     machine.kill()
         for machine in world.machines.values():

@@ -253,14 +253,13 @@ async def test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_r
         await asyncio.sleep(2)
         [spare] = set(world.etcd.state.shards[0].members) - {"n1", "n2"}
         drive = world.machines[spare].disk
-        world.wires.taps.append(
-            lambda _, __, call: setattr(drive, "failing_syncs", 1) if is_a(call, "DropReplica") else None
-        )
+        shred_file = drive.shred_file
+        drive.shred_file = lambda path: setattr(drive, "failing_syncs", 1) or shred_file(path)
         delay(clients, 20, lambda _, __, call: is_a(call, "DropReplica") and drive.slices_destroyed)
         await clients.erase(clients.history.word("u", TENANT))
     await keep_erasing(lambda: drive.slices_destroyed)
     drive.failing_syncs, reopened_s = 0, world.loop.now_s + 3
-    world.wires.taps.pop(0)
+    drive.shred_file = shred_file
     await keep_erasing(lambda: world.loop.now_s > reopened_s)
     async with faults.down(world.machines["n3"]):
         await keep_erasing(lambda: spare in world.etcd.state.shards[0].trusted)

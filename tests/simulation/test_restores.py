@@ -266,11 +266,12 @@ async def test_an_old_bundle_is_refused_unless_a_surviving_log_makes_up_for_it(c
     assert await send(clients, record, added) == "stored"
     await clients.erase(added)
     await asyncio.sleep(12)
+    surviving = world.machines["n2"].databases.after_kill()  # a power cut may take any of its last entries
     destroy(world)
     store.objects |= {name: data for name, data in older.items() if name == "tail"}
     with pytest.raises(ConfigError, match="old copy"):
         await restore(clients, snapshot)
-    await restore_and_wait(clients, snapshot, [LocalLog(world.machines["n2"].databases.open(DATABASE))])
+    await restore_and_wait(clients, snapshot, [LocalLog(surviving.open(DATABASE))])
     assert not await clients.get_record(record)
 
 

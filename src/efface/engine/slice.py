@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import TypeVar
 
@@ -16,6 +16,7 @@ from efface.base.items import Item, Kind, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
+from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.index.writer import IndexHeap
@@ -26,6 +27,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.manifest import Listing, Manifest
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.traces import Traces
+from efface.engine.unconfirmed import Put, Stored, Unconfirmed
 
 # How much is done between turns of the event loop, which tombstones wait for.
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
@@ -33,7 +35,6 @@ STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
 
 T = TypeVar("T")
-Stored = tuple[Item, Sequence[int]]  # with the locators of its chunks
 
 
 def size_of(item: Item) -> int:
@@ -59,7 +60,7 @@ def steps(items: Sequence[Item]) -> Iterator[slice]:
 
 @dataclass
 class EngineContext:
-    """What the slices of a replica share."""
+    """What the slices of a store process share."""
 
     env: Environment
     state: ClusterState
@@ -67,9 +68,14 @@ class EngineContext:
     cipher: Cipher
     heap: IndexHeap
     folder: str
-    manifest: Manifest
     on_change: Callable[["Slice"], None]
     on_failure: Callable[["Slice", bool], None]  # with whether something that was synced may be lost
+    _manifests: dict[int, Manifest] = field(default_factory=dict, init=False)
+
+    def manifest(self, shard: int) -> Manifest:
+        if shard not in self._manifests:
+            self._manifests[shard] = Manifest(self.env.disk, manifest_of(f"{self.folder}/{shard}"))
+        return self._manifests[shard]
 
 
 class Slice:
@@ -79,6 +85,7 @@ class Slice:
       the only way to forget. Each updates all four before it returns, and any exception in one closes the replica.
     - What is dead is in neither the index nor the suggest list. It is hidden before anything of its batch is shown.
     - An artifact is shown only while every one of its sources is here and alive.
+    - A new record that comes with its `put` is shown only after `confirm`.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
     """
 
@@ -86,11 +93,12 @@ class Slice:
         self.context, self.shard, self.tenant = context, shard, tenant
         self.folder = f"{context.folder}/{shard}/{tenant.hex()}"
         self.catalog = Catalog()
-        listing = Listing(context.manifest, tenant)
+        listing = Listing(context.manifest(shard), tenant)
         self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads, listing)
         self.traces = Traces(context.env.digests, tenant)
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
         self.phrases = Phrases()
+        self.unconfirmed = Unconfirmed()
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
@@ -132,7 +140,7 @@ class Slice:
         async for keys in paced(unsourced, STEP_ITEMS):
             if self.closed:
                 break
-            for item in self.segment_store.get_many([key for key in keys if self.catalog.readable(key)]):
+            for item in map(self.stored, filter(self.catalog.readable, keys)):
                 if (missing := self._missing_source(item)) is not None:
                     self.catalog.withheld.add(item.head.key, missing, unsourced[item.head.key])
                     self.index.hide([item.head.key])
@@ -141,17 +149,17 @@ class Slice:
         while await self.index.maintain():  # a search of rows that wait for training scans them all
             pass
 
-    def admit(self, items: Sequence[Item]) -> list[Item]:
+    def admit(self, items: Sequence[Item], put: Put | None = None) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
         self._require_open()
         if len(parts := self._in_turn(items)) > 1:
             kept: dict[int, Item] = {}
             for part in parts:
-                kept.update(zip(part, self.admit([items[at] for at in part]), strict=True))
+                kept.update(zip(part, self.admit([items[at] for at in part], put), strict=True))
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, items)
         try:
-            self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {})
+            self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, put)
         except Exception as error:
             raise self._fail(error) from error
         return screened
@@ -170,6 +178,15 @@ class Slice:
             else:
                 artifacts.append(at)
         return list(filter(None, [records, *revived, artifacts]))
+
+    async def confirm(self, through: Put) -> None:
+        """Shows the new records that are committed."""
+        with self.closing_on_failure():
+            while not self.closed and not self._failed and (due := self.unconfirmed.release(through, STEP_ITEMS)):
+                self.index.add(due)
+                self.context.on_change(self)
+                if self.unconfirmed:
+                    await asyncio.sleep(0)
 
     def _require_open(self) -> None:
         if self.closed or self._failed:
@@ -195,7 +212,9 @@ class Slice:
         except Exception as error:
             raise self._fail(error) from error
 
-    def _enter(self, stored: Sequence[Stored], refused: dict[bytes, None], loading: bool = False) -> None:
+    def _enter(
+        self, stored: Sequence[Stored], refused: dict[bytes, None], put: Put | None = None, loading: bool = False
+    ) -> None:
         catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
         searchable: dict[bytes, Stored] = {}
         to_embed: list[int] = []
@@ -212,8 +231,15 @@ class Slice:
             if head.purged and head.kind is not Kind.ARTIFACT and catalog.dead_numbers.isdisjoint([head.number]):
                 died.append(head.number)
             catalog.enter(entry[0])
+            if not body or head.kind is not Kind.RECORD:
+                self.unconfirmed.discard([key])
+            elif key in self.unconfirmed:
+                self.unconfirmed.replace(entry)
+            elif put and not old:
+                self.unconfirmed.add(put, entry)
             if body and key not in refused:
-                searchable[key] = entry
+                if key not in self.unconfirmed:
+                    searchable[key] = entry
                 if head.kind is Kind.RECORD:
                     detail = record_detail(body.detail)
                     if head.job:
@@ -263,6 +289,7 @@ class Slice:
         known = [key for key in keys if key in self.catalog.heads]
         try:
             self.index.hide(known)
+            self.unconfirmed.discard(known)
             for key in known:
                 self.catalog.remove(key)
                 self.phrases.remove(key)
@@ -291,6 +318,7 @@ class Slice:
             reached = sorted(catalog.ancestry.reached(np.append(catalog.hide(keys), np.array(died, np.uint64))))
             catalog.hide(reached)
             self.index.hide(keys + reached)
+            self.unconfirmed.discard(keys)
             if self.on_job:
                 for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
                     self.on_job(self, key)
@@ -384,4 +412,5 @@ class Slice:
     def close(self) -> None:
         if not self.closed:
             self.closed = True
+            self.unconfirmed = Unconfirmed()
             self.index.close()

@@ -130,7 +130,8 @@ async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: l
 async def _unindexed(slice_: Slice, living: list[bytes]) -> int:
     count = 0
     async for [some] in paced(_in_steps(living), 1):
-        count += sum(bool(head and head.chunks) for head in map(slice_.catalog.readable, slice_.index.lacking(some)))
+        lacking = (key for key in slice_.index.lacking(some) if key not in slice_.unconfirmed)
+        count += sum(bool(head and head.chunks) for head in map(slice_.catalog.readable, lacking))
     return count
 
 

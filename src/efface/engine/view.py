@@ -41,6 +41,10 @@ class View(PeerView):
     def get(self, key: bytes) -> Item | None:
         return self._slice.stored(key) if self.catalog.readable(key) else None
 
+    def is_confirmed(self, key: bytes) -> bool:
+        """Until then it may go into a job, which ends with the term, and not to a client."""
+        return key not in self._slice.unconfirmed
+
     def get_chunks(self, key: bytes) -> list[Chunk]:
         """Cheaper than `get`. There are none for what may not be shown."""
         slice_ = self._slice

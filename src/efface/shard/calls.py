@@ -28,6 +28,7 @@ class Change(Struct, array_like=True, gc=False):
     tenant: bytes
     items: list[Item]
     drops: list[bytes]
+    ticket: int = 0  # if it has new records, which are shown only once this is confirmed
 
 
 class Replicate(FromPrimary[Room]):
@@ -35,6 +36,12 @@ class Replicate(FromPrimary[Room]):
 
     batch: int
     changes: list[Change]
+
+
+class Confirm(FromPrimary[None]):
+    """The changes through this ticket are committed. The reply says that their new records are shown."""
+
+    ticket: int
 
 
 class Fingerprints(FromPrimary[dict[bytes, int]]):

@@ -11,7 +11,7 @@ from efface.shard.writes.updates import body_of
 
 def _record(view: View, key: bytes) -> Item | None:
     item = view.get(key)
-    return item if item and item.head.kind is Kind.RECORD else None
+    return item if item and item.head.kind is Kind.RECORD and view.is_confirmed(key) else None
 
 
 def get_record(view: View, call: calls.GetRecord) -> Item | None:

@@ -19,7 +19,7 @@ from efface.cluster.control.model import Shard, without
 from efface.engine.catalog import BUCKETS
 from efface.engine.purge import destroy, destroy_files, purge
 from efface.engine.slice import EngineContext, Slice, steps
-from efface.engine.storage.errors import Corrupt
+from efface.engine.unconfirmed import Put
 from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
@@ -44,6 +44,7 @@ class Replica:
         self.mirror, self.context, self.number = mirror, context, number
         self.env, self.state = mirror.env, mirror.state
         self.folder = f"{context.folder}/{number}"
+        self.manifest = context.manifest(number)
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
@@ -53,6 +54,7 @@ class Replica:
         self.changed = Signal()  # its members, or whether it is open or vouched for
         self.heard = 0  # calls from its primary
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
+        self._unconfirmed: dict[Slice, None] = {}
         self._unreadable: set[bytes] = set()  # tenants whose last load failed
         self._seen = (0, 0, 0)
         self._stored = (0, 0, 0, 0)  # the last step of a batch that was applied
@@ -102,12 +104,24 @@ class Replica:
     def peer_view(self, tenant: bytes) -> PeerView:
         return PeerView(self.slice(tenant))
 
-    def apply(self, tenant: bytes, items: Sequence[Item], drops: Sequence[bytes] = ()) -> list[Item]:
+    def apply(
+        self, tenant: bytes, items: Sequence[Item], drops: Sequence[bytes] = (), put: Put | None = None
+    ) -> list[Item]:
         """The one way in. Returns the items as the door has let them be stored. They are durable after `sync`."""
         slice_ = self.slice(tenant)
         if drops:
             slice_.drop(drops)
-        return slice_.admit(items) if items else []
+        stored = slice_.admit(items, put) if items else []
+        if slice_.unconfirmed:
+            self._unconfirmed[slice_] = None
+        return stored
+
+    async def show(self, through: Put) -> None:
+        """The new records of the changes that are committed, and of earlier terms."""
+        for slice_ in list(self._unconfirmed):
+            await slice_.confirm(through)
+            if not slice_.unconfirmed:
+                self._unconfirmed.pop(slice_, None)
 
     def find(self, tenant: bytes, departed: bool = False) -> Slice | None:
         """With `departed`, also the closed slice of an erased tenant whose files are still here."""
@@ -161,7 +175,7 @@ class Replica:
 
     def _tenants_on_disk(self) -> list[bytes]:
         found = [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]
-        return sorted({*found, *self.context.manifest.tenants()})
+        return sorted({*found, *self.manifest.tenants()})
 
     async def _load_slice(self, tenant: bytes) -> None:
         await self.destroy_departed(tenant)
@@ -174,14 +188,14 @@ class Replica:
         is_wanted = tenant in self.state.tenants and not self.state.tenants[tenant].gone
         try:
             if not is_wanted or (tenant in self._unreadable and self._is_spare):
-                await self.context.manifest.strike(tenant, self.context.manifest.slots(tenant))
+                await self.manifest.strike(tenant, self.manifest.slots(tenant))
                 await destroy_files(self.context, f"{self.folder}/{tenant.hex()}")
                 self._unreadable.discard(tenant)
                 return
             self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
             async with slice_.upkeep:
                 await slice_.load()
-        except (OSError, Corrupt) as error:
+        except OSError as error:
             log.error("a slice of shard %d cannot be loaded: %s", self.number, error)
             self._unreadable.add(tenant)
             raise self._disk_failed(tenant) from error
@@ -225,7 +239,7 @@ class Replica:
                 self.depart(tenant)
             for tenant in list(self._departed):
                 await self.destroy_departed(tenant)
-            await self.context.manifest.clear()
+            await self.manifest.clear()
             for name in self.env.disk.listdir(self.folder):  # no slice has these
                 await destroy_files(self.context, f"{self.folder}/{name}")
             await self.context.heap.wipe_closed(self.number)
@@ -274,16 +288,17 @@ class Replica:
             if not self.state.tenants[change.tenant].gone:
                 slice_ = self.slice(change.tenant)
                 if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
-                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops)
+                    put = (call.term, change.ticket) if change.ticket else None
+                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops, put)
                     self._stored = (*order, at)
                 touched[slice_] = touched.get(slice_, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 
-    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes]) -> None:
+    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], put: Put | None) -> None:
         latest = {item.head.key: item for item in items}
         fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
-        self.apply(slice_.tenant, fresh, drops)
+        self.apply(slice_.tenant, fresh, drops, put)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""
@@ -319,8 +334,15 @@ class Replica:
         self._check_link(call)
         return cells, found
 
+    async def confirm(self, call: calls.Confirm) -> None:
+        await self.follow(call)
+        await self.show((call.term, call.ticket))
+        self._check_link(call)
+
     async def level(self, call: calls.Level) -> None:
         await self.follow(call)
+        await self.show((call.term, 0))
+        self._check_link(call)
         self.vouch()
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:

@@ -16,12 +16,10 @@ from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
-from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.door import Door
 from efface.engine.index.writer import IndexHeap
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.manifest import Manifest
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
@@ -49,10 +47,7 @@ class Store:
 
         def context(shard: int) -> EngineContext:
             cipher, folder = sealing(shard)
-            manifest = Manifest(env.disk, manifest_of(f"{folder}/{shard}"))
-            return EngineContext(
-                env, self.state, door, cipher, heap, folder, manifest, self._slice_changed, self._slice_failed
-            )
+            return EngineContext(env, self.state, door, cipher, heap, folder, self._slice_changed, self._slice_failed)
 
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
         self.replicas = {number: Replica(mirror, context(number), number) for number in numbers}
@@ -79,6 +74,7 @@ class Store:
         net.handle(calls.Buckets, lambda call: self.replicas[call.shard].buckets(call))
         net.handle(calls.States, lambda call: self.replicas[call.shard].states(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
+        net.handle(calls.Confirm, lambda call: self.replicas[call.shard].confirm(call))
         net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
         net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
         net.handle(calls.Probe, self._probe)
@@ -140,7 +136,7 @@ class Store:
     async def _live(self, replica: Replica) -> NoReturn:
         me = self.env.node
         if me not in replica.shard.holders:  # an old disk may bring back a replica that was released
-            await replica.context.manifest.clear()
+            await replica.manifest.clear()
             await self.env.disk.run(lambda: self.env.disk.remove_tree(replica.folder))
         await replica.load()
         while True:

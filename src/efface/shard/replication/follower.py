@@ -47,6 +47,7 @@ class Follower:
         self._ticks_unanswered = 0
         self._crowd, self._recount_s = 1.0, 0.0
         self.synced = 0  # the last ticket that the member has synced
+        self.confirmed = 0  # the last ticket whose new records it shows
         self.merged = False  # the primary has taken whatever this member had that was newer
         self.reconciled = False
         self.room: Room | None = None  # on its disk, as of its last answer
@@ -96,6 +97,10 @@ class Follower:
                 self._sent += len(changes)
                 self._drained.notify()
                 self._on_synced()
+
+    async def confirm(self, ticket: int) -> None:
+        await self._call(calls.Confirm, ticket, timeout_s=SILENT_S / 2)
+        self.confirmed = max(self.confirmed, ticket)
 
     async def drain(self, but: int = 0) -> None:
         """Waits until the member has synced what has been pushed, except for the last few changes."""
@@ -153,11 +158,9 @@ class Follower:
         while tenants:
             found = await self._send_artifacts(tenants) - revived
             tenants, revived = {tenant for tenant, _ in found}, revived | found
+        await self._call(calls.Level)
         self.reconciled = True
         return differed
-
-    async def vouch(self) -> None:
-        await self._call(calls.Level, timeout_s=SILENT_S)
 
     async def _send_records(self) -> tuple[int, set[bytes]]:
         """All but artifacts. Returns how many items differed, and the tenants among them that have artifacts."""

@@ -7,7 +7,7 @@ until they are reconciled. A deposed primary cannot commit: its successor was a 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NoReturn, cast
 
@@ -48,8 +48,9 @@ class Primary:
 
     - It takes a write only while it has every write that was ever acknowledged, and each trusted member has just that.
     - Seqnos, record numbers and versions start from its term, so none that an earlier primary gave out comes again.
-    - `committed` returns only when every member has synced all that was put before it, and every later round will
-      learn who those members are.
+    - `committed` returns only when every member has synced all that was put before it and shows it, and every later
+      round will learn who those members are.
+    - No member shows a new record before it is committed (engine/unconfirmed.py).
     - Each member gets its changes in the order in which they were put.
     """
 
@@ -70,6 +71,10 @@ class Primary:
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
         self._ticket = self._synced = self._committed = 0
+        self._new: deque[tuple[int, int]] = deque()  # the first and last ticket of uncommitted puts with new records
+        self._confirmable = self._shown = 0  # the first ticket of the last such put that is committed, and shown here
+        self._newly_committed = Signal()
+        self._subjects_ticket = 0
         self._unsynced: dict[Slice, bool] = {}
         self._written = Signal()
         self._progress = Signal()
@@ -91,7 +96,13 @@ class Primary:
         try:
             if not self.replica.shard.trusted:
                 await self._declare_salvage()
-            await together(self._keep_links(), self._become_whole(), self._sync_own_disk(), self._steer())
+            await together(
+                self._keep_links(),
+                self._become_whole(),
+                self._sync_own_disk(),
+                self._steer(),
+                self._confirm(self._show),
+            )
         finally:
             self._ended = True
             self.turns.let_in()
@@ -123,7 +134,12 @@ class Primary:
                 link.synced = self._committed
                 for waiting in self._uncommitted:
                     link.push(*waiting)
-                self._links[node] = link, self._tasks.create_task(together(link.stream(), self._reconcile(link)))
+                self._links[node] = (
+                    link,
+                    self._tasks.create_task(
+                        together(link.stream(), self._reconcile(link), self._confirm(link.confirm))
+                    ),
+                )
         self._advance()
 
     async def _become_whole(self) -> None:
@@ -139,6 +155,7 @@ class Primary:
         self._progress.notify()
         while not self._is_level:
             await self._progress.wait(1.0)
+        await insist(partial(self._show, 0))
         await insist(self._kill_orphans)
         self._has_no_orphans = True
         self._progress.notify()
@@ -180,10 +197,11 @@ class Primary:
             self.replica.note_merged(link.node)
         while not self.replica.is_vouched:  # or an old copy might overwrite the member
             await self._progress.wait(1.0)
+        if self._confirmable:  # it may have held a record back since before it was dropped
+            await insist(partial(link.confirm, self._confirmable))
         while True:
             self.env.metrics["efface_items_levelled_total"] += await insist(link.reconcile)
             self._progress.notify()
-            await insist(link.vouch)
             await asyncio.sleep(RECOMPARE_S)
 
     def _adopt(self, tenant: bytes, items: list[Item]) -> None:
@@ -360,9 +378,13 @@ class Primary:
     def put(self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
         """Stores numbered items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
-        sent = [*again, *self.replica.apply(slice_.tenant, items)]
+        first = self._ticket + 1
+        sent = [*again, *self.replica.apply(slice_.tenant, items, put=(self.term, first))]
+        ticket = first if any(item.head.key in slice_.unconfirmed for item in sent) else 0
         for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
-            self._send(slice_, calls.Change(slice_.tenant, sent[step], []), sum(map(size_of, sent[step])))
+            self._send(slice_, calls.Change(slice_.tenant, sent[step], [], ticket), sum(map(size_of, sent[step])))
+        if ticket:
+            self._new.append((ticket, self._ticket))
 
     def _send(self, slice_: Slice, change: calls.Change, size: int) -> None:
         self._ticket += 1
@@ -389,16 +411,51 @@ class Primary:
             self._committed = min([self._synced, *(link.synced for link, _ in self._links.values())])
             while self._uncommitted and self._uncommitted[0][2] <= self._committed:
                 self._uncommitted_bytes -= self._uncommitted.popleft()[1]
+            while self._new and self._new[0][1] <= self._committed:
+                self._confirmable = self._new.popleft()[0]
+                self._newly_committed.notify()
             self.turns.let_in()
         self._progress.notify()
 
-    async def committed(self) -> None:
-        """Returns once all that has been put is on every member's disk."""
-        ticket = self._ticket
+    async def _confirm(self, show: Callable[[int], Awaitable[None]]) -> NoReturn:
+        """Has one member show the new records as they are committed."""
+        ticket = 0
+        while True:
+            while ticket == self._confirmable:
+                await self._newly_committed.wait(60)
+            await insist(partial(show, ticket := self._confirmable))
+            self._progress.notify()
+
+    async def _show(self, ticket: int) -> None:
+        await self.replica.show((self.term, ticket))
+        self.check()
+        self._shown = max(self._shown, ticket)
+
+    def put_subjects(self, slice_: Slice, items: Sequence[Item]) -> None:
+        """Records that have gained subjects and are otherwise as they were."""
+        self.put(slice_, items)
+        self._subjects_ticket = self._ticket
+
+    async def subjects_committed(self) -> None:
+        """Before a record's content changes, so that no reader sees words whose subject could still be lost."""
+        ticket = self._subjects_ticket
+        await self._await_commit(lambda: self._committed >= ticket)
+
+    async def _await_commit(self, is_done: Callable[[], bool]) -> None:
         problem = f"the replicas of shard {self.replica.number} did not confirm in time"
-        await self._progress.until(lambda: self._committed >= ticket or not self.current, COMMIT_S, problem)
-        if self._committed < ticket:
+        await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
+        if not is_done():
             self.check()
+
+    async def committed(self) -> None:
+        """Returns once all that has been put is on every member's disk, and shown there."""
+        ticket, new = self._ticket, self._new[-1][0] if self._new else self._confirmable
+
+        def is_done() -> bool:
+            shown = min([self._shown, *(link.confirmed for link, _ in self._links.values())])
+            return self._committed >= ticket and shown >= new
+
+        await self._await_commit(is_done)
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)
         await self.mirror.published(self._configured_at)  # or a rebuilt control store might revoke these members

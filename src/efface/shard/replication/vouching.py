@@ -31,8 +31,8 @@ async def vouch_if_alone(replica: Replica) -> None:
         peers = [n for n in replica.uncompared if n in shard.trusted + shard.wanted and n not in env.notices.unfit]
         if any(await attempt_all(env.net.call(env.store_of(peer, replica.number), call, ASK_S) for peer in peers)):
             alone_since_s = now_s()
-        elif not peers or now_s() >= alone_since_s + ALONE_S:
+        elif not replica.is_vouched and (not peers or now_s() >= alone_since_s + ALONE_S):
             debt = c.Uncompared(replica.number, replica.uncompared)
-            if debt.peers and await attempt(replica.mirror.propose(debt)):
+            if await attempt(replica.mirror.propose(debt)):
                 replica.vouch()
         await asyncio.sleep(PAUSE_S)

@@ -31,6 +31,7 @@ class _Learnt:
     outlived: set[bytes]
     bundled: dict[bytes, bytes] = field(default_factory=dict)  # subjects, by record
     withheld: set[bytes] = field(default_factory=set)  # records whose subjects the bundle could not be given
+    begun: dict[int, calls.Outcome] = field(default_factory=dict)  # by place: as planned, once its subjects were put
 
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
@@ -67,12 +68,21 @@ async def _write(
         with adding(primary) as logs:
             while True:
                 async with primary.slice(call.tenant).writing:
+                    await primary.subjects_committed()
                     plan, began_at = _Plan(primary, call.tenant, drafts, fence, learnt), state.position
                     while not plan.unbundled and (links := plan.unlinked(began_at)):
                         places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
                         linked |= {step.start + at: plan.outcomes[at] for at in places}
                         await _link(primary, call.tenant, links)
                         plan = _Plan(primary, call.tenant, drafts, fence, learnt)
+                    if not plan.unbundled and (widened := plan.widened()):
+                        primary.put_subjects(plan.slice, widened)
+                        fence.passed(widened)
+                        learnt.begun |= plan.outcomes_of(widened)
+                        await primary.subjects_committed()
+                        plan = _Plan(primary, call.tenant, drafts, fence, learnt)
+                        if not plan.unbundled and plan.widened():
+                            continue
                     if not plan.unbundled:
                         primary.put(plan.slice, list(plan.changed.values()))
                         fence.passed(plan.changed.values())
@@ -111,10 +121,14 @@ def _purge_if_struck(primary: Primary, tenant: bytes, draft: Head, planned: call
     is_ours = key in slice_.catalog.heads and state.tenants[tenant].writer_of(key) == slice_.shard
     if not is_ours or slice_.context.door.tombstones(tenant, [draft]) != {key, *causes}:  # another may have come first
         return "unavailable", None
-    [stub] = slice_.copies([key])
-    version = max(stub.head.version, planned[1] or 0)
-    primary.put(slice_, [Item(replace(stub.head, seqno=primary.last_seqno(slice_) + 1, version=version), None)])
+    primary.put(slice_, [_stub_of(slice_, key, primary.last_seqno(slice_) + 1, planned)])
     return planned
+
+
+def _stub_of(slice_: Slice, key: bytes, seqno: int, planned: calls.Outcome) -> Item:
+    """Of a dead record, as if the planned write had come just before its erasure."""
+    [stub] = slice_.copies([key])
+    return Item(replace(stub.head, seqno=seqno, version=max(stub.head.version, planned[1] or 0)), None)
 
 
 async def _link(primary: Primary, tenant: bytes, links: dict[bytes, bytes]) -> None:
@@ -128,6 +142,10 @@ async def flush(primary: Primary, _: calls.Flush) -> int:
     await primary.writable()
     await primary.committed()
     return primary.state.position
+
+
+def _is_stored(outcome: calls.Outcome | None) -> bool:
+    return outcome is not None and outcome[0] == "stored"
 
 
 class _Plan:
@@ -146,7 +164,39 @@ class _Plan:
         door, heads = self.slice.context.door, [draft.head for draft, _ in drafts]
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads)
         self._forgotten = door.forgotten_subjects(heads)
+        self._keys = [head.key for head in heads]
         self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
+        for at, planned in learnt.begun.items():  # it has had an effect, so it can no longer be refused
+            if not _is_stored(self.outcomes[at]):
+                self.outcomes[at] = self._erased_since(self._keys[at], planned) or ("unavailable", None)
+
+    def _erased_since(self, key: bytes, planned: calls.Outcome) -> calls.Outcome | None:
+        """A write whose record was erased after its subjects were put came before that erasure."""
+        known = self.slice.catalog.heads.get(key)
+        if not known or not self.slice.catalog.is_dead(known) or self._tenant.writer_of(key) != self.slice.shard:
+            return None
+        self._seqno += 1
+        self.changed[key] = _stub_of(self.slice, key, self._seqno, planned)
+        return planned
+
+    def widened(self) -> list[Item]:
+        """The stored records that gain subjects, with those and with their old content.
+
+        They are committed first. Else a reader could be shown a person's words, the write be lost, and what the reader
+        made of them descend from a record that her erasure does not reach.
+        """
+        keys = filter(self.slice.catalog.heads.__contains__, self.gained)
+        return [
+            Item(replace(old.head, seqno=seqno, subjects=self.changed[old.head.key].head.subjects), old.body)
+            for seqno, old in enumerate(map(self.slice.stored, keys), self._primary.last_seqno(self.slice) + 1)
+        ]
+
+    def outcomes_of(self, items: list[Item]) -> dict[int, calls.Outcome]:
+        """By place, those of the drafts of these records that are to be stored."""
+        keys = {item.head.key for item in items}
+        return {
+            at: each for at, each in enumerate(self.outcomes) if each and _is_stored(each) and self._keys[at] in keys
+        }
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""

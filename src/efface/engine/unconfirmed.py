@@ -1,0 +1,40 @@
+"""New records that are stored, and not known to be committed. No search or get shows one.
+
+If it were shown and then lost, its id could be written again without its subjects. What a reader had made from it would
+then descend from a record that their erasure does not reach.
+"""
+
+from collections.abc import Sequence
+from itertools import islice, takewhile
+
+from efface.base.items import Item
+
+Put = tuple[int, int]  # the term, and the primary's ticket
+Stored = tuple[Item, Sequence[int]]  # with the locators of its chunks
+
+
+class Unconfirmed:
+    def __init__(self) -> None:
+        self._held: dict[bytes, tuple[Put, Stored]] = {}  # in the order in which they were first put
+
+    def __len__(self) -> int:
+        return len(self._held)
+
+    def __contains__(self, key: bytes) -> bool:
+        return key in self._held
+
+    def add(self, put: Put, stored: Stored) -> None:
+        self._held[stored[0].head.key] = put, stored
+
+    def replace(self, stored: Stored) -> None:
+        """A later version waits only as long as the first."""
+        self.add(self._held[stored[0].head.key][0], stored)
+
+    def discard(self, keys: Sequence[bytes]) -> None:
+        for key in keys if self._held else ():
+            self._held.pop(key, None)
+
+    def release(self, through: Put, most: int) -> list[Stored]:
+        due = [stored for _, stored in takewhile(lambda held: held[0] <= through, islice(self._held.values(), most))]
+        self.discard([item.head.key for item, _ in due])
+        return due
