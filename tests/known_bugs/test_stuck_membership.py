@@ -109,3 +109,16 @@ def test_a_replace_that_is_called_off_keeps_the_old_node(tmp_path):
         need(replace(nodes, "n1").exit_code == 0, "a new node")
         if efface(nodes, "cluster", "remove", nodes.folder, "n4", "--yes").exit_code == 0:
             assert listed_urls(nodes) == set(nodes.urls)
+
+
+@known_bug("grown_cluster_hangs_on_first_machine")
+@simulated(nodes=1, shares_bundle=False)
+async def test_a_cluster_that_grew_from_one_machine_goes_on_without_it(shop):
+    await shop.store(record("r1", "text", who="ada"))
+    await shop.snapshot()
+    for _ in range(2):
+        (await shop.admit()).start()
+    await reach("three voters", lambda: len(shop.world.etcd.state.control) == 3)
+    await asyncio.sleep(30)
+    shop.lose("n1")
+    assert await within(60, lambda: shop.try_to_erase("ada"))

@@ -1,0 +1,62 @@
+"""Damage to a node's own small files is believed."""
+
+from efface.cluster.etcd.binary import find_etcd
+from tests.known_bugs.live import once, own_cluster, ticket, within
+from tests.known_bugs.marks import known_bug, need
+
+PAGE, FRAME_HEADER, WAL_HEADER, INDEX_LEAF = 4096, 24, 32, 10  # of SQLite
+
+
+def comes_back(nodes, node):
+    nodes.start(node)
+    within(45, lambda: nodes.exited() or once(nodes, "GET", "/readyz", node=node)[0] == 200)
+    return once(nodes, "GET", "/readyz", node=node)[0] == 200
+
+
+def flip(path, at, bit=1):
+    with path.open("r+b") as file:
+        file.seek(at)
+        [byte] = file.read(1)
+        file.seek(at)
+        file.write(bytes([byte ^ bit]))
+
+
+@known_bug("flipped_bit_in_wal_forgets_tombstone", strict=False)
+def test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back(tmp_path):
+    with own_cluster(tmp_path, 3, shards=1) as (nodes, client):
+        client.put_records("shop", [ticket("r", "ada")])
+        primary = nodes.urls.index(client.get_tenant("shop").urls[0])
+        digest = bytes.fromhex(client.erase("shop", "ada").wait(60)[0].id)
+        content = (path := nodes.data(primary) / "control/log.db-wal").read_bytes()
+        pages = range(WAL_HEADER + FRAME_HEADER, len(content), FRAME_HEADER + PAGE)
+        holding = [at for at in pages if content[at] == INDEX_LEAF and digest in content[at : at + PAGE]]
+        flip(path, content.index(digest, need(holding, "the tombstone in that file")[-1]) + 15)
+        assert not within(15, lambda: client.put_records("shop", [ticket("late", "ada")])[0].status == "stored", 1)
+
+
+@known_bug("zeroed_block_in_database", strict=False)
+def test_a_node_with_a_zeroed_block_in_its_log_comes_back(tmp_path):
+    def last_pages_of_the_state():
+        content = path.read_bytes()
+        pages = ((at, content[at : at + PAGE]) for at in range(PAGE, len(content), PAGE))
+        return [at for at, page in pages if page.startswith(bytes(4)) and b"losses" in page]
+
+    with own_cluster(tmp_path, 3) as (nodes, client):
+        path = nodes.data(2) / "control/log.db"
+        for number in range(60):  # so that the saved state takes more than a page
+            client.put_tenant(f"shop{number}", shards=1)
+        within(20, last_pages_of_the_state)
+        nodes.stop(2)
+        with path.open("r+b") as file:
+            file.seek(need(last_pages_of_the_state(), "a saved state")[-1])
+            file.write(bytes(PAGE))
+        assert comes_back(nodes, 2)
+
+
+@known_bug("flipped_version_note", strict=False)
+def test_a_node_with_a_flipped_bit_in_its_note_of_etcds_version_comes_back(tmp_path):
+    with own_cluster(tmp_path, 3, shards=1, etcd_bin=str(find_etcd(None).path)) as (nodes, _):  # so none is fetched
+        need(within(30, (note := nodes.data(2) / "etcd/version").exists), "the note")
+        nodes.stop(2)
+        flip(note, note.stat().st_size - 1, 2)
+        assert comes_back(nodes, 2)
