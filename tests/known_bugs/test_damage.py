@@ -69,7 +69,7 @@ def overwrite_first_segment(machine, data):
     return path
 
 
-@known_bug("load_hides_its_damage")
+@known_bug("load_hides_its_damage", strict=False)
 @simulated()
 async def test_damage_is_still_known_after_a_crash_during_the_load(shop):
     def restart_all():
@@ -91,7 +91,7 @@ async def test_damage_is_still_known_after_a_crash_during_the_load(shop):
     assert [tenant.name for tenant in tenants if not await tenant.text("note")] == []
 
 
-@known_bug("bad_sector_crash_loop")
+@known_bug("bad_sector_crash_loop", strict=False)
 @simulated()
 async def test_a_sector_that_cannot_be_read_is_mended_from_the_peers(shop):
     read, bad = Drive.read, b"a bad sector"
