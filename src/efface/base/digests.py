@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 DIGEST_BYTES = 16
+MARK_BYTES = 6
 
 Named = Literal["subject", "record", "artifact", "everything"]
 
@@ -21,6 +22,10 @@ class Digests:
     def of(self, tenant: bytes, kind: Named, name: str = "") -> bytes:
         """The digest of an id in a tenant. In hex, it is also the id of that target's erasure."""
         return self._digest(b"%b\0%b%b" % (kind.encode(), tenant, name.encode()))
+
+    def of_write(self, sender: str, item: bytes) -> bytes:
+        """A mark that is the same for each try of one write."""
+        return self._digest(b"write\0%b\0%b" % (sender.encode(), item))[:MARK_BYTES]
 
     def _digest(self, message: bytes) -> bytes:
         state = self._keyed.copy()

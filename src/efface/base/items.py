@@ -49,6 +49,10 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
     body: Body | None
 
 
+# Which clients' writes have changed an item: the shard, seqno and mark of each. shard/writes/fence.py has the rules.
+Writes = tuple[tuple[int, int, bytes], ...]
+
+
 class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     subjects: list[str]
     suggest: list[str]
@@ -58,6 +62,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     unreported: bool = False  # the artifacts that descend from it have yet to be queued for that
     outdated: tuple[int, ...] = ()  # the chunks whose vector serves only until a job has made another
     set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
+    writes: Writes = ()
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):
@@ -72,6 +77,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     artifacts: list[tuple[bytes, int]]  # the key and version of each parent artifact
     read: int = 0  # the sum of the parent records' versions. They only rise, so it differs once any has changed
     order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts
+    writes: Writes = ()
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

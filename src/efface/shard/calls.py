@@ -99,6 +99,7 @@ FENCED: Outcome = ("fenced", None)
 class Written(Struct, array_like=True):
     outcomes: list[Outcome | None]  # None for a record that is being moved, or belongs to another shard now
     seen: int
+    replaced: list[bytes] = []  # the fenced keys that an earlier try of their write may have changed
 
 
 class ToPrimary(ToShard[Reply], Generic[Reply]):
@@ -111,12 +112,14 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
 
     if_version: int | None
     merge: bool
+    mark: bytes = b""  # the same for each try of a client's write
 
 
 class WriteRecords(ToPrimary[Written]):
     seen: int
     drafts: list[Item]
     terms: list[Terms]
+    seen_by_shard: dict[int, int] | None = None  # for records that have moved here since an earlier try
 
 
 class TakeRecords(ToPrimary[None]):
@@ -134,6 +137,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     artifacts: list[tuple[bytes, int]]
     content: Chunk | None
     order: list[bytes] = []  # the keys of all parents as they were declared, unless the records came first
+    mark: bytes = b""  # the same for each try of a client's write
 
 
 class WriteArtifacts(ToPrimary[Written]):

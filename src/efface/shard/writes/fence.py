@@ -2,25 +2,60 @@
 
 Each reply to a write gives the slice's last seqno, and each write carries the last one that its sender had seen. What
 is written after the sender has given up gets a higher seqno, in this term or a later one, and so does a repeat.
+
+A sender whose reply was lost must not take a newer `seen` if its try was stored, or the write would land twice. So an
+item remembers the marks of its latest writes, and of its first, which is the only one that a try with no seqno can be.
+Of those between, it keeps the last seqno in each shard, with an empty mark.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from efface.base.items import Head, Item
+from efface.base.items import Head, Item, Writes
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
+
+WRITES_KEPT = 8
 
 
 class Fence:
     """Of one call. It must be asked in the same step of the event loop that stores the item."""
 
-    def __init__(self, primary: Primary, tenant: bytes, seen: int) -> None:
+    def __init__(
+        self,
+        primary: Primary,
+        tenant: bytes,
+        seen: int,
+        keys: Iterable[bytes] = (),
+        by_shard: dict[int, int] | None = None,
+    ) -> None:
         self._primary, self._tenant = primary, tenant
         self._seen = seen if seen <= self._last_seqno() else 0  # a higher one is from another history
+        self._seen_by_shard = (by_shard or {}) | {primary.replica.number: seen}
         self._own: set[int] = set()  # a call may name an id twice
+        self._named = Counter(keys)
+        self._replaced: dict[bytes, None] = {}
 
     def refuses(self, stored: Head | None) -> bool:
         return stored is not None and stored.seqno > self._seen and stored.seqno not in self._own
+
+    def admits_repeat(self, key: bytes) -> bool:
+        """A write that changes nothing can undo nothing. But another of the call could then pass behind it."""
+        return self._named[key] == 1
+
+    def refusal(self, key: bytes, writes: Writes, mark: bytes) -> calls.Outcome:
+        """Notes for the reply whether an earlier try may have landed."""
+        if any(its == mark if its else 0 < self._seen_by_shard.get(shard, 0) < seqno for shard, seqno, its in writes):
+            self._replaced[key] = None
+        return calls.FENCED
+
+    def with_write(self, writes: Writes, seqno: int, mark: bytes) -> Writes:
+        writes += ((self._primary.replica.number, seqno, mark),) if mark else ()
+        if len(marked := [write for write in writes[1:] if write[2]]) <= WRITES_KEPT:
+            return writes
+        shard, oldest, _ = marked[0]
+        others = [write for write in writes[1:] if not write[2] and write[0] != shard]
+        return writes[0], *others, (shard, oldest, b""), *marked[1:]
 
     def passed(self, items: Iterable[Item]) -> None:
         self._own.update([item.head.seqno for item in items])
@@ -31,7 +66,7 @@ class Fence:
             await self._primary.committed()
 
     def reply(self, outcomes: Sequence[calls.Outcome | None]) -> calls.Written:
-        return calls.Written(list(outcomes), self._last_seqno())
+        return calls.Written(list(outcomes), self._last_seqno(), list(self._replaced))
 
     def _last_seqno(self) -> int:
         slice_ = self._primary.replica.find(self._tenant)

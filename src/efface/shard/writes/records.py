@@ -18,7 +18,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.subjects import adding, bundle_subjects, outlived, retract_subjects
-from efface.shard.writes.updates import over
+from efface.shard.writes.updates import over, repeats, with_writes, writes_of
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 _REFUSALS = ("has_erased_subject", "conflict", "too_many_subjects")  # which leave a living record as it was
@@ -39,7 +39,7 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
     async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts))):
         await primary.writable()
         primary.require_room()
-        fence = Fence(primary, call.tenant, call.seen)
+        fence = Fence(primary, call.tenant, call.seen, (draft.head.key for draft in call.drafts), call.seen_by_shard)
         outcomes, linked = await _write(primary, call, fence)
     await fence.committed(outcomes)
     if call.tenant in primary.state.links:
@@ -223,9 +223,9 @@ class _Plan:
             return "merged" if terms.merge and is_covered else "erased", None
         if head.key in self._learnt.withheld:
             return "unavailable", None
-        if self._fence.refuses(known):
-            return calls.FENCED
         old = self.changed.get(head.key) or (known and self.slice.stored(head.key))
+        if old and self._fence.refuses(known) and not (self._fence.admits_repeat(head.key) and repeats(old, draft)):
+            return self._fence.refusal(head.key, writes_of(old), terms.mark)
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
         version = old.head.version if old else 0
@@ -251,6 +251,8 @@ class _Plan:
             self._note_subjects(head, listed, old.head.subjects if old else listed)
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
         head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
+        if not old or version != old.head.version:
+            draft = with_writes(draft, self._fence.with_write(writes_of(draft), self._seqno, terms.mark))
         self.changed[head.key] = Item(head, draft.body)
         return "stored", version
 

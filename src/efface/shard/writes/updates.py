@@ -8,11 +8,14 @@ from efface.base.digests import united
 from efface.base.items import (
     EMBED,
     SET_ASIDE,
+    ArtifactDetail,
     Body,
     Chunk,
     Item,
     Kind,
     RecordDetail,
+    Writes,
+    artifact_detail,
     encode_detail,
     record_detail,
     source_detail,
@@ -53,11 +56,29 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
         unreported=was.unreported or (is_rewritten and may_have_descendants),
         outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
+        writes=was.writes,
     )
-    repeats = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
-    version = old.head.version if repeats else next_version
+    is_same = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
+    version = old.head.version if is_same else next_version
     head = replace(old.head, version=version, subjects=united(old.head.subjects, draft.head.subjects))
     return revised(Item(head, after), chunks, detail)
+
+
+def repeats(old: Item, draft: Item) -> bool:
+    """Whether the draft would leave the record exactly as it is."""
+    return over(old, draft, old.head.version + 1, False) == old
+
+
+def writes_of(item: Item) -> Writes:
+    return _detail_of(item).writes if item.body else ()
+
+
+def with_writes(item: Item, writes: Writes) -> Item:
+    return Item(item.head, replace(body_of(item), detail=encode_detail(replace(_detail_of(item), writes=writes))))
+
+
+def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:
+    return (record_detail if item.head.kind is Kind.RECORD else artifact_detail)(body_of(item).detail)
 
 
 def _with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
