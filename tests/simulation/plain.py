@@ -77,8 +77,9 @@ class Plain:
         names = (f"{prefix}{number}" for number in range(1000))
         return next(name for name in names if known.shard_of(digests.of(tenant, "record", name)) == shard)
 
-    async def lease(self, *recipes: str, lease_s: float = 30) -> list[s.Job]:
-        return (await self.ask("lease_jobs", s.Lease(list(recipes or ("embed", "summary")), 16, lease_s))).jobs
+    async def lease(self, *recipes: str, lease_s: float = 30, worker: str | None = None) -> list[s.Job]:
+        request = s.Lease(list(recipes or ("embed", "summary")), 16, lease_s, worker)
+        return (await self.ask("lease_jobs", request)).jobs
 
     async def complete(self, *jobs: s.Job) -> list[str]:
         reply = await self.ask("complete_jobs", s.CompleteJobs(list(map(result_of, jobs))))

@@ -62,6 +62,46 @@ async def test_an_outage_of_all_workers_sets_nothing_aside_and_leaves_batches_wh
     assert (len(await plain.embedded()), await backlog(plain)) == (81, s.Backlog(0, 0, [], None))
 
 
+@pytest.mark.parametrize("names", [("broken", "sound"), (None, None)], ids=["named", "sharing a token and no name"])
+@pytest.mark.parametrize("is_busy", [False, True], ids=["taking turns", "while the sound one has other work"])
+def test_a_broken_worker_beside_a_sound_one_sets_nothing_aside(names, is_busy):
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, (broken, sound) = Plain(clients), names
+        await plain.store(record("good", "good", embedded=False))
+        await plain.lease(lease_s=2, worker=broken)
+        await asyncio.sleep(2.1)
+        for number in range(20):
+            await plain.lease(lease_s=2, worker=broken)
+            if is_busy:
+                await plain.store(record(f"r{number}", "other", embedded=False))
+            else:
+                await asyncio.sleep(2.1)
+            await plain.complete(*await plain.lease(lease_s=2, worker=sound))
+            await asyncio.sleep(2.1)
+        await plain.work(10)
+        assert await backlog(plain) == s.Backlog(0, 0, [], None)
+        assert "good" in await plain.embedded()
+
+    script()
+
+
+@scenario(builtin_workers=False)
+async def test_a_bad_input_is_set_aside_though_a_broken_worker_runs_and_the_sound_one_dies_of_it(clients):
+    plain, lives = Plain(clients), 0
+    await plain.store(record("bad", POISON, embedded=False))
+    for turn in range(200):
+        if turn % 7 == 0:
+            await plain.lease(lease_s=1, worker="broken")
+        if dies_of("embed")(jobs := await plain.lease(lease_s=1, worker=f"life {lives}")):
+            await plain.complete(*jobs)
+        else:
+            lives += 1
+        await asyncio.sleep(0.3)
+    assert (await backlog(plain)).set_aside == 1
+    await plain.erase("of bad")
+
+
 @scenario(builtin_workers=False)
 async def test_a_worker_that_is_only_too_slow_sets_nothing_aside(clients):
     plain = Plain(clients)

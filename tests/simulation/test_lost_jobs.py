@@ -85,7 +85,7 @@ def test_failures_of_old_text_are_not_held_against_new_text(recipe):
     script()
 
 
-@pytest.mark.parametrize("cure", ["retry", "post", "edit", "reembed"])
+@pytest.mark.parametrize("cure", ["retry", "post", "post with text", "edit", "reembed"])
 def test_roll_ups_regain_a_summary_that_they_went_on_without(cure):
     @alone
     async def script(clients):
@@ -124,6 +124,64 @@ async def test_reembed_keeps_a_rebuild_that_is_set_aside(clients):
     await plain.reembed()
     await plain.serve()
     assert await plain.text("s") == BAD
+
+
+@pytest.mark.parametrize("change", ["meta", "appended"])
+def test_the_same_post_again_keeps_a_summary_until_it_is_rebuilt(change):
+    @alone
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("r", "text"))
+        await plain.store(summary("s", ["r"]))
+        await plain.serve()
+        await plain.store(record("r", "text", meta={"n": 1}) if change == "meta" else record("r", "text", "more"))
+        await plain.store(summary("s", ["r"]))
+        assert await plain.text("s") == "text"
+        await plain.serve()
+        assert await plain.text("s") == await plain.text("r")
+
+    script()
+
+
+@alone
+async def test_the_same_post_with_text_queues_what_is_set_aside(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "text"))
+    await plain.store(post := summary("s", ["r"], BAD))
+    await plain.reembed()
+    await plain.serve(BAD)
+    assert await plain.set_aside() == {"s"}
+    await plain.store(post)
+    assert await plain.complete(*await plain.lease()) == ["stored"]
+
+
+@alone
+async def test_new_text_of_a_parent_artifact_queues_a_build_that_is_set_aside(clients):
+    plain = Plain(clients)
+    await plain.store(record("r", "text"))
+    await plain.store(summary("s", ["r"], BAD))
+    await plain.store(summary("top", [], None, await parent(plain, "s")))
+    await plain.serve(BAD)
+    await plain.store(summary("s", ["r"], "mended"))
+    await plain.serve(BAD)
+    assert await plain.text("top") == "mended"
+
+
+@pytest.mark.parametrize("stores", [1, 2])
+def test_calls_for_two_recipes_in_turn_starve_no_tenant(stores):
+    @scenario(nodes=1, shards=2, stores=stores, builtin_workers=False)
+    async def script(clients):
+        tenants = [Plain(clients, name) for name in "ab"]
+        for plain in tenants:
+            await plain.store(*(record(f"r{number}", "text", embedded=False) for number in range(100)))
+        assert tenants[0].shards[0] is not tenants[1].shards[0]
+        served = set()
+        for _ in range(4):
+            served |= {job.tenant for job in await plain.lease("embed", lease_s=1)}
+            await plain.lease("summary")
+        assert served == {"a", "b"}
+
+    script()
 
 
 @alone

@@ -13,6 +13,7 @@ BODY_BRACKETS = 2_000_000  # `[` and `{`
 
 # Names and content
 ID_BYTES = 512
+PROBE_TENANT = "canaries".ljust(ID_BYTES + 1, ".")  # too long for any client to name
 LABEL_BYTES = 128  # an artifact's kind, a recipe
 REFERENCE_BYTES = 256
 TEXT_BYTES = 64 * KIB

@@ -283,9 +283,13 @@ JobToken = Annotated[str, Meta(min_length=1, max_length=limits.JOB_TOKEN_BYTES)]
 
 
 class Lease(Request):
+    """`worker`: any name that tells this worker from others with the same token, so that a broken one is not taken for
+    a bad input."""
+
     recipes: Labels
     max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
     lease_s: LeaseTime = 30.0
+    worker: Id | None = None
 
 
 class JobInput(Reply):

@@ -290,9 +290,11 @@ class AsyncClient:
 
     # Jobs
 
-    async def lease_jobs(self, recipes: Sequence[str], *, count: int = 10, lease_s: float = 30) -> list[schemas.Job]:
+    async def lease_jobs(
+        self, recipes: Sequence[str], *, count: int = 10, lease_s: float = 30, worker: str | None = None
+    ) -> list[schemas.Job]:
         """Takes up to `count` waiting jobs. `efface.client.worker.Worker` does this for you."""
-        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s})
+        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker})
         return (await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, body)).jobs
 
     async def complete_jobs(self, results: Iterable[schemas.JobResult | Mapping[str, Any]]) -> list[schemas.JobStatus]:

@@ -7,6 +7,7 @@ neither content nor the text of a function's exception, which may quote it.
 
 import contextvars
 import logging
+import secrets
 import threading
 import time
 import traceback
@@ -63,6 +64,7 @@ class Worker:
         self._timeout_s = TIMEOUT_LEASES * lease_s if timeout_s is None else timeout_s
         self._jobs_per_lease = jobs_per_lease  # fewer while the functions are too slow for that many
         self._recipes: dict[str, Recipe] = {}
+        self._name = secrets.token_hex(8)
 
     def embed(self, function: E) -> E:
         """Registers `function(texts) -> one vector for each`. It gets the texts of a whole lease at once."""
@@ -85,7 +87,9 @@ class Worker:
         if not self._recipes:
             raise ValueError("the worker has no function; register one with Worker.embed or Worker.recipe")
         began_s = time.monotonic()
-        jobs = self._client.lease_jobs(list(self._recipes), count=self._jobs_per_lease, lease_s=self._lease_s)
+        jobs = self._client.lease_jobs(
+            list(self._recipes), count=self._jobs_per_lease, lease_s=self._lease_s, worker=self._name
+        )
         leases = _Leases(self._client, jobs, self._lease_s, began_s)
         self._run([job for job in jobs if job.recipe == "embed"], leases)
         for job in jobs:

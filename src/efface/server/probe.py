@@ -11,8 +11,8 @@ from typing import NoReturn
 
 import msgspec
 
-from efface.api import limits
 from efface.api import schemas as s
+from efface.api.limits import PROBE_TENANT as TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt
@@ -21,7 +21,6 @@ from efface.server.service import NodeService
 
 log = logging.getLogger(__name__)
 
-TENANT = "canaries".ljust(limits.ID_BYTES + 1, ".")  # too long for any client to name
 WORD = "canary"
 VECTOR = [1.0]
 ASK_S = 15.0

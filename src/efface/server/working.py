@@ -8,6 +8,7 @@ from efface.api import schemas as s
 from efface.base.errors import Internal, Refused, Unavailable
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
+from efface.base.rota import Rota
 from efface.base.tasks import attempt_for_client, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
@@ -25,7 +26,7 @@ SLOW_S = 0.1
 class Working(Front):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
-        self._lease_turn = 0
+        self._rota = Rota()
 
     async def lease_jobs(self, grant: s.Grant, request: s.Lease) -> s.Jobs:
         """Asks the primaries' processes in turn, starting at another each time, until it has enough."""
@@ -33,17 +34,23 @@ class Working(Front):
         key = self.tenant_key(grant.tenant) if grant.tenant else None
         shards = range(len(state.shards)) if key is None else (known.shards if (known := self.living(key)) else ())
         stores = list(dict.fromkeys(env.store_of(state.shards[shard].primary, shard) for shard in shards))
-        self._lease_turn += 1
-        turn, now = self._lease_turn % max(len(stores), 1), now_s()
+        now = now_s()
         leased: list[calls.Leased] = []
         bug: Internal | None = None
-        for store in stores[turn:] + stores[:turn]:
+        for store in self._rota.order((grant.id, *request.recipes), stores):
             if len(leased) >= request.max or (leased and (leased[0].alone or now_s() > now + SLOW_S)):
                 break
             if not self.readers.is_shunned(store.node, now_s()):
                 count = request.max - len(leased)
                 call = calls.LeaseJobs(
-                    state.position, key, request.recipes, count, request.lease_s, grant.id, not leased
+                    state.position,
+                    key,
+                    request.recipes,
+                    count,
+                    request.lease_s,
+                    grant.id,
+                    request.worker or "",
+                    not leased,
                 )
                 try:
                     leased += await env.net.call(store, call, LEASE_CALL_S)

@@ -58,6 +58,7 @@ class LeaseJobs(Call[list[Leased]]):
     count: int
     lease_s: float
     holder: str  # the id of the worker's token
+    worker: str  # the name that it gives itself
     is_first: bool  # the worker has been given no job yet
 
 

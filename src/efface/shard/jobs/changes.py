@@ -12,10 +12,12 @@ from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard.replication.primary import Primary
 
 
-def store(primary: Primary, slice_: Slice, items: Iterable[Item]) -> None:
+def store(primary: Primary, slice_: Slice, items: Iterable[Item]) -> list[Item]:
     """Under new seqnos, in this order."""
     numbered = enumerate(items, primary.last_seqno(slice_) + 1)
-    primary.put(slice_, [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in numbered])
+    stored = [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in numbered]
+    primary.put(slice_, stored)
+    return stored
 
 
 async def change_all(

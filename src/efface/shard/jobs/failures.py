@@ -1,24 +1,27 @@
-"""Tells an input that no worker can do from workers that can do nothing.
+"""Tells an input that no worker can do from a worker that can do nothing.
 
-A failure counts against a job only once a worker has since succeeded with that tenant and recipe. If no other job gives
-that evidence, a probe does: a job with a harmless text of ours. So an outage, however long, counts as one failure.
+A failure counts against a job only if that very worker had just shown itself sound with that tenant and recipe. If no
+other job gives it the chance, a probe does: a job with a harmless text of ours. So an outage, however long, counts as
+one failure, and a broken worker beside a sound one as none. Workers that share a token and give no name look like one,
+so each strike takes a longer run of successes than the last, which no fixed order of turns between them gives.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
 input's and not the job's, so text that replaces it starts with none.
 """
 
+from collections import OrderedDict
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple
 
 from efface.api.limits import CHUNKS
-from efface.base.tasks import now_s
 from efface.shard.jobs.queue import JobId
 
 SUSPECT_AFTER = 2
 STRIKES = 3
 LONGEST_PAUSE_S = 60.0
+STANDINGS_KEPT = 4096  # a worker that is forgotten has only to show itself sound again
 
 
 class Course(Enum):
@@ -35,19 +38,19 @@ class Attempt(NamedTuple):
     content: int = 0  # a hash of the inputs
 
 
-@dataclass
-class _Failure:
-    at_s: float
-    attempt: Attempt
-    was_alone: bool
-    is_probed: bool = False
+@dataclass(slots=True)
+class Standing:
+    """Of one worker, with one tenant and recipe."""
+
+    successes: int = 0  # since its last failure
+    does_probes: bool = False  # it did the last one; a recipe may be unable to
 
 
 @dataclass
 class _Trouble:
-    doubtful: _Failure | None = None  # the last failure, until it counts
     streak: int = 0  # failures since the last one that counted
     counted: int = 0
+    probes: int = 0  # that may still be offered before the job itself is
     width: int = CHUNKS
     struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
@@ -58,52 +61,67 @@ class Failures:
 
     def __init__(self) -> None:
         self._troubles: dict[JobId, _Trouble] = {}
-        self._succeeded_s: dict[tuple[bytes, str], float] = {}  # by tenant and recipe
+        self._standings: OrderedDict[tuple[str, bytes, str], Standing] = OrderedDict()
 
     def __bool__(self) -> bool:
         return bool(self._troubles)
 
-    def failed(self, job: JobId, attempt: Attempt, was_alone: bool) -> float:
+    def standing(self, worker: str, tenant: bytes, recipe: str) -> Standing:
+        standing = self._standings.setdefault(key := (worker, tenant, recipe), Standing())
+        self._standings.move_to_end(key)
+        if len(self._standings) > STANDINGS_KEPT:
+            self._standings.popitem(last=False)
+        return standing
+
+    def is_fair_trial(self, job: JobId, worker: Standing) -> bool:
+        """Whether it would count if this worker were given the job now, and failed."""
+        return worker.successes > (trouble.strikes if (trouble := self._troubles.get(job)) else 0)
+
+    def failed(self, job: JobId, worker: Standing, attempt: Attempt, was_alone: bool, counts: bool) -> float:
         """Returns how long to pause if the worker has said so itself."""
+        worker.successes = 0
         trouble = self._troubles.setdefault(job, _Trouble())
         # Most lost leases are nobody's fault, so a job's first failure is not worth a probe.
-        trouble.doubtful = _Failure(now_s(), attempt, was_alone, is_probed=not (trouble.streak or trouble.counted))
+        is_first = not (trouble.streak or trouble.counted)
+        pause_s = min(LONGEST_PAUSE_S, 2.0 ** min(trouble.streak + trouble.strikes, 16))
         trouble.streak += 1
-        return min(LONGEST_PAUSE_S, 2.0 ** min(trouble.streak + trouble.strikes - 1, 16))
+        if counts:
+            _count(trouble, attempt, was_alone)
+        trouble.probes = 0 if is_first else trouble.strikes + 1
+        return pause_s
 
-    def succeeded(self, tenant: bytes, recipe: str) -> None:
-        if self._troubles:
-            self._succeeded_s[tenant, recipe] = now_s()
+    def failed_probe(self, job: JobId, worker: Standing) -> None:
+        """The job has the next turn. If this worker could do probes, it was not as sound as it looked."""
+        if trouble := self._troubles.get(job):
+            trouble.probes = 0
+            trouble.strikes *= not worker.does_probes
+        if worker.does_probes:
+            worker.successes, worker.does_probes = 0, False
 
     def probed(self, job: JobId) -> None:
-        """Probes and the job take turns, since a recipe may be unable to do a probe."""
-        if (trouble := self._troubles.get(job)) and trouble.doubtful:
-            trouble.doubtful.is_probed = True
+        if trouble := self._troubles.get(job):
+            trouble.probes -= 1
 
     def acquit(self, job: JobId) -> None:
         """A worker has made a result, even if it came too late."""
         if trouble := self._troubles.get(job):
-            trouble.doubtful, trouble.streak, trouble.strikes = None, 0, 0
+            trouble.probes = trouble.streak = trouble.strikes = 0
 
     def forget(self, job: JobId) -> None:
-        if self._troubles.pop(job, None) and not self._troubles:
-            self._succeeded_s.clear()
+        self._troubles.pop(job, None)
 
     def forget_tenant(self, tenant: bytes) -> None:
         for job in [job for job in self._troubles if job[0] == tenant]:
             self.forget(job)
 
-    def course(self, job: JobId, recipe: str) -> Course:
-        """What to do with a job that is due."""
+    def course(self, job: JobId, worker: Standing) -> Course:
+        """What to do with a job that is due, when this worker asks."""
         if (trouble := self._troubles.get(job)) is None:
             return Course.AS_USUAL
-        if failure := trouble.doubtful:
-            if self._succeeded_s.get((job[0], recipe), -1.0) >= failure.at_s:
-                _count(trouble, failure)
-            elif not failure.is_probed:
-                return Course.PROBE
         if trouble.strikes >= STRIKES:
             return Course.SET_ASIDE
+        if trouble.probes > 0 and not self.is_fair_trial(job, worker):
+            return Course.PROBE
         return Course.ALONE if trouble.counted >= SUSPECT_AFTER else Course.AS_USUAL
 
     def width(self, job: JobId) -> int:
@@ -116,13 +134,13 @@ class Failures:
         return trouble is not None and trouble.strikes >= STRIKES and trouble.struck == attempt
 
 
-def _count(trouble: _Trouble, failure: _Failure) -> None:
-    trouble.doubtful, trouble.streak = None, 0
+def _count(trouble: _Trouble, attempt: Attempt, was_alone: bool) -> None:
+    trouble.streak = 0
     trouble.counted += 1
     if trouble.counted < SUSPECT_AFTER:
         return
-    if len(failure.attempt.places) > 1:
-        trouble.width = len(failure.attempt.places) // 2
-    elif failure.was_alone:
-        trouble.strikes = trouble.strikes + 1 if trouble.struck == failure.attempt else 1
-        trouble.struck = failure.attempt
+    if len(attempt.places) > 1:
+        trouble.width = len(attempt.places) // 2
+    elif was_alone:
+        trouble.strikes = trouble.strikes + 1 if trouble.struck == attempt else 1
+        trouble.struck = attempt

@@ -23,7 +23,7 @@ from efface.shard.calls import ArtifactDraft
 from efface.shard.jobs import changes, recipes, states
 from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Input, Ticket
-from efface.shard.jobs.failures import Attempt, Course, Failures
+from efface.shard.jobs.failures import Attempt, Course, Failures, Standing
 from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
@@ -49,6 +49,7 @@ class Ask:
     tenant: bytes | None
     lease_s: float
     holder: str | None  # the id of the worker's token; None for the built-in workers
+    worker: str = ""  # the name that it gives itself
     alone: bool = False  # for a job that must be the only one of its lease
 
 
@@ -60,6 +61,8 @@ class Lease:
     seqno: int  # of the item that waits, when the lease was last found to stand
     version: int  # of that item, and then of the result
     course: Course
+    worker: Standing | None  # None for the built-in workers
+    is_fair_trial: bool  # a failure would count
     lease_s: float = 0.0
     expires_s: float = 0.0
     places: list[int] = field(default_factory=list)  # of the chunks to embed
@@ -193,9 +196,13 @@ class Jobs:
 
     def _blame(self, lease: Lease) -> float:
         """Returns how long the job should pause."""
-        if lease.holder is None or lease.course is Course.PROBE:
+        if lease.worker is None:
             return RETRY_S
-        return self.failures.failed(lease.job, lease.attempt, lease.course is Course.ALONE)
+        if lease.course is Course.PROBE:
+            self.failures.failed_probe(lease.job, lease.worker)
+            return RETRY_S
+        was_alone = lease.course is Course.ALONE
+        return self.failures.failed(lease.job, lease.worker, lease.attempt, was_alone, lease.is_fair_trial)
 
     async def forget_expired(self) -> None:
         now = now_s()
@@ -308,11 +315,13 @@ class Jobs:
             earlier.outcome = "expired"
             if 0 < earlier.expires_s <= now_s():
                 self._blame(earlier)
-        course = self.failures.course(job, recipe) if ask.holder else Course.AS_USUAL
+        worker = self.failures.standing(f"{ask.holder} {ask.worker}", job[0], recipe) if ask.holder else None
+        course = self.failures.course(job, worker) if worker else Course.AS_USUAL
         if ask.alone == (course is Course.AS_USUAL):
             self.queue.add(job, recipe if ask.alone else ALONE + recipe, hold=False)
             return None
-        self._holder[job] = Lease(job, recipe, ask.holder, head.seqno, head.version, course)
+        is_fair_trial = worker is not None and self.failures.is_fair_trial(job, worker)
+        self._holder[job] = Lease(job, recipe, ask.holder, head.seqno, head.version, course, worker, is_fair_trial)
         self.queue.put_off(job, PREPARE_S)
         return self._holder[job]
 
@@ -455,8 +464,9 @@ class Jobs:
             outcome, version = self._outcome(ticket)
             is_repeat = outcome == "stored" and ticket.key
             return _repeated(primary.slice(ticket.tenant), ticket.key, version) if is_repeat else outcome
-        if lease.holder:
-            self.failures.succeeded(ticket.tenant, lease.recipe)
+        if lease.worker:
+            lease.worker.successes += 1
+            lease.worker.does_probes |= lease.course is Course.PROBE
         if lease.course is Course.PROBE:
             self._end(lease, "stored")
             return lease.outcome or "stored"

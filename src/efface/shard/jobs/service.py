@@ -67,10 +67,6 @@ class JobService:
             await jobs.forget_expired()
             self._post_notice()
 
-        async def night() -> None:
-            if self._env.settings.nightly_at:
-                await nightly.run_nightly(primary)
-
         try:
             await keep_up(  # each by itself, since a term must have no second `Jobs`: its leases would repeat numbers
                 self._env,
@@ -79,7 +75,7 @@ class JobService:
                 waking=jobs.blocked.run,
                 refreshing=lambda: refresh.run_refresh(primary),
                 working=lambda: together(*(self._work(jobs) for _ in range(BUILTIN_WORKERS))),
-                nightly=night,
+                nightly=lambda: nightly.run_nightly(primary),
             )
         finally:
             del self._jobs[primary]
@@ -202,6 +198,7 @@ async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[call
 
 
 async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
-    async with aclosing(jobs.lease(Ask(call.recipes, call.tenant, call.lease_s, call.holder, alone), 1)) as leased:
+    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone)
+    async with aclosing(jobs.lease(ask, 1)) as leased:
         work = await anext(leased, None)
     return calls.Leased(work.ticket, work.recipe, work.inputs, work.truncated, alone) if work else None

@@ -19,7 +19,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, record_detail
+from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, artifact_detail, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.slice import Slice
 from efface.shard.writes.updates import body_of, revised, unembedded
@@ -64,6 +64,13 @@ def taken_back(item: Item) -> Item:
         return _with_job(item, item.head.job.removeprefix(SET_ASIDE))
     body = body_of(item)
     return revised(item, body.chunks, replace(record_detail(body.detail), set_aside=()))
+
+
+def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
+    """It keeps its content. A post that asks for a build gets one if a parent record has changed since the last."""
+    was, now = (artifact_detail(body_of(one).detail) for one in (artifact, post))
+    is_behind = not post.head.chunks and was.read != now.read
+    return (to_refresh(slice_, artifact) if is_behind else None) or taken_back(artifact)
 
 
 def to_reembed(item: Item) -> Item | None:

@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
-from efface.base.items import SET_ASIDE, ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
 from efface.engine.catalog import Catalog
 from efface.engine.lineage.encoding import Numbers, decode, encode, union
 from efface.engine.slice import Slice
 from efface.shard import calls
+from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
 from efface.shard.spread.remote_parents import RemoteParents
@@ -134,8 +135,10 @@ def _publish(
     item = derive(primary, slice_, draft)
     known = catalog.heads.get(draft.key)
     if known and not catalog.is_dead(known) and _repeats(old := slice_.stored(draft.key), item):
-        item = Item(replace(old.head, seqno=item.head.seqno), old.body)
-    primary.put(slice_, [item])
+        items = [states.posted_again(slice_, old, item)]
+    else:
+        items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ()), item]
+    item = changes.store(primary, slice_, items)[-1]
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
 
@@ -145,10 +148,8 @@ def _repeats(old: Item, new: Item) -> bool:
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
     if (old.head.sources, before.label, replace(was, read=now.read)) != (new.head.sources, after.label, now):
         return False
-    if after.chunks:  # a vector that a job has added since makes no difference
-        return any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
-    # Asking again for a build changes nothing, unless it was set aside or a parent record has changed since.
-    return not old.head.job.startswith(SET_ASIDE) and (not before.chunks or was.read == now.read)
+    # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
+    return not after.chunks or any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
 
 
 def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, versions: list[int] | None = None) -> Item:

@@ -1,0 +1,13 @@
+# A broken worker beside a sound one had good inputs set aside
+
+- **Found by** a developer (a model), in the simulation.
+- **How it showed.** A job and its probe took turns, and so did two workers that polled. The broken one got the job every
+  time, and the sound one every probe.
+- **Cause.** Any worker's success made a failure count.
+- **Fix.** A failure counts only if that same worker had just succeeded. Workers are told apart by token and by the lease
+  call's new `worker`, which `Worker` sends. It is the success before the lease, since a worker that an input kills comes
+  back under another name. For workers that share a token and send no name, the second and third strike take two and three
+  successes in a row, which breaks any fixed order of turns and leaves only a chance.
+- **Test.** `test_a_broken_worker_beside_a_sound_one_sets_nothing_aside`,
+  `test_a_bad_input_is_set_aside_though_a_broken_worker_runs_and_the_sound_one_dies_of_it`
+- **Cost.** A few more probes before a verdict.
