@@ -87,3 +87,18 @@ def test_a_damaged_manifest_accuses_nobody_and_is_written_again():
             assert Manifest(disk, MANIFEST).slots(TENANT) == listed
 
     asyncio.run(scenario())
+
+
+def test_a_load_does_not_wipe_out_the_signs_of_damage():
+    """The replica logs the damage only after all its slices have loaded, and may be killed before that."""
+
+    async def scenario() -> None:
+        disk = MemoryDisk()
+        await fill(loaded(disk))
+        disk.write(f"slice/{disk.listdir('slice')[0]}", 0, disk.random.randbytes(4096))
+        for _ in range(2):
+            store = loaded(disk)
+            assert store.damaged
+            await store.sync()
+
+    asyncio.run(scenario())
