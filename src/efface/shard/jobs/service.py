@@ -17,6 +17,7 @@ from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, 
 from efface.shard.jobs.leases import Ask, Jobs, Work
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
+from efface.shard.writes.refusals import may_show_erasures
 
 LEASE_BYTES = 16 << 20
 GATHER_S = 1.0  # after which a worker gets the jobs that it has so far
@@ -113,7 +114,10 @@ class JobService:
 
     async def _extend(self, primary: Primary, call: calls.ExtendLeases) -> list[LeaseStatus]:
         jobs = self._jobs.get(primary)
-        return [jobs.extend(ticket, call.lease_s) if jobs else "unavailable" for ticket in call.tickets]
+        statuses = [jobs.extend(ticket, call.lease_s) if jobs else "unavailable" for ticket in call.tickets]
+        if "erased" in statuses and not await may_show_erasures(primary, call.tenant):
+            return ["unavailable" if status == "erased" else status for status in statuses]
+        return statuses
 
     async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
         await primary.writable()
@@ -123,6 +127,8 @@ class JobService:
             statuses.append((jobs and await attempt(jobs.complete(ticket, outputs))) or "unavailable")
             await asyncio.sleep(0)
         await primary.committed()
+        if "erased" in statuses and not await may_show_erasures(primary, call.tenant):
+            return ["unavailable" if status == "erased" else status for status in statuses]
         return statuses
 
     async def _work(self, jobs: Jobs) -> NoReturn:

@@ -16,12 +16,18 @@ _SHOWING = ("erased", "has_erased_subject")
 def once_bundled(write: Handler[Write]) -> Handler[Write]:
     async def handle(primary: Primary, call: Write) -> calls.Written:
         written = await write(primary, call)
-        if refused := [at for at, outcome in enumerate(written.outcomes) if outcome and outcome[0] in _SHOWING]:
-            try:
-                await primary.mirror.bundled(primary.state.tenants[call.tenant].erased_at)
-            except Unavailable:
-                for at in refused:
-                    written.outcomes[at] = "unavailable", None
+        refused = [at for at, outcome in enumerate(written.outcomes) if outcome and outcome[0] in _SHOWING]
+        if refused and not await may_show_erasures(primary, call.tenant):
+            for at in refused:
+                written.outcomes[at] = "unavailable", None
         return written
 
     return handle
+
+
+async def may_show_erasures(primary: Primary, tenant: bytes) -> bool:
+    try:
+        await primary.mirror.bundled(primary.state.tenants[tenant].erased_at)
+    except Unavailable:
+        return False
+    return True
