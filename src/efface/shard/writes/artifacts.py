@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
-from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, artifact_detail, encode_detail
+from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.engine.catalog import Catalog
 from efface.engine.lineage.encoding import Numbers, decode, encode, union
 from efface.engine.slice import Slice
@@ -24,7 +24,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.updates import body_of
+from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
@@ -32,7 +32,7 @@ DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many pare
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
     await primary.writable()
-    fence = Fence(primary, call.tenant, call.seen)
+    fence = Fence(primary, call.tenant, call.seen, (draft.key for draft in call.drafts))
     if primary.state.tenants[call.tenant].gone:
         return fence.reply([("erased", None)] * len(call.drafts))
     publishing = primary.slice(call.tenant).publishing
@@ -63,11 +63,14 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
-        if fence.refuses(slice_.catalog.heads.get(draft.key)) or any(key in fenced for key, _ in draft.artifacts):
+        is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
+            fence.admits_repeat(draft.key) and _changes_nothing(primary, slice_, draft, remote)
+        )
+        if is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)  # its children in this call must be judged after it
-            outcomes.append(calls.FENCED)
-            continue
-        outcomes.append(_publish(primary, slice_, draft, remote, fence))
+            outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.mark))
+        else:
+            outcomes.append(_publish(primary, slice_, draft, remote, fence))
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         if unpaused >= STEP_PARENTS:
             unpaused = 0
@@ -131,16 +134,34 @@ def _publish(
 ) -> calls.Outcome:
     if refusal := _refusal(slice_, draft, remote):
         return refusal, None
-    catalog = slice_.catalog
     item = derive(primary, slice_, draft)
-    known = catalog.heads.get(draft.key)
-    if known and not catalog.is_dead(known) and _repeats(old := slice_.stored(draft.key), item):
+    if old := _repeated(slice_, item):
         items = [states.posted_again(slice_, old, item)]
     else:
-        items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ()), item]
+        items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
+        items.append(with_writes(item, fence.with_write(writes_of(item), item.head.seqno + len(items), draft.mark)))
     item = changes.store(primary, slice_, items)[-1]
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
+
+
+def _changes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
+    if _refusal(slice_, draft, remote):
+        return False
+    old = _repeated(slice_, item := derive(primary, slice_, draft))
+    return old is not None and states.posted_again(slice_, old, item) == old
+
+
+def _repeated(slice_: Slice, new: Item) -> Item | None:
+    """The stored artifact, if this one repeats it."""
+    known = slice_.catalog.heads.get(new.head.key)
+    return (
+        old if known and not slice_.catalog.is_dead(known) and _repeats(old := slice_.stored(known.key), new) else None
+    )
+
+
+def _writes_of(slice_: Slice, key: bytes) -> Writes:
+    return writes_of(slice_.stored(key)) if key in slice_.catalog.heads else ()
 
 
 def _repeats(old: Item, new: Item) -> bool:
@@ -165,7 +186,8 @@ def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, versions
         sources = union(chain([records], _sources_of(slice_, (key for key, _ in artifacts))))
     read = sum_of(current if versions is None else np.array(versions, np.uint64))
     order = _order(draft, numbers, [key for key, _ in artifacts])
-    detail = ArtifactDetail(draft.recipe, None if records == sources else records, artifacts, read, order)
+    writes = _writes_of(slice_, draft.key)
+    detail = ArtifactDetail(draft.recipe, None if records == sources else records, artifacts, read, order, writes)
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
     head = Head(
