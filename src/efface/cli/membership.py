@@ -90,18 +90,22 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
 @click.option("--shard", type=click.IntRange(min=0), required=True, help="The shard that `efface status` calls lost.")
 @yes_option
 def give_up(folder: Path, shard: int, yes: bool) -> None:
-    """Give a lost shard's data up for good, and refill it from the newest snapshot, so that its erasures complete."""
+    """Stop waiting for a lost shard's replicas, so that its erasures complete.
+
+    It is refilled from the newest snapshot, and from any old or partial copy on a node that is up.
+    """
     if not yes:
-        confirm(f"Give up shard {shard}? What was written to it since the newest snapshot is lost for good.")
+        confirm(f"Give up shard {shard}? What was written to it since the newest snapshot may be lost for good.")
     with _client(folder) as client:
         given = client.give_up_shard(shard)
     if given.snapshot:
         say(f"Shard {shard} is given up, and is being refilled from the snapshot {given.snapshot}.")
         lost = f"what was written to it, or deleted from it, after {given.snapshot_at}"
     else:
-        say(f"Shard {shard} is given up. There is no snapshot, so it begins again empty.")
+        say(f"Shard {shard} is given up. There is no snapshot, so it begins again from what is left.")
         lost = "all that it held"
-    say(f"Lost: {lost}, for {counted(len(given.tenants), 'tenant')}. Send their writes again.")
+    say(f"Lost: {lost}, for {counted(len(given.tenants), 'tenant')}, unless a node that is up has a copy.")
+    say("Send their writes again.")
     for tenant in given.tenants:
         moved = " (also the records that moved to this shard since then)" * (tenant in given.moved_tenants)
         say(f"  {printable(tenant)}{moved}")

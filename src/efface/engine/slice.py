@@ -130,7 +130,9 @@ class Slice:
                 break
             items = [item for item, _ in stored]
             screened = self.context.door.screen(self, items)
-            refused = {item.head.key: None for item, kept in zip(items, screened, strict=True) if kept is not item}
+            may_lack = self.shard in self.context.state.snapshots.refills  # subjects, until shard/refilling.py has run
+            changed = (kept.head for item, kept in zip(items, screened, strict=True) if kept is not item)
+            refused = {head.key: None for head in changed if head.purged or not may_lack}
             self._enter(stored, refused, loading=True)
             unsourced |= {item.head.key: at for item, at in stored if self._missing_source(item) is not None}
             if (building is None or building.done()) and self.index.due:

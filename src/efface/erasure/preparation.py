@@ -40,5 +40,4 @@ class Preparation:
 
     async def _ask_primary(self, debt: Debt) -> None:
         await flush(self._mirror, debt.shard)
-        if self._state.needs_bundle:
-            await ask_primary(self._mirror, debt.shard, LogReached, b"", debt.position, debt.erasures)
+        await ask_primary(self._mirror, debt.shard, LogReached, b"", debt.position, debt.erasures)

@@ -10,12 +10,13 @@ from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, attempt, together
+from efface.base.tasks import Signal, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
+from efface.cluster.control.refills import is_emptied
 from efface.engine.door import Door
 from efface.engine.index.writer import IndexHeap
 from efface.engine.slice import EngineContext, Slice
@@ -23,7 +24,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
-from efface.shard import calls, previews, reads
+from efface.shard import calls, previews, reads, refilling
 from efface.shard.replica import Replica
 from efface.shard.replication import succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -143,10 +144,11 @@ class Store:
             if replica.needs_reload:
                 await replica.load()
             elif (refill := self.state.snapshots.refills.get(replica.number)) and me in refill.unemptied:
-                await replica.destroy()
-                await attempt(self.mirror.propose(c.Emptied(replica.number, refill.position, me)))
+                with suppress(Unavailable):
+                    await refilling.admit_again(replica)
+                    await self.mirror.propose(c.Emptied(replica.number, refill.position, me))
                 await self.mirror.changed.wait(0.1)
-            elif self.state.snapshots.is_loading(replica.number):
+            elif self.state.snapshots.is_loading(replica.number) or is_emptied(self.state, replica.number):
                 await self.mirror.changed.wait(1.0)
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)

@@ -1,14 +1,12 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
-from msgspec.structs import replace
-
 from efface.base.digests import DIGEST_BYTES, unpack
-from efface.base.items import Body, Head, Item, Kind
+from efface.base.items import Item
 from efface.base.tasks import paced
-from efface.cluster.control.model import Tenant
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import Slice, steps
 from efface.engine.view import View
+from efface.shard.refilling import as_owned
 from efface.shard.store import Store
 from efface.snapshots import calls
 
@@ -43,31 +41,15 @@ class SnapshotService:
                 touched[slice_] = False
                 items = [item for item in call.items[step] if (_is_lacking if restoring else _is_current)(slice_, item)]
                 if restoring:
-                    items = _as_owned(self._state.tenants[call.tenant], call.shard, items)
+                    items = as_owned(self._state.tenants[call.tenant], call.shard, items)
                 replica.apply(call.tenant, items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
             await self._env.pace.rest()
         await replica.sync(touched)
 
 
-def _as_owned(tenant: Tenant, shard: int, items: list[Item]) -> list[Item]:
-    """A record that has moved to another shard since the snapshot leaves only the remote record that it left then."""
-
-    def remote_record(item: Item) -> Item:
-        if tenant.shards[0] != shard:
-            return Item(Head(item.head.key, Kind.REMOTE_RECORD, item.head.seqno), None)
-        return Item(
-            replace(item.head, kind=Kind.REMOTE_RECORD, chunks=0, job=""), item.body and Body(item.body.id, "", [], b"")
-        )
-
-    return [
-        remote_record(item) if item.head.kind is Kind.RECORD and tenant.shard_of(item.head.key) != shard else item
-        for item in items
-    ]
-
-
 def _is_lacking(slice_: Slice, item: Item) -> bool:
-    return item.head.key not in slice_.catalog.heads
+    return (head := slice_.catalog.heads.get(item.head.key)) is None or head.seqno < item.head.seqno
 
 
 def _is_current(slice_: Slice, item: Item) -> bool:
@@ -75,7 +57,7 @@ def _is_current(slice_: Slice, item: Item) -> bool:
     head = slice_.catalog.heads.get(item.head.key)
     if head is None or item.head.purged or slice_.catalog.is_dead(head):
         return False
-    return (head.seqno, head.kind) == (item.head.seqno, item.head.kind)  # `_as_owned` changes only the kind
+    return (head.seqno, head.kind) == (item.head.seqno, item.head.kind)  # `as_owned` changes only the kind
 
 
 def _page_end(first_bucket: int, items: int) -> int:

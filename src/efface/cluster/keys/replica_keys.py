@@ -30,6 +30,18 @@ def remove_replicas(disk: Disk, path: str) -> None:
             disk.sync_folder(parent(each))
 
 
+def missing_replicas(disk: Disk, shards: int) -> tuple[int, ...]:
+    """The shards of which the disk has no folder."""
+    folders = filter(disk.is_folder, (f"{FOLDER}/{name}" for name in disk.listdir(FOLDER)))
+    held = {name for folder in folders for name in disk.listdir(folder)}
+    return tuple(number for number in range(shards) if str(number) not in held)
+
+
+def has_lost_replicas(disk: Disk) -> bool:
+    """Whether their manifests are here, and no replica is."""
+    return bool(disk.listdir(manifest_of(FOLDER))) and not disk.listdir(FOLDER)
+
+
 def derive(node_key: bytes, shard: int) -> bytes:
     return hmac.digest(node_key, b"efface-replica-key-1/%d" % shard, "sha256")
 

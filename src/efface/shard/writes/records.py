@@ -260,5 +260,5 @@ class _Plan:
         every = set(unpack(head.subjects))
         differs = not set(unpack(listed)) == set(unpack(before)) == every
         bundled = self._learnt.bundled.get(head.key, b"")
-        if differs and self._primary.state.needs_bundle and not every.issubset(unpack(bundled)):
+        if differs and not every.issubset(unpack(bundled)):
             self.unbundled[head.key] = head.subjects
