@@ -467,4 +467,4 @@ async def test_an_erasure_that_is_too_large_to_read_is_in_the_audit_trail(site):
 
 async def test_an_empty_prefix_in_a_url_is_refused(site):
     reply = await site.ask(request("GET", "/v1/tenants/t/suggest?prefix="))
-    assert (reply.status, reply.error["message"]) == (400, "the parameter `prefix` has no value")
+    assert (reply.status, reply.error["message"]) == (400, "the parameter `prefix` is empty")

@@ -144,7 +144,7 @@ def _parameters(query: bytes) -> dict[str, str]:
         if name in parameters:
             raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` is given twice")
         if not value and name != "cursor":
-            raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` has no value")
+            raise Refused(400, "invalid_request", f"the parameter `{name[:_MESSAGE_CHARS]}` is empty")
         parameters[name] = value
     if parameters.get("cursor") == "":  # the first page
         del parameters["cursor"]
