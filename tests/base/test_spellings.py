@@ -119,6 +119,11 @@ def test_ids_that_differ_otherwise_are_not_near() -> None:
     assert len(set().union(*forms)) == len(forms)
 
 
+@pytest.mark.timeout(60)  # a search from each of its characters would take hours
+def test_a_long_run_with_no_address_is_read_once() -> None:
+    assert not names_several("\u00e9" * 1_000_000 + "@")
+
+
 def test_an_address_is_found_in_other_text() -> None:
     assert holds_address("mail from Ada\uff20example.com, 3 May")
     assert not holds_address("CASE-7 @ 10.30")

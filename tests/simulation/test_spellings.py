@@ -43,6 +43,18 @@ async def test_an_address_that_each_folding_changes_is_refused_in_every_call(cli
     assert (await preview(plain, "ipek@x.org")).results[0].records == 1
 
 
+@scenario()
+async def test_capitals_that_may_be_of_an_address_with_a_dotless_i_are_not_erased_as_another(clients):
+    plain, hers, capitals = Plain(clients), "y\u0131ld\u0131z.ali@gmail.com", "YILDIZ.ALI@GMAIL.COM"
+    await plain.store(record("hers", "ticket", who=hers), record("his", "ticket", who="ian@gmail.com"))
+    for sent in capitals, f"Yildiz <{capitals}>":
+        assert await refusal(plain.ask("erase", s.Erase(subjects("IAN@GMAIL.COM", sent)))) == (400, "bad_address")
+    assert await plain.text("his")
+    await plain.ask("erase", s.Erase(subjects("IAN@GMAIL.COM", capitals, hers)))
+    await plain.erase(capitals)
+    assert not await plain.text("hers") and not await plain.text("his")
+
+
 @scenario(shards=2)
 async def test_an_address_names_one_person_in_every_call(clients):
     plain = Plain(clients)

@@ -9,7 +9,7 @@ from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.spellings import names_several
+from efface.base.spellings import dotless_readings, names_several
 from efface.base.tasks import attempt, paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
@@ -29,6 +29,7 @@ class Erasing(Previewing, Noting):
         """The reply is the acknowledgement: the log, a majority of witnesses and the bundle have the tombstones."""
         key, sealed_name = self.tenant_key(tenant), self.sealer.seal_name(tenant)
         await self._check_targets(key, request)
+        await self._check_capitals(key, request)
         if request.check:
             await self._digests_of(key, request)
             return s.Blocked([])
@@ -79,6 +80,28 @@ class Erasing(Previewing, Noting):
                 raise Unavailable("a shard of this tenant cannot say now whether it holds one of the targets")
             if not found:
                 raise several_people(f"`targets[{at}].subject`")
+
+    async def _check_capitals(self, key: bytes, request: s.Erase) -> None:
+        """`I` is folded to `i`, but is the capital of the dotless i too. Erasing either could take the wrong person."""
+        if self.names.match(key) == "exact" or not any("I" in (target.subject or "") for target in request.targets):
+            return
+        asked, others = await self._digests_of(key, request), dict[bytes, int]()
+        async for some in paced(enumerate(request.targets), TARGETS_A_STEP // 8):
+            readings = {
+                self.names.digest(key, "subject", reading): at
+                for at, target in some
+                for reading in dotless_readings(target.subject or "")
+            }
+            erased = self.tombstones.among([*readings, *(asked[at] for at, _ in some)], self.state.position)
+            others |= {
+                digest: at for digest, at in readings.items() if digest not in erased and asked[at] not in erased
+            }
+        for digest in asked:
+            others.pop(digest, None)
+        for at, found in zip(others.values(), await self.matched(key, list(others)) if others else (), strict=True):
+            if found:
+                problem = "may be the capitals of a stored address with a dotless i; give it in lower case"
+                raise Refused(400, "bad_address", f"`targets[{at}].subject` {problem}")
 
     async def _earlier(self, digests: list[bytes], position: int) -> dict[bytes, tuple[s.State, bool | None]]:
         earlier: list[bytes] = []
