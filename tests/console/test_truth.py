@@ -147,4 +147,4 @@ def test_a_typo_that_was_blocked_is_not_later_called_erased(erasing, api, tenant
     api.ok("POST", path(tenant, "erasures"), {"targets": [{"subject": "omar"}, {"subject": "omra"}]})
     preview(erasing, tenant, "omar\nomra")
     expect(erasing.get_by_text("already blocked, no match")).to_have_count(1)
-    expect(erasing.get_by_text("already erased")).to_have_count(1)
+    expect(erasing.get_by_text("already blocked, had records")).to_have_count(1)

@@ -14,14 +14,15 @@ export const session = {
 };
 
 async function send(path, patienceMs, options = {}) {
-  const headers = { Authorization: `Bearer ${session.token}`, "Content-Type": "application/json" };
+  const { token } = session;
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(patienceMs) }).catch(() => {
     throw new Error("This node does not answer. Try again, or open the console on another node.");
   });
   if (response.ok) return response;
   const message = (await response.json().catch(() => null))?.error?.message;
   if (!message) throw new Error(`A proxy answered in place of the node, with HTTP ${response.status}.`);
-  if (response.status === 401) dispatchEvent(new Event("token-refused"));
+  if (response.status === 401 && token && token === session.token) dispatchEvent(new Event("token-refused"));
   throw Object.assign(new Error(message[0].toUpperCase() + message.slice(1)), { refused: response.status < 500 });
 }
 

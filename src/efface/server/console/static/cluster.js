@@ -18,7 +18,7 @@ function jobsCard({ recipes, partial }) {
   );
 }
 
-export function clusterPage({ signal, watch }) {
+export function clusterPage({ grant, signal, watch }) {
   const [region, jobs] = [el("div"), el("div")];
   watch(async () => {
     const { nodes, shards, healthy, problems } = await get("/v1/cluster").catch((error) => {
@@ -41,6 +41,7 @@ export function clusterPage({ signal, watch }) {
       card("Nodes", table(["Name", "State", "Address", "Zone", "Control node"], rows)),
     );
   });
+  if (!["worker", "audit", "admin"].includes(grant.role)) return [region];
   const unknown = card("Waiting jobs", el("p", {}, "Not known."));
   const countJobs = async () => refresh(jobs, jobsCard(await get("/v1/jobs/backlogs")));
   poll(signal, countJobs, (error) => error && refresh(jobs, unknown));

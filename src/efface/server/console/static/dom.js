@@ -75,3 +75,22 @@ export function action(region, handler) {
     }
   };
 }
+
+/** For a region that shows the reply to what a form holds now. `withdraw` empties it, and drops any reply on its way. */
+export function answering(region) {
+  let asked = 0;
+  function withdraw() {
+    fill(region);
+    return ++asked;
+  }
+  async function ask(request, show) {
+    const mine = withdraw();
+    try {
+      const reply = await request();
+      if (mine === asked) show(reply);
+    } catch (error) {
+      if (mine === asked) fill(region, notice("bad", error.message));
+    }
+  }
+  return { ask, withdraw };
+}

@@ -1,7 +1,7 @@
 // Requests erasures. What is sent is exactly what was previewed: any edit withdraws the preview.
 
 import { post, query, tenantPath } from "./api.js";
-import { action, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
+import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
 import { idList, remains } from "./remains.js";
 import { NO_MATCH, TARGETS, count, number, spelledOut } from "./words.js";
 
@@ -15,22 +15,23 @@ export function erasePage({ grant }) {
   const ids = input("ids", { required: true, rows: 4 }, "textarea");
   const reference = input("reference");
   const outcome = el("div");
-  let edits = 0;
+  const { ask, withdraw } = answering(outcome);
 
   function oninput() {
-    edits += 1;
     ids.disabled = kind.value === "everything";
-    fill(outcome);
+    withdraw();
   }
 
-  async function showPreview(targets, replacesOne) {
-    fill(outcome);
+  function askPreview(targets, replacesOne) {
     const request = { tenant: tenant.value, targets, reference: reference.value.trim() || null };
-    const edited = edits;
-    const reaches = await post(tenantPath(request.tenant, "lineage"), { targets });
-    if (edited !== edits) return;
+    const reaching = () => post(tenantPath(request.tenant, "lineage"), { targets }).catch(byLine(targets, ids.value.split("\n")));
+    ask(reaching, (reaches) => showPreview(request, reaches, replacesOne));
+  }
+
+  function showPreview(request, reaches, replacesOne) {
+    const { targets } = request;
     const near = nearIds(targets, reaches.results);
-    const include = action(outcome, () => showPreview([...targets, ...near.map((subject) => ({ subject }))], true));
+    const include = () => askPreview([...targets, ...near.map((subject) => ({ subject }))], true);
     const parts = [preview(targets, reaches), near.length > 0 && nearOffer(near, include), leftovers(reaches)];
     const form = confirmation(request, reaches, near, controls, outcome);
     if (replacesOne) guard(form.querySelector("button"));
@@ -38,10 +39,11 @@ export function erasePage({ grant }) {
     focusHeading(outcome);
   }
 
-  const onsubmit = action(outcome, () => {
+  function onsubmit(event) {
+    event.preventDefault();
     const names = [...new Set(ids.value.split("\n").filter((line) => line.trim()))];
-    return showPreview(ids.disabled ? [{ everything: true }] : names.map((id) => ({ [kind.value]: id })));
-  });
+    askPreview(ids.disabled ? [{ everything: true }] : names.map((id) => ({ [kind.value]: id })));
+  }
 
   const controls = el(
     "fieldset",
@@ -53,6 +55,15 @@ export function erasePage({ grant }) {
   );
   return [card(null, el("form", { onsubmit, oninput }, controls)), outcome];
 }
+
+/** The node names a target by its place in the call, which has no blank lines and no repeats. */
+const byLine = (targets, lines) => (error) => {
+  const lineOf = (place, index) => {
+    const line = lines.indexOf(label(targets[index])) + 1;
+    return line ? `line ${line}` : place;
+  };
+  throw new Error(error.message.replace(/`(?:\$\.)?targets\[(\d+)\][^`]*`/, lineOf).replace(/^l/, "L"));
+};
 
 /** The new button may land under a pointer that is still clicking on the preview that it replaces. */
 function guard(button) {
@@ -70,19 +81,20 @@ const label = (target) => target.subject ?? target.record ?? TARGETS.everything;
 
 function remark(id, reach) {
   if (reach.found === false) return badge("already blocked, no match", "warn");
-  if (reach.erased) return badge("already erased", "plain");
+  if (reach.erased) return badge(reach.found ? "already blocked, had records" : "already blocked", "plain");
   return isMiss(reach) && badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
 }
 
 function preview(targets, { results, total, unknown_tenant }) {
   const misses = results.filter(isMiss).length;
   const people = count(total.other_subjects, "person", "people");
+  const shown = Math.max(ROWS_SHOWN, misses);
   const rows = results
     .map((reach, index) => [label(targets[index]), reach])
     .sort(([, a], [, b]) => isMiss(b) - isMiss(a))
-    .slice(0, ROWS_SHOWN)
+    .slice(0, shown)
     .map(([id, reach]) => [
-      name(id),
+      name(spelledOut(id)),
       ...[reach.records, reach.chunks, reach.artifacts, reach.other_subjects].map(number),
       remark(id, reach),
     ]);
@@ -92,7 +104,8 @@ function preview(targets, { results, total, unknown_tenant }) {
     !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
     total.other_subjects > 0 && notice("warn", `${whose} Each record goes whole.`),
     table(["Target", "Records", "Chunks", "Summaries", targets[0].record ? "People" : "Other people", "Note"], rows),
-    results.length > ROWS_SHOWN && el("p", {}, `And ${count(results.length - ROWS_SHOWN, "more target")}.`),
+    results.length > shown && el("p", {}, `And ${count(results.length - shown, "more target")}.`),
+    total.targets < results.length && el("p", {}, `These ${number(results.length)} spellings name ${count(total.targets, "target")}.`),
     results.length > 1 &&
       el("p", {}, `In all: ${count(total.records, "record")} and ${count(total.artifacts, "summary", "summaries")}.`),
   ];
@@ -105,15 +118,14 @@ function nearIds(targets, results) {
 
 const nearOffer = (near, onclick) => [
   notice("warn", `${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`),
-  idList(near.map(spelledOut)),
+  idList(near),
   el("p", {}, el("button", { onclick }, "Include them")),
 ];
 
 function leftovers({ results, total }) {
   const all = (key) => [...new Set(results.flatMap((reach) => reach[key]))];
-  const named_artifacts = all("named_artifacts");
-  const named_artifacts_count = Math.max(named_artifacts.length, ...results.map((reach) => reach.named_artifacts_count));
-  return remains({ mentions: all("mentions"), mentions_count: total.mentions, named_artifacts, named_artifacts_count });
+  const counts = { mentions_count: total.mentions, named_artifacts_count: total.named_artifacts };
+  return remains({ mentions: all("mentions"), named_artifacts: all("named_artifacts"), ...counts });
 }
 
 /** Enter ticks it. A browser would instead send the form, and so erase. */
@@ -126,13 +138,18 @@ function checkbox(required) {
   return el("input", { type: "checkbox", required, onkeydown });
 }
 
-function confirmation({ tenant, targets, reference }, { results, unknown_tenant }, near, controls, outcome) {
+function confirmation({ tenant, targets, reference }, { results, total, unknown_tenant }, near, controls, outcome) {
   const matches = targets.filter((_, index) => !isMiss(results[index]));
   const typed = targets[0].everything && input("typed", { required: true });
   const anyway = matches.length < targets.length && checkbox(!matches.length);
   const declined = near.length > 0 && checkbox(true);
   const chosen = () => (anyway.checked || !matches.length ? targets : matches);
-  const caption = () => (typed ? "Erase the whole tenant" : `Erase ${count(chosen().length, "target")}`);
+  // Only the node knows which spellings are one person, and it has counted them only for the whole list.
+  const size = () =>
+    chosen().length === targets.length
+      ? count(total.targets, "target")
+      : count(chosen().length, total.targets < targets.length ? "spelling" : "target");
+  const caption = () => (typed ? "Erase the whole tenant" : `Erase ${size()}`);
   // The second click of a double click was aimed at whatever stood here before.
   const button = el("button", { class: "danger", onclick: (event) => event.detail > 1 && event.preventDefault() }, caption());
   const trouble = el("div");
@@ -149,9 +166,12 @@ function confirmation({ tenant, targets, reference }, { results, unknown_tenant 
       fill(outcome, blocked(tenant, reference, reply.erasures, missed, targets.length - sent.length));
       focusHeading(outcome);
     } catch (error) {
-      throw error.refused ? error : new Error(`The erasure may not have arrived, and is safe to send again. ${error.message}`);
+      const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
+      if (!own.isConnected) reportLate(notice("bad", "An erasure in ", name(tenant), ` failed after you left its page. ${message}`));
+      throw new Error(message);
     } finally {
       controls.disabled = own.disabled = false;
+      button.focus();
     }
   });
 
@@ -168,10 +188,16 @@ function confirmation({ tenant, targets, reference }, { results, unknown_tenant 
   return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
 }
 
+/** Above every page, until it is dismissed. */
+function reportLate(report) {
+  report.append(" ", el("button", { onclick: () => report.remove() }, "Dismiss"));
+  document.querySelector("#late").append(report);
+}
+
 function blocked(tenant, reference, erasures, missed, unsent) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
   const address = ids.length > 1 ? `erasures?${query({ tenant, reference })}` : `erasure?id=${ids[0]}`;
-  const follow = el("a", { href: `#${address}` }, "Follow the purge");
+  const follow = el("a", { href: `#${address}` }, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
   const found = missed.length < erasures.length;
   const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";
   return card(

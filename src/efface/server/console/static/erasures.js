@@ -36,8 +36,11 @@ export function erasuresPage({ grant, parameters: { tenant, reference, state }, 
   }
 
   async function showProgress() {
-    const total = async (state) => [state, (await get("/v1/erasures", { tenant, reference, state, limit: 1 })).total];
-    refresh(progress, progressBar(Object.fromEntries(await Promise.all(Object.keys(STATES).map(total)))));
+    const total = async (state) => (await get("/v1/erasures", { tenant, reference, state, limit: 1 })).total;
+    // The last state first, so that an erasure that moves on meanwhile is not counted twice.
+    const totals = {};
+    for (const state of Object.keys(STATES).reverse()) totals[state] = await total(state);
+    refresh(progress, progressBar(totals, await total()));
   }
 
   watch(() => Promise.all([showList(), showProgress()]));
@@ -59,8 +62,7 @@ function filters(grant, tenant, reference, state) {
   return el("form", { class: "row", onsubmit }, fields, el("button", {}, "Filter"));
 }
 
-function progressBar(totals) {
-  const all = Object.values(totals).reduce((sum, total) => sum + total);
+function progressBar(totals, all) {
   const order = Object.keys(STATES).reverse();
   const part = (state) => {
     const span = el("span", { class: state });

@@ -1,7 +1,7 @@
 // Looks up what erasing a person or a record would reach.
 
 import { post, tenantPath } from "./api.js";
-import { action, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
+import { answering, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
 import { picture } from "./picture.js";
 import { TARGETS, count } from "./words.js";
 
@@ -10,10 +10,15 @@ export function lineagePage({ grant }) {
   const kind = select("kind", { subject: TARGETS.subject, record: TARGETS.record });
   const id = input("id", { required: true });
   const outcome = el("div", { "aria-live": "polite" });
+  const { ask, withdraw } = answering(outcome);
 
-  const onsubmit = action(outcome, async () => {
+  function onsubmit(event) {
+    event.preventDefault();
     const target = { kind: kind.value, id: id.value };
-    const lineage = await post(tenantPath(tenant.value, "lookup/lineage"), { [target.kind]: target.id });
+    ask(() => post(tenantPath(tenant.value, "lookup/lineage"), { [target.kind]: target.id }), (lineage) => show(target, lineage));
+  }
+
+  function show(target, lineage) {
     if (!lineage.totals.records && !lineage.totals.artifacts) {
       fill(outcome, notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have been erased, perhaps with someone else's."));
       return;
@@ -25,9 +30,9 @@ export function lineagePage({ grant }) {
         : `Shared with ${count(others, "other person", "other people")}.`;
     const shared = others > 0 && el("p", {}, whose);
     fill(outcome, card("What an erasure would reach", el("div", { class: "scroll" }, picture(target, lineage)), shared));
-  });
+  }
 
   const fields = [field("Tenant", tenant), field("Target", kind), field("Id", id)];
-  const form = el("form", { class: "row", onsubmit }, fields, el("button", { class: "primary" }, "Show lineage"));
+  const form = el("form", { class: "row", onsubmit, oninput: withdraw }, fields, el("button", { class: "primary" }, "Show lineage"));
   return [card(null, form), outcome];
 }

@@ -56,7 +56,10 @@ function showPage() {
 }
 
 async function signIn() {
-  grant = await get("/v1/whoami");
+  const { token } = session;
+  const granted = await get("/v1/whoami");
+  if (token !== session.token) return;
+  grant = granted;
   const leave = el("button", { onclick: () => signOut() }, "Sign out");
   fill(account, badge(grant.role, "plain"), grant.tenant !== null && name(grant.tenant), leave);
   showPage();
@@ -80,7 +83,16 @@ function signOut(reason) {
   token.focus();
 }
 
+/** After a reload. A node that cannot answer says nothing of the token, so that is kept. */
+function resume() {
+  const trouble = open("Signing in");
+  fill(account, el("button", { onclick: () => signOut() }, "Sign out"));
+  const { signal } = shown;
+  const report = (error) => error && !signal.aborted && refresh(trouble, notice("bad", `The cluster cannot answer now. ${error.message}`));
+  poll(signal, signIn, report);
+}
+
 addEventListener("hashchange", showPage);
 addEventListener("token-refused", () => signOut("That token is unknown or has been revoked."));
-if (session.token) signIn().catch((error) => session.token && signOut(error.message));
+if (session.token) resume();
 else signOut();
