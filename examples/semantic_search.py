@@ -47,7 +47,7 @@ class MiniLM:
 def read_tickets() -> list[Record]:
     with Path(__file__).with_name("tickets.csv").open(encoding="utf-8", newline="") as file:
         return [
-            Record(row["id"], [row["requester"]], [Chunk(f"{row['title']}. {row['body']}")])
+            Record(row["id"], [*filter(None, [row["requester"], row["cc"]])], [Chunk(f"{row['title']}. {row['body']}")])
             for row in csv.DictReader(file)
         ]
 

@@ -617,6 +617,7 @@ class ReachTotals(Reply):
     artifacts: int
     other_subjects: int
     mentions: int
+    named_artifacts: int = 0
 
 
 class Reaches(Reply):

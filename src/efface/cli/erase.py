@@ -203,5 +203,5 @@ def _show_result(preview: Preview, as_json: bool) -> None:
 def _show_caveats(preview: Preview) -> None:
     if missed := {item.erasure for item in preview.items if not item.found}:
         remark(f"Nothing was found for {counted(len(missed), 'target')}. What arrives later is refused.")
-    if mentions := preview.remains.mentions_count:
+    if mentions := preview.mentions_left():
         remark(f"Still to deal with: {counted(mentions, 'other record')} with an erased address, listed above.")

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TextIO
 
@@ -22,8 +23,10 @@ from efface.cli.files import open_text
 from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
 from efface.client import Client, HasErasedSubject
+from efface.client.encoding import batches as client_batches
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
+from efface.importing.vectors import of_one_size
 
 FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}
 # So many bad rows with no good one mean that the options are wrong, not the rows.
@@ -126,17 +129,21 @@ def import_file(
         chunk_chars,
         literal_ids,
     )
+
+    def read(file: TextIO) -> Iterator[Parsed]:
+        return of_one_size(_read(file, file_format, layout), None if dry_run else partial(_dim, client, tenant))
+
     tally = Tally()
     if dry_run:
         with open_text(path, encoding) as file:
-            rows = _rehearse(_batches(_read(file, file_format, layout), tally), tally, as_json)
+            rows = _rehearse(_batches(read(file), tally), tally, as_json)
         _conclude(tally, rows, path)
         return
     try:
         with open_text(path, encoding) as file:
             seekable = file.seekable()
             with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
-                batches = _batches(_read(file, file_format, layout), tally)
+                batches = _batches(read(file), tally)
                 if merge:
                     batches = ([(line, replace(record, merge=True)) for line, record in batch] for batch in batches)
                 _upload(client, tenant, batches, parallel, tally, lambda: seekable and advance(file.buffer.tell()))
@@ -177,6 +184,10 @@ def _conclude(tally: Tally, good_rows: int, path: Path) -> None:
         raise Stop(Exit.BAD_ROWS, f"could not import {counted(len(tally.bad_rows), 'row')}; correct and import again")
     if not good_rows:
         raise Stop(Exit.BAD_INPUT, f"{path} has no rows")
+
+
+def _dim(client: Client, tenant: str) -> int | None:
+    return info.dim if (info := client.get_tenant(tenant)) else None
 
 
 def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:
@@ -236,15 +247,24 @@ def _upload(
 
 
 def _write(client: Client, tenant: str, batch: Batch) -> list[tuple[int, str]]:
-    try:
-        results = client.put_records(tenant, [record for _, record in batch])
-    except HasErasedSubject as refusal:
-        results = refusal.results
-    except Refused as refusal:
-        if refusal.status not in ROW_STATUSES:
-            raise
-        if len(batch) == 1:
-            return [(batch[0][0], refusal.message)]
-        # One bad record gets its whole batch refused; halving finds it and stores the others.
-        return _write(client, tenant, batch[: len(batch) // 2]) + _write(client, tenant, batch[len(batch) // 2 :])
-    return [(line, result.status) for (line, _), result in zip(batch, results, strict=True)]
+    """Each call is one that the client sends whole, so a refusal means that none of its rows is stored."""
+    outcomes, parts = list[tuple[int, str]](), [batch]
+    while parts:
+        part = parts.pop()
+        records = [record for _, record in part]
+        try:
+            if (fitting := len(next(client_batches(records, limits.BATCH)))) < len(part):
+                parts += part[fitting:], part[:fitting]
+                continue
+            statuses: list[str] = [result.status for result in client.put_records(tenant, records)]
+        except HasErasedSubject as refusal:
+            statuses = [result.status for result in refusal.results]
+        except Refused as refusal:
+            if refusal.status not in ROW_STATUSES:
+                raise
+            if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
+                parts += part[len(part) // 2 :], part[: len(part) // 2]
+                continue
+            statuses = [refusal.message]
+        outcomes += zip((line for line, _ in part), statuses, strict=True)
+    return outcomes

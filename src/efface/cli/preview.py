@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import click
 
-from efface.api.schemas import Reach, Remains, Target
+from efface.api.schemas import Reach, ReachTotals, Remains, Target
 from efface.cli.output import counted, remark, say, table
 from efface.client import Client
 
@@ -64,17 +64,15 @@ class Preview:
 
     @property
     def remains(self) -> Remains:
-        reaches = [item.reach for item in self.items]
-        mentions = list({name: None for reach in reaches for name in reach.mentions or ()})
-        named = list({name: None for reach in reaches for name in reach.named_artifacts or ()})
-        return Remains(
-            mentions=mentions,
-            mentions_count=self.total.mentions
-            if self.total
-            else max(len(mentions), *(r.mentions_count for r in reaches)),
-            named_artifacts=named,
-            named_artifacts_count=max(len(named), *(reach.named_artifacts_count for reach in reaches)),
-        )
+        return _remains([item.reach for item in self.items], self.total)
+
+    def mentions_left(self) -> int:
+        """Once the targets are erased. A list that took several calls was told of records that its other calls took."""
+        mentioned = [item.target for item in self.items if item.reach.mentions_count]
+        if self.total or not mentioned:
+            return self.remains.mentions_count
+        reaches = self._client.survey(self.tenant, *mentioned)
+        return _remains(reaches.results, reaches.total).mentions_count
 
     def show(self, err: bool) -> None:
         tell, of_records = remark if err else say, self.items[0].target.record is not None
@@ -88,7 +86,11 @@ class Preview:
         click.echo(table(["TARGET", "RECORDS", "CHUNKS", "ARTIFACTS", people, ""], rows), err=err)
         if len(self.items) > ROWS_SHOWN:
             tell(f"and {len(self.items) - ROWS_SHOWN:,} more (--dry-run --json lists them all)")
-        for line in (*self._totals(of_records), *self._doubts(), *describe_remains(self.remains)):
+        for line in (
+            *self._totals(of_records),
+            *self._doubts(),
+            *describe_remains(self.remains, "" if self.total else "at most "),
+        ):
             tell(line)
 
     def _totals(self, of_records: bool) -> Iterator[str]:
@@ -121,12 +123,21 @@ class Preview:
             yield from _listed(list(map(_spelled_out, near)), len(near))
 
 
-def describe_remains(remains: Remains) -> Iterator[str]:
+def _remains(reaches: list[Reach], total: ReachTotals | None) -> Remains:
+    """Without a total, what several targets share may count twice."""
+    mentions = list({name: None for reach in reaches for name in reach.mentions or ()})
+    named = list({name: None for reach in reaches for name in reach.named_artifacts or ()})
+    mentions_count = total.mentions if total else sum(reach.mentions_count for reach in reaches)
+    named_count = total.named_artifacts if total else sum(reach.named_artifacts_count for reach in reaches)
+    return Remains(mentions_count, named_count, mentions, named)
+
+
+def describe_remains(remains: Remains, bound: str = "") -> Iterator[str]:
     if count := remains.mentions_count:
-        yield f"The address is also in {counted(count, 'other record')}, which this does not erase:"
+        yield f"The address is also in {bound}{counted(count, 'other record')}, which this does not erase:"
         yield from _listed(remains.mentions, count)
     if count := remains.named_artifacts_count:
-        yield f"The address is in the id of {counted(count, 'artifact')}, and a rebuilt one keeps its id:"
+        yield f"The address is in the id of {bound}{counted(count, 'artifact')}, and a rebuilt one keeps its id:"
         yield from _listed(remains.named_artifacts, count)
 
 

@@ -63,9 +63,8 @@ class Previewing(Front):
         async for some in paced(list(enumerate(targets)), TARGETS_A_STEP):
             results += [_sum([part.each[n] for part in by_shard], target in erased, lists) for n, target in some]
         whole = _sum([part.together for part in by_shard], False, False)
-        total = s.ReachTotals(
-            len(set(targets)), whole.records, whole.chunks, whole.artifacts, whole.other_subjects, whole.mentions_count
-        )
+        taken = whole.records, whole.chunks, whole.artifacts, whole.other_subjects
+        total = s.ReachTotals(len(set(targets)), *taken, whole.mentions_count, whole.named_artifacts_count)
         return s.Reaches(results, total, unknown_tenant=not (tenant and tenant.shards))
 
     async def matched(self, key: bytes, targets: list[bytes]) -> list[bool | None]:

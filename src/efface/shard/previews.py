@@ -72,7 +72,7 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
         return calls.Previewed([whole if question.target == everything else its for question, its in each], whole)
     together = answer.together
     together.records, together.chunks, together.artifacts = len(records), sum(records.values()), len(artifacts)
-    together.mentions_count = await _add_what_stays(view, call, answer.each, records)
+    together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, records)
     return answer
 
 
@@ -82,11 +82,14 @@ def _whole(view: View) -> calls.Reached:
     return calls.Reached(catalog.records - len(guests), catalog.chunks - sum(guests), catalog.artifacts)
 
 
-async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], taken: Container[bytes]) -> int:
-    """Returns how many distinct records mention any of the targets."""
+async def _add_what_stays(
+    view: View, call: calls.Preview, each: list[calls.Reached], taken: Container[bytes]
+) -> tuple[int, int]:
+    """Returns how many distinct records mention any of the targets, and how many artifacts are named after any."""
     unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
+    naming: set[bytes] = set()
     async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
             reached.near = await _near(view, question)
@@ -98,10 +101,11 @@ async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reac
                 staying += [key for key in keys if key not in taken and _own_record(view, key)]
             named = {*view.tagged(name_tag(question.address)), *returning.get(question.address, ())}
             mentioning.update(staying)
+            naming |= named
             reached.mentions_count, reached.named_count = len(staying), len(named)
             reached.mentions = await _ids(view, heapq.nsmallest(call.listed, staying))
             reached.named = await _ids(view, heapq.nsmallest(call.listed, named))
-    return len(mentioning)
+    return len(mentioning), len(naming)
 
 
 async def _named_until_rebuilt(view: View) -> dict[bytes, list[bytes]]:
