@@ -10,7 +10,7 @@ from efface.base.config.layout import Credentials
 from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.stores.places import open_store
-from efface.bundle.tail import TAIL, Bundle, Tail
+from efface.bundle.tail import TAIL, Bundle
 
 KEY = X25519PrivateKey.generate()
 ENTRIES = [b"entry %d" % number for number in range(1, 8)]
@@ -97,11 +97,3 @@ async def test_no_bundle_is_begun_over_another(tmp_path):
     with pytest.raises(ArchiveError, match="already"):
         await succession.begin(bundle, None)
     assert await entries_of(bundle) == ENTRIES
-
-
-async def test_the_snapshots_show_an_old_copy_for_what_it_is(tmp_path):
-    bundle, snapshots = bundle_in(tmp_path / "bundle"), open_store(str(tmp_path / "snapshots"))
-    assert not await succession.is_outdated(bundle, snapshots, 0, 0)
-    await bundle.at(snapshots).swap(Tail("origin", 1, 7), succession.POSITION)
-    shown = [await succession.is_outdated(bundle, snapshots, *end) for end in ((0, 9), (1, 6), (1, 7), (2, 1))]
-    assert shown == [True, True, False, False]

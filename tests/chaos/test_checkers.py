@@ -672,8 +672,8 @@ def restore_takes_back_a_revocation(story, bad):
 @breaks("revoked_tokens_stay_revoked")
 def restore_loses_a_token(story, bad):
     use = story.call(requests.use_token(T, "id", "secret"), {})
-    story.restore(use.end + (0.1 if bad else -0.1))
-    story.call(requests.use_token(T, "id", "secret"), {}, 401)
+    story.restore(use.end - 0.1)
+    story.call(requests.use_token(T, "id", "secret"), {}, 401 if bad else 200)
 
 
 @breaks("closed_nodes_serve_nothing")

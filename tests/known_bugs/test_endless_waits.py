@@ -5,11 +5,8 @@ import contextlib
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
-from efface.bundle.stores.objects import ArchiveError
-from efface.bundle.tail import PARTS, TAIL
 from tests.known_bugs.marks import known_bug, need
 from tests.known_bugs.simulated import reach, simulated, within
-from tests.simulation.archive import SlowStore
 from tests.simulation.archive_faults import move, unmounted
 from tests.simulation.plain import record
 
@@ -54,27 +51,6 @@ async def test_a_restored_cluster_serves_though_one_node_dies_during_the_load(sh
     await reach("the load to begin", lambda: any(path.endswith(".seg") for path in last.disk.paths()), 0.001)
     shop.lose(last.name)
     assert await within(180, lambda: shop.once("get_record", id="r0"))
-
-
-class NoRoomForTheLog(SlowStore):
-    async def replace(self, name, data, tag):
-        if name == TAIL or name.startswith(PARTS):
-            raise ArchiveError(f"cannot use {self.place}: No space left on device")
-        return await super().replace(name, data, tag)
-
-
-@known_bug("move_to_full_place_hangs")
-@simulated()
-async def test_a_move_of_the_bundle_to_a_full_disk_holds_up_no_erasure(shop):
-    await shop.store(*RECORDS)
-    await shop.snapshot()
-    shop.world.stores["/small"] = NoRoomForTheLog("/small", shop.world.random)
-    operation = (await shop.ask("move_snapshots", s.Places(bundle_path="/small"))).operation
-    await asyncio.sleep(25)
-    with contextlib.suppress(Refused):
-        await shop.ask("cancel_operation", id=operation)
-    status = await shop.status_after(120, await shop.erase("ben"))
-    assert status.state == "complete", (status.waiting_on, await shop.ask("get_operation", id=operation))
 
 
 @known_bug("give_up_then_abandon_hangs")

@@ -1,15 +1,12 @@
 """Trouble with the snapshots' places has no end, or no cure."""
 
 import asyncio
-import contextlib
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
 from efface.bundle.stores.objects import ArchiveError
 from tests.known_bugs.marks import known_bug, need
-from tests.known_bugs.simulated import reach, simulated, within
+from tests.known_bugs.simulated import simulated, within
 from tests.simulation.archive import SlowStore
-from tests.simulation.bundling import copy_of_bundle
 from tests.simulation.plain import record
 
 RECORDS = [record("a", "text", who="ada"), record("b", "text")]
@@ -23,24 +20,6 @@ async def begin_move(shop, place, kind, **options):
 async def outcome(shop, operation):
     await within(120, lambda: not shop.world.etcd.state.snapshots.moving)
     return await shop.ask("get_operation", id=operation)
-
-
-@known_bug("cancelled_abandon_breaks_restore")
-@simulated()
-async def test_a_move_that_abandons_the_bundle_and_is_cancelled_changes_nothing(shop):
-    async def is_marked():
-        return (await copy_of_bundle(shop.world).require()).moved_to
-
-    await shop.store(*RECORDS)
-    await shop.snapshot()
-    shop.world.stores["/second"] = far = SlowStore("/second", shop.world.random)
-    far._travel = lambda: asyncio.sleep(0.25)
-    operation = await begin_move(shop, far.place, "bundle_path", abandon=True)
-    await reach("the old bundle to be marked", is_marked, 0.001)
-    with contextlib.suppress(Refused):
-        await shop.ask("cancel_operation", id=operation)
-    if (await outcome(shop, operation)).state == "failed":
-        assert await shop.try_to_restore(await shop.snapshot())
 
 
 @known_bug("bundle_from_before_restore")

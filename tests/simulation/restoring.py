@@ -53,7 +53,7 @@ async def restore(
     world = clients.world
     first = 1 + max(int(name[1:]) for name in world.etcd.state.nodes)
     config = world.successor([world.member(first + at) for at in range(world.shape.nodes)])
-    pages, secret = await _run_command(world, config, snapshot[0], logs)
+    pages, secret = await run_command(world, config, snapshot[0], logs)
     if meanwhile:
         await meanwhile
 
@@ -80,9 +80,10 @@ async def restore_and_wait(clients: Clients, snapshot: tuple[str, int], logs: Se
     return old
 
 
-async def _run_command(
-    world: World, config: Any, snapshot: str, logs: Sequence[LocalLog]
+async def run_command(
+    world: World, config: Any, snapshot: str | None, logs: Sequence[LocalLog] = ()
 ) -> tuple[list[list[bytes]], bytes]:
+    """Gives the pages of the log that the new nodes start with, and the archive's secret."""
     planted: list[tuple[list[list[bytes]], bytes]] = []
     places = world.config.settings.snapshot_dir, world.config.settings.bundle_path
 
@@ -94,7 +95,7 @@ async def _run_command(
         return work()
 
     def open_store(place: str) -> object:
-        return world.stores[next(each for each in places if Path(each).name == Path(place).name)]
+        return world.stores[next(each for each in (*places, *world.stores) if Path(each).name == Path(place).name)]
 
     stand_ins = {
         "open_store": open_store,

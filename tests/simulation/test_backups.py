@@ -44,7 +44,7 @@ async def status(clients):
 async def outcomes(clients, record):
     """Erases it, and gives what its certificate says of the snapshots."""
     erasure = await insist(lambda: clients.erase(record))
-    await clients.wait_complete(erasure)
+    await insist(lambda: clients.wait_complete(erasure))
     certificate = await insist(lambda: clients.read("certificate", id=erasure.id))
     return [one["outcome"] for one in certificate["custodians"] if one["name"] == "snapshots"]
 

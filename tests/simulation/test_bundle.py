@@ -124,6 +124,17 @@ async def test_a_revocation_waits_for_the_bundle(clients):
 
 
 @scenario()
+async def test_no_token_is_issued_and_no_setting_acknowledged_while_the_bundle_is_away(clients):
+    world = clients.world
+    with bundle_away(world):
+        with pytest.raises(Unavailable, match=r"in force.*recovery bundle"):
+            await world.ask("put_settings", request={"snapshot_keep": 30})
+        with pytest.raises(Unavailable, match="recovery bundle"):
+            await world.ask("create_token", request=s.NewToken("read"))
+        assert len((await world.ask("list_tokens")).tokens) == 1
+
+
+@scenario()
 async def test_an_empty_mount_point_is_not_taken_for_the_bundle(clients):
     world, record = clients.world, await write(clients)
     with bundle_away(world, unmounted=True):

@@ -5,6 +5,7 @@ import http.client
 import shutil
 
 from efface import Client
+from efface.base.config import trust
 from efface.client.access import read_config
 from efface.node.local import LocalCluster
 from tests.cluster.test_identity import certify, verified
@@ -48,4 +49,6 @@ def test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token(tmp_path):
         assert (tmp_path / "new/signing.key").read_bytes() == signing_key
         for certificate in (first, client.certificate(first["erasure"]), certify(client, "second")):
             assert verified(tmp_path, certificate, key).exit_code == 0
+            assert verified(tmp_path, certificate, tmp_path / "new/cluster.pub").exit_code == 0
+        assert trust.decode((tmp_path / "new/cluster.pub").read_bytes()) == trust.decode(key.read_bytes())
         assert [entry.token for entry in client.audit() if entry.action == "restore"] == ["recovery.key"]

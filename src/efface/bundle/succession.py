@@ -1,4 +1,8 @@
-"""How a bundle passes to another cluster, or to another place (models/bundle.py, models/restart.py)."""
+"""How a bundle passes to another cluster, or to another place (models/bundle.py, models/restart.py).
+
+A move copies the tail as one that does not count, marks the old one, and only then makes the copy whole and lets it
+count. So at every instant one place has all that was acknowledged, and a restore refuses the other.
+"""
 
 import asyncio
 import contextlib
@@ -9,13 +13,13 @@ from msgspec.structs import replace
 
 from efface.base.tasks import now_s
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver
-from efface.bundle.tail import Bundle, Tail, new_origin
+from efface.bundle.tail import PARTS, Bundle, Tail, new_origin
 
 BEAT_S = 2.0  # a living cluster rewrites the tail this often, and each of its nodes looks at it
 LOOK_LASTS_S = 10.0  # a node serves for this long after it began a look. Only this rests on a clock
 WATCH_S = 4 * BEAT_S  # long enough for another node to take over from an appender that has died
 POSITION = "bundle-position"  # among the snapshots: how far the bundle had come
-_MOVES_FOLLOWED = 8
+_MOVES_FOLLOWED = 32
 
 
 async def advances(bundle: Bundle) -> bool:
@@ -53,14 +57,12 @@ def require_recoverable(bundle: Bundle, tail: Tail, generation: int) -> None:
 
 
 def require_unmoved(bundle: Bundle, tail: Tail) -> None:
+    if tail.is_incoming:
+        raise ArchiveError(
+            f"the recovery bundle is still at {tail.moved_to}, and has not moved to {bundle.store.place}"
+        )
     if tail.moved_to:
         raise ArchiveError(f"the recovery bundle has moved from {bundle.store.place} to {tail.moved_to}")
-
-
-async def is_outdated(bundle: Bundle, snapshots: ObjectStore, generation: int, position: int) -> bool:
-    """Whether the snapshots' folder has seen more of the log than this, as after a failover to an old copy."""
-    noted = await bundle.at(snapshots).read(POSITION)
-    return noted is not None and (noted.generation, noted.position) > (generation, position)
 
 
 async def begin(
@@ -71,8 +73,7 @@ async def begin(
     A running cluster that has this origin and generation adds whatever it lacks, so it needs no pages.
     """
     old = await bundle.read()
-    if old and not old.moved_to and (not origin or old.origin != origin or old.generation > generation):
-        raise ArchiveError(f"{bundle.store.place} holds a recovery bundle already")
+    _require_replaceable(bundle, old, origin, generation)
     parts, position, link = [], 0, b""
     if pages:
         async for page in pages:
@@ -82,29 +83,80 @@ async def begin(
     return await bundle.swap(Tail(origin or new_origin(), generation, position, link, parts=parts, tag=tag))
 
 
-async def move(bundle: Bundle, target: ObjectStore) -> None:
-    """Copies the log, and marks the old place: a restore then refuses it, and the nodes go to the new one.
+def _require_replaceable(bundle: Bundle, old: Tail | None, origin: str, generation: int) -> None:
+    if old and not old.moved_to and (not origin or old.origin != origin or old.generation > generation):
+        raise ArchiveError(f"{bundle.store.place} holds a recovery bundle already")
 
-    They add what came between the copy and the mark. It can be repeated, as after a crash.
-    """
-    tail = await bundle.require()
-    if tail.moved_to != target.place:
+
+async def prepare_move(bundle: Bundle, target: ObjectStore) -> Tail:
+    """Copies the log to a place where it does not count yet, so the move can still be given up. Returns the tail."""
+    copy = bundle.at(target)
+    old = await copy.read()  # first, so that the swap fails if another node has finished the move meanwhile
+    tail, copied = await bundle.require(), await _copied_parts(copy, old)
+    while tail.is_incoming or tail.moved_to != target.place:
         require_unmoved(bundle, tail)
-        await begin(bundle.at(target), bundle.pages(tail), tail.origin, tail.generation)
+        _require_replaceable(copy, old, tail.origin, tail.generation)
+        try:
+            await _copy_parts(bundle, tail, copy, copied)
+        except ArchiveError:
+            if tail.parts == (tail := await bundle.require()).parts:  # else the nodes have merged some meanwhile
+                raise
+        else:
+            await copy.swap(replace(tail, moved_to=bundle.store.place, is_incoming=True, tag=old.tag if old else None))
+            break
+    return tail
 
-        def mark(latest: Tail) -> Tail:
-            if latest.generation != tail.generation:
-                raise TakenOver(bundle.store.place)
-            return replace(latest, moved_to=target.place, writer="")
 
+async def move(bundle: Bundle, target: ObjectStore) -> None:
+    """Once the old place is marked, whoever comes to the new one finishes it. It can be repeated, as after a crash."""
+    tail = await prepare_move(bundle, target)
+
+    def mark(latest: Tail) -> Tail:
+        if latest.generation != tail.generation or latest.moved_to not in ("", target.place):
+            raise TakenOver(bundle.store.place)
+        return replace(latest, moved_to=target.place, writer="")
+
+    if not tail.moved_to:
         await _change(bundle, mark)
+    if (incoming := await (copy := bundle.at(target)).require()).is_incoming:
+        await finish_move(bundle, copy, incoming)
+
+
+async def last_tail(source: Bundle, copy: Bundle, incoming: Tail) -> Tail | None:
+    """The source's, if it has been marked for this copy. It holds all that was acknowledged."""
+    tail = await source.read() if incoming.is_incoming else None
+    is_marked = tail and not tail.is_incoming and (tail.moved_to, tail.origin) == (copy.store.place, incoming.origin)
+    return tail if is_marked else None
+
+
+async def finish_move(source: Bundle, copy: Bundle, incoming: Tail) -> bool:
+    """Adds what came between the copy and the mark, and lets the copy count. False if the source is not marked."""
+    if tail := await last_tail(source, copy, incoming):
+        await _copy_parts(source, tail, copy, await _copied_parts(copy, incoming))
+        with contextlib.suppress(Conflict):
+            await copy.swap(replace(tail, moved_to="", recovers=None, tag=incoming.tag))
+    return tail is not None
+
+
+async def _copied_parts(copy: Bundle, old: Tail | None) -> set[str]:
+    listed = {part.name for part in old.parts} if old and old.is_incoming else set()
+    return listed and listed.intersection(await copy.store.names(PARTS))
+
+
+async def _copy_parts(source: Bundle, tail: Tail, copy: Bundle, copied: set[str]) -> None:
+    for part in tail.parts:
+        if part.name not in copied:
+            await copy.rewrite_part(part, await source.read_part(part))
+            copied.add(part.name)
 
 
 async def follow_moves(bundle: Bundle, open_store: Callable[[str], ObjectStore]) -> tuple[Bundle, Tail | None]:
     for _ in range(_MOVES_FOLLOWED):
         if (tail := await bundle.read()) is None or not tail.moved_to:
             return bundle, tail
-        bundle = bundle.at(open_store(tail.moved_to))
+        other = bundle.at(open_store(tail.moved_to))
+        if not await finish_move(other, bundle, tail):
+            bundle = other
     raise ArchiveError(f"the recovery bundle has moved in a circle through {bundle.store.place}")
 
 

@@ -7,6 +7,7 @@ Entries are opaque here. They are sealed under the cluster's secret, which every
 a node can judge its disk by the bundle before it has any key that a majority must give back.
 """
 
+import contextlib
 import hashlib
 import secrets
 from collections.abc import AsyncIterator
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import NodeConfig
 from efface.bundle.sealing import seal, unseal
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, fetch
 
 TAIL = "tail"
 PARTS = "entries"
@@ -52,6 +53,7 @@ class Tail(Struct, frozen=True):
     parts: list[Part] = []
     entries: list[bytes] = []  # those after the parts
     recovers: int | None = None  # the generation whose own nodes made the latest claim, for a new control store
+    is_incoming: bool = False  # a move's copy, which does not count yet: `moved_to` leads back to where it comes from
     tag: str | None = None  # of the object that it was read from
 
 
@@ -119,12 +121,22 @@ class Bundle:
         await self.store.swap(part.name, seal(self._key(part.id), part.name, entries), None)
         return part
 
+    async def rewrite_part(self, part: Part, entries: list[bytes]) -> None:
+        """Puts a part where it is missing or may be damaged. A rival that wins has written the same entries."""
+        stored = await self.store.get(part.name)
+        with contextlib.suppress(Conflict):
+            await self.store.swap(
+                part.name, seal(self._key(part.id), part.name, entries), stored.tag if stored else None
+            )
+
+    async def read_part(self, part: Part) -> list[bytes]:
+        return unseal(self._key(part.id), part.name, (await fetch(self.store, part.name)).data, list[bytes])
+
     async def pages(self, tail: Tail, after: int = 0) -> AsyncIterator[list[bytes]]:
         """The entries past a position. A cluster that is running may merge a part away before it is read."""
         for part in tail.parts:
             if part.last > after:
-                entries = unseal(self._key(part.id), part.name, (await fetch(self.store, part.name)).data, list[bytes])
-                yield entries[after - part.last :]
+                yield (await self.read_part(part))[after - part.last :]
         if tail.entries and tail.position > after:
             yield tail.entries[after - tail.position :]
 

@@ -57,10 +57,8 @@ def publish(client: Client, folder: Path, key: Ed25519PrivateKey) -> None:
     known = client.keys()
     if known.authority is None or known.authority.public_key != key.public_key().public_bytes_raw():
         raise ConfigError("the cluster's signing key was changed meanwhile: run `efface cluster rotate-keys` again")
-    heads = list(client.heads())
-    last = max(heads, key=lambda head: head.size, default=s.Head(0, ""))
-    roots = b"".join(bytes.fromhex(head.root)[: trust.ROOT_BYTES] for head in heads)
-    charter = trust.Charter(known.signatures, known.authority.earlier_keys, last.size, bytes.fromhex(last.root), roots)
+    heads = [(head.size, bytes.fromhex(head.root)) for head in client.heads()]
+    charter = trust.Charter.of(known.signatures, known.authority.earlier_keys, heads)
     write_file(folder / trust.FILE, trust.encode(key, charter))
 
 

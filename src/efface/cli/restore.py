@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from efface.base.config.layout import CLIENT_FILE
+from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
 from efface.cli.cluster import split_settings
 from efface.cli.exits import Exit, Stop
@@ -97,8 +98,10 @@ async def _check(source: Source) -> None:
     found = await restoring.survey(source)
     findings = await check(found.remains, found.snapshot)
     _describe(found, findings)
-    if found.remains.is_outdated:
-        raise Stop(Exit.FAILED, f"{source.bundle} is an older copy than {source.snapshots}, so a restore is refused")
+    try:
+        await found.remains.require_current()
+    except ConfigError as refusal:
+        raise Stop(Exit.FAILED, f"a restore is refused: {refusal}") from None
     if findings.losses:
         raise Stop(Exit.FAILED, "the snapshot is damaged; a restore would load all the rest")
     say("A restore would work. Nothing was stored.")

@@ -109,6 +109,17 @@ class LedgerStore:
         count: int = self.db.execute("SELECT coalesce(max(number), 0) FROM erasures").get
         return count
 
+    def heads(self, after: int = 0, limit: int = -1) -> tuple[list[tuple[int, bytes]], int]:
+        """The size and root of every head that a certificate can show, and the cursor to go on from, or 0.
+
+        The log grows by the batches of one proof at a time.
+        """
+        rows: list[Any] = self.db.execute(
+            "SELECT id, proof, first_leaf + count FROM batches WHERE id > ? ORDER BY id LIMIT ?", (after, limit)
+        ).fetchall()
+        sizes = dict(sorted((proof, size) for _, proof, size in rows if proof))
+        return [(size, self.merkle.root(size)) for size in sizes.values()], rows[-1][0] if rows else 0
+
     def add(self, entry: c.Entry, command: c.Erase) -> Batch | None:
         """Opens an erasure for each target that has none."""
         targets = dict(zip(unpack(command.digests), command.kinds, strict=True))

@@ -279,14 +279,8 @@ class StatusQueries:
         return self._ledger.book.audit.page(self._env.sealer, call.sealed_tenant, call.cursor, call.limit)
 
     def _heads(self, call: calls.GetHeads) -> s.Heads:
-        """Every head that a certificate can show: the log grows by the batches of one proof at a time."""
-        rows: list[Any] = self._db.execute(
-            "SELECT id, proof, first_leaf + count FROM batches WHERE id > ? ORDER BY id LIMIT ?",
-            (call.cursor, min(call.limit, _HEADS_A_PAGE)),
-        ).fetchall()
-        sizes = dict(sorted((proof, size) for _, proof, size in rows if proof))
-        heads = [s.Head(size, self._ledger.book.merkle.root(size).hex()) for size in sizes.values()]
-        return s.Heads(heads, str(rows[-1][0]) if rows else None)
+        heads, cursor = self._ledger.book.heads(call.cursor, min(call.limit, _HEADS_A_PAGE))
+        return s.Heads([s.Head(size, root.hex()) for size, root in heads], str(cursor) if cursor else None)
 
     def _consistency(self, call: calls.GetConsistency) -> dict[str, Any]:
         try:

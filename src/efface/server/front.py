@@ -21,6 +21,8 @@ T = TypeVar("T")
 
 STEWARD_S = 10.0
 
+_KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust
+
 
 class Front:
     def __init__(self, mirror: StateFollower) -> None:
@@ -45,19 +47,20 @@ class Front:
     async def decide(self, *commands: c.Command) -> int:
         """Appends the commands, and returns once every later request to any node will see them.
 
-        An irrevocable one is in force by then, and the call still fails unless the recovery bundle has it too.
+        They are in force by then. The call also waits until the recovery bundle has them, and fails for want of that
+        if a restore must keep them. The others are for running the cluster, which must go on while the bundle is away.
         """
         position = await self.mirror.propose(*commands)
-        if not any(isinstance(command, c.Irrevocable) for command in commands):
-            await self._announcer.announce(position)
-            return position
         bundling = asyncio.ensure_future(self.mirror.bundled(position))
         bundling.add_done_callback(lambda done: done.cancelled() or done.exception())  # if nobody awaits it
         await self._announcer.announce(position)
         try:
             await bundling
         except Unavailable as failure:
-            raise Unavailable(f"this is in force, but a restore could undo it, so send it again: {failure}") from None
+            if any(isinstance(command, _KEPT_BY_A_RESTORE) for command in commands):
+                raise Unavailable(
+                    f"this is in force, but a restore could undo it, so send it again: {failure}"
+                ) from None
         return position
 
     async def ensure_tenant(

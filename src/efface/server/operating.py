@@ -66,7 +66,7 @@ class Operating(Front):
             if given and given.public_key != keys.get(name, given.public_key):
                 raise Refused(409, "another_key", f"{name} has another key; to change a node's key, replace the node")
         entrust = c.Entrust(known.operator_key, request.authority, request.admissions, request.serials, grant.id)
-        await self.mirror.bundled(await self.decide(entrust))  # or a restore would go back to the earlier key
+        await self.decide(entrust)
         if known.operator_key != key:
             raise Refused(409, "nodes_changed", "the nodes or their keys changed meanwhile; try again")
         return s.Empty()

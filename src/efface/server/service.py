@@ -64,7 +64,8 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
         if self.env.me.slot == 0 and self._round_succeeded_within(3 * READY_ROUND_S):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HAND_OVER_S):
-                    await attempt(self.decide(c.Stopping(self.env.node, self.env.boot)))
+                    if position := await attempt(self.mirror.propose(c.Stopping(self.env.node, self.env.boot))):
+                        await attempt(self._announcer.announce(position))
 
     async def _votes_if_wanted(self) -> bool:
         return not await self.env.net.call(Address(self.env.node, "supervisor"), LacksVote(), READY_ROUND_S)

@@ -18,7 +18,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
-from efface.server.naming import DEFAULT_MATCH, several_people
+from efface.server.naming import several_people
 from efface.server.vectors import dimensions, units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
@@ -47,8 +47,7 @@ class Writing(Erasing):
             self._check_settings(key, request)  # another caller may have come first
         if request.shards and request.shards > len(known.shards):
             await self.decide(c.Spread(key, request.shards, ()))
-        if request.subject_match not in (None, DEFAULT_MATCH):  # or after a restore, its next write would choose
-            await self.mirror.bundled(known.shaped_at)
+        await self.mirror.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
         return self.get_tenant(tenant)
 
     def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:

@@ -1,15 +1,19 @@
 """Moves the snapshots, the bundle or both. Each stage is in the log, and any leader can repeat it from its start.
 
-    copying    the new places are tried, and sealed files are copied. They hold no keys, so erasures go on
+    copying    the new places are tried, and the log and sealed files are copied. They hold no keys, so erasures go on
     frozen     nothing changes the archive while the rest is copied, the head last
     switching  the old bundle's tail is marked. From here there is no way back
     clearing   the new places are in force, and the keys in the old ones are destroyed. After a failure: in the new ones
 
-The archive signs for no erasure from `frozen` to the end, so none completes while two places hold keys.
+The archive signs for no erasure from `frozen` to the end, so none completes while two places hold keys. A move
+that abandons the old places has only `copying`, which tries the new ones, and `switching`.
 """
 
+import asyncio
 import contextlib
 import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import replace
 from typing import NoReturn
 
 from efface.base.tasks import attempt
@@ -24,7 +28,10 @@ from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
 from efface.snapshots.copying import copy
 from efface.snapshots.election import Election
-from efface.snapshots.sites import MARKERS, Site, Sites
+from efface.snapshots.section import Section, Ticket
+from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
+
+ABANDONED_S = 5.0  # for which a place that is being abandoned may hang
 
 
 class ArchiveMover:
@@ -58,20 +65,23 @@ class ArchiveMover:
                 await self._prepare(move, marker, archive)
             elif stage == "frozen" and archive:
                 await self._copy_the_rest(move, marker, archive)
+            elif stage == "switching" and move.abandon:
+                await self._abandon_bundle(move)
             elif stage == "switching":
-                await self._move_tail(self._sites.at(move.target))
+                await self._move_tail(self._sites.at(move.target), succession.move)
             elif stage == "clearing":
                 await self._clear(move, marker, archive)
         except ArchiveError as error:
             if isinstance(error, TakenOver) or stage in ("switching", "clearing"):
                 raise
             failure = str(error)
-        await self._mirror.propose(c.AdvanceArchiveMove(name, stage, failure))
+        await self._mirror.propose(c.AdvanceArchiveMove(name, stage, failure, switches=True))
 
     async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         source, target = self._sites.at(), self._sites.at(move.target)
         self._copied.clear()
-        await target.require_no_history()
+        sealed, has_plain = await self._sealed_files(archive)
+        await replace(target, plain=has_plain).require_no_history()
         if target.bundle is not source.bundle:
             await self._require_vacant(target, archive)
         for store in (store for store in target.stores if store not in source.stores):
@@ -80,15 +90,35 @@ class ArchiveMover:
             await self._require_tail(source, target)
             await self._require_distinct(source, target)
         await self._election.prove_shared(marker, move.target)
-        if move.abandon:
-            await self._begin_tail(target, move)
-        elif archive:
+        if not move.abandon:
+            await self._move_tail(target, succession.prepare_move)
+        if archive:
             await archive.beat(self._snapshots.marker)
             await source.leave_marker(marker)
-            if target.content is not source.content and not source.plain:
+            if target.content is not source.content and sealed:
                 await target.content.claim()
-                names = await own_names(source.content, archive.catalog.archive)
-                self._copied.update(await copy(source.content, target.content, names))
+                self._copied.update(await copy(source.content, target.content, sorted(sealed)))
+
+    async def _sealed_files(self, archive: Archive | None) -> tuple[set[str], bool]:
+        """The content that is known to be sealed, and whether there may be other. A restore can turn `encrypt` on."""
+        if archive is None or archive.site.plain:
+            return set(), self._sites.at().plain
+        site, catalog = archive.site, archive.catalog
+        names = set(await own_names(site.content, catalog.archive))
+        if not self._snapshots.restored_at:
+            return names, False
+        sealed, plain = set[str](), set[str]()
+
+        async def note(shard: int) -> None:
+            section = await Section.read(
+                site, Ticket(catalog.archive, shard, catalog.manifests.get(shard), archive.next_turn())
+            )
+            for keys in await for_each(list(section.slices), section.key_file):
+                for file in keys.files:
+                    (plain if file.plain else sealed).add(file.name)
+
+        await for_each(list(catalog.manifests), note)
+        return sealed, bool(plain)
 
     async def _require_vacant(self, target: Site, archive: Archive | None) -> None:
         """It may hold an old copy of this bundle, or one that has moved away, and nothing else."""
@@ -125,6 +155,7 @@ class ArchiveMover:
 
     async def _copy_the_rest(self, move: ArchiveMove, marker: str, archive: Archive) -> None:
         source, target = archive.site, self._sites.at(move.target)
+        await self._mirror.bundled(self._state.position)  # so that a restore lists the new places if it must
         stored = await target.bundle.get(HEAD)
         await self._mirror.propose()  # once the move has gone on, that head is not this leader's to replace
         if move.stage != "frozen" or not await target.has_marker(marker):
@@ -146,19 +177,24 @@ class ArchiveMover:
         await copy(source, target, sorted(names - (self._copied & present)))
         await target.delete(sorted(present - names))
 
-    async def _move_tail(self, target: Site) -> None:
+    async def _move_tail(self, target: Site, step: Callable[[Bundle, ObjectStore], Awaitable[object]]) -> None:
         if self._state.bundle.shared and target.bundle is not (source := self._sites.at().bundle):
-            await succession.move(Bundle.of(self._env.config, source), target.bundle)
+            await step(Bundle.of(self._env.config, source), target.bundle)
 
-    async def _begin_tail(self, target: Site, move: ArchiveMove) -> None:
-        """The nodes fill it from their own copies of the log."""
-        known, bundle = self._state.bundle, Bundle.of(self._env.config, target.bundle)
-        if "bundle_path" in move.target and known.shared:
-            with contextlib.suppress(ArchiveError):  # if the old one can be marked after all, no restore takes it
-                await self._move_tail(target)
-            tail = await bundle.read()
-            if tail is None or tail.moved_to:
-                await succession.begin(bundle, None, known.origin, known.generation)
+    async def _abandon_bundle(self, move: ArchiveMove) -> None:
+        """The old one may come back, so each place that answers learns of it first. The nodes fill the new tail."""
+        source, target, known = self._sites.at(), self._sites.at(move.target), self._state.bundle
+        if "bundle_path" not in move.target or not known.shared:
+            return
+        for store in source.stores if (marker := self._snapshots.marker) else ():
+            is_kept = store is source.content and "snapshot_dir" not in move.target
+            async with contextlib.nullcontext() if is_kept else _if_it_answers():
+                await disown(store, marker)
+        with contextlib.suppress(ArchiveError):
+            await self._move_tail(target, succession.move)
+        bundle = Bundle.of(self._env.config, target.bundle)
+        if (tail := await bundle.read()) is None or tail.moved_to:
+            await succession.begin(bundle, None, known.origin, known.generation)
 
     async def _clear(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         here, left = self._sites.at(), self._sites.at(move.left)
@@ -166,8 +202,9 @@ class ArchiveMover:
         if archive and left.bundle is not here.bundle:
             await self._clear_bundle(left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
         if archive and left.content is not here.content:
+            has_plain = (await self._sealed_files(archive))[1]
             clearing = self._clear_content(left.content, marker, archive)
-            await (clearing if here.plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
+            await (clearing if has_plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
 
     async def _clear_bundle(self, store: ObjectStore, marker: str, signpost: Head) -> None:
         await _require_marker(store, marker)
@@ -187,6 +224,13 @@ class ArchiveMover:
         await store.require_no_history(archive.catalog.archive)
         await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
         await _require_marker(store, marker)
+
+
+@contextlib.asynccontextmanager
+async def _if_it_answers() -> AsyncIterator[None]:
+    with contextlib.suppress(ArchiveError, TimeoutError):
+        async with asyncio.timeout(ABANDONED_S):
+            yield
 
 
 async def _require_marker(store: ObjectStore, marker: str) -> None:

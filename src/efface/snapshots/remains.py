@@ -1,17 +1,20 @@
 """What a cluster has left in its two places, opened with the operator's key. It only reads, so it may still live."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from itertools import chain
 
+import apsw
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
+from efface.cluster.bundling.union import united
 from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
 from efface.snapshots import pulse
 from efface.snapshots.bundle import HEAD, Head, Turn, read_log_part
@@ -20,6 +23,7 @@ from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, for_each
 
 Pages = AsyncIterator[list[bytes]]
+OpenStore = Callable[[str], ObjectStore]
 Work = Callable[[Section, bytes], Awaitable[object]]
 
 
@@ -30,13 +34,16 @@ class Remains:
         public_key, credentials = operator_key.public_key().public_bytes_raw(), self.catalog.credentials
         self.site = Site(content, bundle, head.cluster, credentials, public_key, False, asyncio.to_thread)
         self.log = Bundle(bundle, head.cluster, credentials, public_key)
+        self._holder = self.log  # of the tail: the old place, if a move was cut off just after it had marked that one
         self.tail: Tail | None = None  # formats 1 and 2 have none
         self.pulse: pulse.Pulse | None = None  # in the snapshots' place, as of before the bundle was read
         self.noted: Tail | None = None  # the same of how far the log had come
         self.state, self.last_entry = ClusterState(), b""
 
     @classmethod
-    async def open(cls, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey) -> "Remains":
+    async def open(
+        cls, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey, open_store: OpenStore
+    ) -> "Remains":
         if (stored := await bundle.get(HEAD)) is None:
             if log := await Bundle.unlock(bundle, operator_key):
                 succession.require_unmoved(log, await log.require())
@@ -48,9 +55,12 @@ class Remains:
         remains.pulse = await pulse.read(content, head.cluster)
         remains.noted = await remains.log.at(content).read(succession.POSITION)
         await remains.refresh()
-        if tail := await remains.log.read():
-            succession.require_unmoved(remains.log, tail)
-        remains.tail = tail
+        remains.tail = tail = await remains.log.read()
+        if tail and tail.moved_to:
+            remains._holder = remains.log.at(open_store(tail.moved_to)) if tail.is_incoming else remains.log
+            remains.tail = await succession.last_tail(remains._holder, remains.log, tail)
+            if remains.tail is None:
+                succession.require_unmoved(remains.log, tail)
         return remains
 
     async def refresh(self) -> None:
@@ -58,12 +68,14 @@ class Remains:
         if head and head != self._head:
             self.catalog, self._head = head.catalog(self.secret), head
 
-    async def pages(self) -> Pages:
-        if self.tail:
-            async for page in self.log.pages(self.tail):
-                yield page
-        for part in () if self.tail else self.catalog.log:
-            yield await read_log_part(self.site.bundle, part)
+    async def pages(self, others: Sequence[LocalLog] = ()) -> Pages:
+        """Formats 1 and 2 kept the log under the head. It counts while it is there, since the tail may be shorter."""
+        if parts := self.catalog.log:
+            others = [*others, earlier := LocalLog(apsw.Connection(""))]
+            for part in parts:
+                earlier.append([(c.decode(raw), raw) for raw in await read_log_part(self.site.bundle, part)])
+        async for page in united(self._holder.pages(self.tail or Tail("", 0)), others):
+            yield page
 
     async def replay(self, pages: Pages, keep: Callable[[list[bytes]], object] | None = None) -> None:
         state, last = ClusterState(), b""
@@ -77,11 +89,20 @@ class Remains:
                     state.apply(command)
         self.state, self.last_entry = state, last
 
-    @property
-    def is_outdated(self) -> bool:
-        """Whether the snapshots' place has seen more of the log than was replayed, as beside an old bundle."""
+    async def require_current(self) -> None:
+        """Of the log that was replayed: neither place may show that the cluster went on without this bundle."""
+        content, bundle, marker = self.site.content.place, self.site.bundle.place, self.state.snapshots.marker
+        if marker and await self.site.is_disowned(marker):
+            raise ConfigError(
+                f"{bundle} was abandoned by `efface snapshot move --abandon`, and lacks the erasures since. Give the"
+                " bundle that took its place"
+            )
         generation = self.tail.generation if self.tail else 0
-        return bool(self.noted and (self.noted.generation, self.noted.position) > (generation, self.state.position))
+        if self.noted and (self.noted.generation > generation or self.noted.position > self.state.position):
+            raise ConfigError(
+                f"{bundle} is an old copy of the recovery bundle: {content} shows that the cluster went on, and"
+                " erasures since would be forgotten. Give the current bundle, or a surviving node's log with --log"
+            )
 
     async def restorable(self) -> dict[str, bool]:
         """The snapshots that this copy of the folder has seen finished, oldest first, and if all files are there."""

@@ -7,6 +7,7 @@ Whatever can refuse it comes first. Its only write to the lost cluster's places 
 """
 
 import asyncio
+import contextlib
 import os
 import secrets
 import shutil
@@ -18,6 +19,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
+import apsw
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config import layout, shared
@@ -28,10 +30,13 @@ from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.places import open_store
 from efface.bundle.tail import Tail
-from efface.cluster.bundling.union import ForeignLog, united
+from efface.cluster.bundling.union import ForeignLog
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import entrusting
 from efface.cluster.control.local_log import LocalLog
+from efface.cluster.control.state import ClusterState
+from efface.erasure.ledger import Ledger, Tally
+from efface.erasure.ledger_store import LedgerStore
 from efface.snapshots import drill, liveness, seed
 from efface.snapshots.checking import Findings, check
 from efface.snapshots.remains import Pages, Remains
@@ -71,14 +76,12 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
     places = parse_settings({"snapshot_dir": source.snapshots, "bundle_path": source.bundle})
     content, bundle = open_store(places.snapshot_dir), open_store(places.bundle_path)
     for tries_left in reversed(range(READ_TRIES)):
-        remains = await Remains.open(content, bundle, source.operator_key)
+        remains = await Remains.open(content, bundle, source.operator_key, open_store)
         if log_file:
             log_file.truncate(log_file.seek(0))
             seed.begin_log(log_file)
         try:
-            await remains.replay(
-                united(remains.pages(), source.logs), partial(seed.write_page, log_file) if log_file else None
-            )
+            await remains.replay(remains.pages(source.logs), partial(seed.write_page, log_file) if log_file else None)
             break
         except ForeignLog as error:
             raise ConfigError(f"--log: {error}") from None
@@ -108,10 +111,15 @@ async def restore(
             found = await survey(source, log_file)
             secret, tail, findings = await _export(root, settings, source, found, log_file)
         else:
-            findings = await _shut_out(root, source, mode == "take over")
+            tail, findings = await _shut_out(root, source, mode == "take over")
             found = await survey(source, log_file)  # now it holds all that the old cluster ever acknowledged
-            secret, tail = found.remains.secret, await found.remains.log.require()
-        nodes = _found(root, addresses, settings, source, found, mode == "drill")
+            if found.remains.tail != tail:
+                raise ConfigError(
+                    f"another restore has claimed {source.bundle} since this one did. Nothing was written"
+                )
+            await found.remains.require_current()
+            secret = found.remains.secret
+        nodes = _found(root, addresses, settings, source, found, log_file, mode == "drill")
         try:
             seed.write_page(log_file, [c.encode(_first_entry(nodes[0], settings, found, tail, mode == "drill"))])
             for node in nodes:
@@ -132,31 +140,37 @@ def _require_foundable(root: Path, addresses: Sequence[str], settings: Mapping[s
         raise ConfigError(f"{root} already holds {min(taken)}, and restore never overwrites: choose another folder")
 
 
-async def _shut_out(root: Path, source: Source, take_over: bool) -> Findings | None:
+async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, Findings | None]:
     found = await survey(source)
     remains = found.remains
-    if take_over and await liveness.writers(remains) == [remains.site.content]:
-        raise ConfigError(f"{source.bundle} is a copy: a cluster writes to {source.snapshots}, and not to it")
-    if not take_over and (sign := await liveness.sign_of_life(remains)):
-        raise ConfigError(
-            f"the cluster is not lost: {sign}. Nothing was changed. To practise, add --drill; to shut it out for good,"
-            " add --take-over"
-        )
-    if remains.is_outdated:
-        raise ConfigError(
-            f"{source.bundle} is an old copy of the recovery bundle: {source.snapshots} shows that the cluster went"
-            " on, and erasures since would be forgotten. Give the current bundle, or a surviving node's log with --log"
-        )
+    await _require_replaceable(remains, source, take_over)
+    await remains.require_current()
     root.mkdir(parents=True, exist_ok=True)
     tempfile.TemporaryFile(dir=root).close()
     if remains.tail is None:
         await succession.begin(remains.log, remains.pages())
+    elif remains.tail.moved_to:
+        await succession.follow_moves(remains.log, open_store)
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
-        await succession.claim(remains.log)
-        return reading.result() if reading.done() and not reading.exception() else None
+        claimed = await succession.claim(remains.log)
+        return claimed, reading.result() if reading.done() and not reading.exception() else None
     finally:
         reading.cancel()
+
+
+async def _require_replaceable(remains: Remains, source: Source, take_over: bool) -> None:
+    may_read_no_tail = remains.tail is None or bool(remains.catalog.log)
+    if take_over and not may_read_no_tail:
+        if await liveness.writers(remains) == [remains.site.content]:
+            raise ConfigError(f"{source.bundle} is a copy: a cluster writes to {source.snapshots}, and not to it")
+    elif sign := await liveness.sign_of_life(remains):
+        cure = (
+            "its bundle is of an earlier release, whose nodes --take-over cannot shut out: stop them first"
+            if may_read_no_tail
+            else "to shut it out for good, add --take-over"
+        )
+        raise ConfigError(f"the cluster is not lost: {sign}. Nothing was changed. To practise, add --drill; {cure}")
 
 
 async def _export(
@@ -172,7 +186,7 @@ async def _export(
     secret = await drill.export(remains, found.snapshot, content, bundle)
     generation = remains.state.bundle.generation + 1
     tail = await succession.begin(remains.log.at(bundle), _pages_of(log_file), generation=generation)
-    copied = await Remains.open(content, bundle, source.operator_key)
+    copied = await Remains.open(content, bundle, source.operator_key, open_store)
     copied.state = remains.state
     return secret, tail, await check(copied, found.snapshot)
 
@@ -197,7 +211,13 @@ def _choose(restorable: dict[str, bool], wanted: str | None, place: str) -> str:
 
 
 def _found(
-    root: Path, addresses: Sequence[str], settings: Mapping[str, Any], source: Source, found: Survey, is_drill: bool
+    root: Path,
+    addresses: Sequence[str],
+    settings: Mapping[str, Any],
+    source: Source,
+    found: Survey,
+    log_file: BinaryIO,
+    is_drill: bool,
 ) -> list[NodeConfig]:
     site, state = found.remains.site, found.remains.state
     inherited = {
@@ -206,8 +226,25 @@ def _found(
     heritage = inherit(state.admissions.authority, site.credentials.signing_key, source.operator_key, drill=is_drill)
     # A machine remembers each node that has run on it by name, so a drill takes none that the real cluster will need.
     first = 10_001 + 10 * secrets.randbelow(8_000) if is_drill else 1
-    ancestor = layout.Ancestor(site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first)
+    has_grown = len(addresses) >= 3 and any(one.signatures < 2 for one in state.admissions.by_node.values())
+    heads = _heads(site.cluster, log_file) if (heritage.earlier_keys or has_grown) and not is_drill else None
+    ancestor = layout.Ancestor(
+        site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first, heads
+    )
     return layout.init_cluster(root, addresses, len(state.shards), inherited | dict(settings), ancestor)
+
+
+def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:
+    """Of the log of completions, which is a function of the control log."""
+    with contextlib.closing(apsw.Connection("")) as scratch:
+        ledger = Ledger(state := ClusterState(), Tally(), LedgerStore(scratch, cluster))
+        log_file.seek(0)
+        for entry in (c.decode(raw) for page in seed.read_pages(log_file) for raw in page):
+            state.position = entry.position
+            for command in entry.commands:
+                state.apply(command)
+                ledger.apply(entry, command)
+        return ledger.book.heads()[0]
 
 
 def _first_entry(first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool) -> c.Entry:

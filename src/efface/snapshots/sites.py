@@ -12,7 +12,7 @@ from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS
 from efface.base.environment import Environment
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
-from efface.snapshots.bundle import HEAD, Head
+from efface.snapshots.bundle import HEAD, Head, last_part
 
 PARALLEL_SLICES = 8
 MARKERS = "markers"
@@ -76,6 +76,19 @@ class Site:
 
     async def has_marker(self, marker: str) -> bool:
         return bool(await self.content.get(marker) and await self.bundle.get(marker))
+
+    async def is_disowned(self, marker: str) -> bool:
+        return any([await store.get(_disowning(marker)) for store in self.stores])
+
+
+async def disown(store: ObjectStore, marker: str) -> None:
+    """Tells every restore that the cluster goes on without the bundle that goes with this marker."""
+    if await store.get(marker) and not await store.get(_disowning(marker)):
+        await store.swap(_disowning(marker), b"efface-abandoned-1\n", None)
+
+
+def _disowning(marker: str) -> str:
+    return f"abandoned/{last_part(marker)}"
 
 
 class Sites:

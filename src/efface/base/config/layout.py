@@ -57,6 +57,7 @@ class Ancestor(msgspec.Struct, frozen=True):
     node_names: list[str]
     heritage: authority.Heritage
     first_number: int = 1  # of the new nodes' names, at least
+    heads: Sequence[tuple[int, bytes]] | None = None  # of its log of completions, if cluster.pub must vouch for them
 
 
 def init_cluster(
@@ -114,7 +115,10 @@ def init_cluster(
         pki.write_private_key(root / "recovery.key", recovery_key)
     write_file(root / "audit.key", template.audit_key.hex().encode() + b"\n", secret=True)
     pki.write_private_key(root / authority.KEY_FILE, signing_key)
-    write_file(root / trust.FILE, trust.encode(signing_key, trust.Charter(earlier_keys=earlier_keys)))
+    charter = trust.Charter(earlier_keys=earlier_keys)
+    if ancestor and ancestor.heads is not None:
+        charter = trust.Charter.of(template.admissions[members[0].name].signatures, earlier_keys, ancestor.heads)
+    write_file(root / trust.FILE, trust.encode(signing_key, charter))
     configs = [_write_node(root, template, member, seeds[member.name]) for member in members]
     client = {"urls": [member.url(chosen.tls) for member in members], "token": token}
     write_file(root / CLIENT_FILE, msgspec.toml.encode(client | ({"ca": "ca.pem"} if chosen.tls else {})), secret=True)

@@ -7,6 +7,7 @@ vouches for the log of completions until then.
 
 import base64
 import re
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -31,6 +32,12 @@ class Charter(Struct, frozen=True):
     size: int = 0  # of the log's last head until then
     root: bytes = b""
     roots: bytes = b""  # of that head and of every one before it, since a certificate may show any of them
+
+    @classmethod
+    def of(cls, signatures: int, earlier_keys: tuple[bytes, ...], heads: Sequence[tuple[int, bytes]]) -> "Charter":
+        """One that vouches for these heads, each given by its size and root."""
+        size, root = max(heads, default=(0, b""))
+        return cls(signatures, earlier_keys, size, root, b"".join(each[:ROOT_BYTES] for _, each in heads))
 
     def vouches_for(self, root: bytes) -> bool:
         wanted = root[:ROOT_BYTES]

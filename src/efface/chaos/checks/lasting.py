@@ -19,16 +19,13 @@ def uses_of_revoked_tokens(facts: Facts) -> list[Call]:
 
 
 def revoked_tokens_stay_revoked(facts: Facts) -> Iterator[str]:
-    """A token that nobody revoked works, unless it was issued too late for a restore."""
+    """A token that nobody revoked works, also after a restore."""
     for call in uses_of_revoked_tokens(facts):
         if call.status != 401:
             yield f"a revoked token was taken: {call}"
     asked, _ = _revocations(facts)
-    first_uses = {call.about: call for call in reversed(facts.by_op["use_token"])}
     for call in facts.by_op["use_token"]:
-        first = first_uses[call.about]
-        may_be_lost = facts.is_forfeit(first) and not facts.is_lost(call)
-        if call.status == 401 and asked.get(call.about, NEVER) > call.end and not may_be_lost:
+        if call.status == 401 and asked.get(call.about, NEVER) > call.end:
             yield f"a token that nobody had revoked was refused: {call}"
 
 

@@ -112,14 +112,17 @@ class OutsideWitness:
 
     async def _note(self) -> None:
         """Tells the snapshots' folder how far the bundle is, so that a restore can tell an old copy of the bundle."""
-        seen, marker = self._lookout.seen, self._state.snapshots.marker
-        if not seen or not marker or seen[1].writer != self._env.node or seen[1].position == self._noted:
+        seen, snapshots = self._lookout.seen, self._state.snapshots
+        if not seen or not (snapshots.marker or snapshots.abandoned):
             return
-        bundle, tail = seen
+        (bundle, tail), marker = seen, snapshots.marker
+        is_filled = tail.position >= self._state.bundle.decided_at
+        if tail.writer != self._env.node or tail.position == self._noted or not is_filled:
+            return
         beside = bundle.at(self._site.open_store(self._env.settings.snapshot_dir))
         async with self._site.within(10 * BEAT_S):
             old = await beside.read(POSITION)
-            if old or await beside.store.get(marker):
+            if (old and old.origin == tail.origin) or (marker and await beside.store.get(marker)):
                 if not old or (old.generation, old.position) < (tail.generation, tail.position):
                     tag = old.tag if old else None
                     await beside.swap(Tail(tail.origin, tail.generation, tail.position, tag=tag), POSITION)

@@ -565,6 +565,7 @@ class AdvanceArchiveMove(Base):
     id: str
     stage: MoveStage
     failure: str = ""
+    switches: bool = False  # a move that abandons goes through `switching`. In earlier releases it ended at once
 
 
 class ArchiveTrouble(Base):

@@ -173,12 +173,8 @@ class Snapshots(Struct):
         """Returns the new places, if this command puts them in force."""
         move = self.moves[name] if (name := self.moving) else None
         if isinstance(command, c.AdvanceArchiveMove):
-            return (
-                self._advance(move, command.failure)
-                if move and (name, move.stage) == (command.id, command.stage)
-                else None
-            )
-        if command.id in self.moves or self.restoring:
+            return self._advance(move, command) if move and (name, move.stage) == (command.id, command.stage) else None
+        if command.id in self.moves or self.restoring or (move and move.abandon and move.target == command.places):
             return None
         if name and move and command.abandon and move.stage in ("switching", "clearing"):
             self.abandoned[name], was_clearing, move.stage = command.at_ms, move.stage == "clearing", "ended"
@@ -192,9 +188,12 @@ class Snapshots(Struct):
         self.moves = dict(list(self.moves.items())[-MOVES_KEPT:])
         return None
 
-    def _advance(self, move: ArchiveMove, failure: str) -> dict[str, str] | None:
+    def _advance(self, move: ArchiveMove, command: c.AdvanceArchiveMove) -> dict[str, str] | None:
+        failure = command.failure
         if move.stage == "clearing" or (failure and move.stage == "copying"):
             move.stage, move.failure, self.trouble = "ended", move.failure or failure, ""
+        elif move.abandon and command.switches and move.stage == "copying":
+            move.stage = "switching"
         elif move.abandon:
             self._fail_through(self.taken, "its place was abandoned")
             self._abandon(move.at_ms)
