@@ -261,6 +261,7 @@ async def test_a_destroyed_bundle_is_replaced_on_the_operators_word(clients):
 
 async def moved(clients, operation):
     await clients.world.until(lambda: known(clients.world).moving, 120)
+    await asyncio.sleep(0.1)  # until the nodes have the entry that the control store has
     return await insist(lambda: clients.read("get_operation", id=operation))
 
 
