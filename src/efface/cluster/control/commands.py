@@ -224,7 +224,7 @@ class Restarted(Base):
     stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
     speaks: int = 1  # the newest version that it runs
     unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
-    is_blank: bool = False  # it has no folder of replicas at all
+    is_blank: bool = False  # its disk is another, or its folder of replicas is gone, so what it `lacks` is lost
     lacks: tuple[int, ...] = ()  # the shards of which it has no file
 
 
