@@ -16,6 +16,7 @@ from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from tests.simulation import inspection
 from tests.simulation.faults import Faults
+from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, delay, is_a, leave_for_good, scenario, write
 from tests.simulation.schedule import simulate
 from tests.simulation.settling import unwhole
@@ -240,3 +241,26 @@ def test_it_never_takes_the_bundle_back_from_a_restore():
 
     outcome = simulate(0, script, Shape(**SHAPE))
     assert not outcome.failure, outcome.failure
+
+
+@scenario(**SHAPE)
+async def test_a_node_that_reads_past_the_recovery_of_a_lost_cluster_founds_nothing(clients):
+    world, (kept, _) = clients.world, await history(clients)
+    for name in LOST:
+        leave_for_good(clients, world.machines[name])
+    await recover(clients)
+    for _ in range(8):  # pages of the log, between the recovery and the restore
+        process, service = world.machines["n7"].services[0]
+        await world.loop.start(process, insist(partial(service.mirror.propose, c.Note(bytes(900_000), []))))
+    snapshot = await take_snapshot(clients)
+    destroy(world)
+    world.etcds.clear()
+    await restore_and_wait(clients, snapshot)
+
+    swapped = world.machines["n14"]
+    delay(clients, 0.3, lambda sender, to, call: sender.node == swapped.name != to.node and is_a(call, "Follow"))
+    async with Faults(clients).down(swapped):
+        swapped.swap_disk()
+    await asyncio.sleep(20)
+    assert not any(machine.era.number for machine in world.machines.values())
+    assert await insist(partial(clients.get_record, kept, swapped.name))

@@ -189,7 +189,8 @@ class Recovery:
     async def _spread_era(self) -> None:
         env, state = self._env, self._state
         control = ControlSet([state.nodes[name].member for name in state.control], state.position, state.era)
-        if state.era.number > env.era.number:  # only the founder has the entry before its era has begun
+        # Any node may read the entry of a past recovery: in the bundle, or in the log from before a restore.
+        if env.era.number < state.era.number == self._seceded_for and state.control == (env.node,):
             await self._log.keep(state.position)
             await env.net.call(Address(env.node, "supervisor"), FoundEra(control), NODE_S)
         elif state.era == env.era and env.node in state.control and self._log.booted:
