@@ -13,6 +13,8 @@ from tests.fakes.control_store import Entries, MemoryControlStore
 if TYPE_CHECKING:
     from tests.simulation.world import World
 
+OUTSIDE = Address("etcd", "supervisor")  # for cuts
+
 
 class Etcd:
     def __init__(self, world: "World", voters: list[str]) -> None:
@@ -66,6 +68,8 @@ class Etcd:
 
     def _has_quorum(self, node: str) -> bool:
         wires, needed = self.world.wires, majority(len(self._voters))
+        if self.world.shape.etcd_endpoints:
+            return not wires.is_cut(Address(node, "log"), OUTSIDE)
         machines = [self.world.machines[name] for name in self._voters]
         up = [Address(m.name, "supervisor") for m in machines if not m.frozen and not m.holds and m.etcd is self]
         if not wires.cuts:

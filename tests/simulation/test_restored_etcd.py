@@ -1,12 +1,19 @@
 """etcd goes back in time, which is outside the failure model. No tombstone may be lost even so."""
 
 import asyncio
+from functools import partial
+
+import pytest
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
+from efface.cluster.control import log as control_log
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import scenario, write
+from tests.simulation.storage import Databases
+
+OUTSIDE_ETCD = {"etcd_endpoints": ["http://127.0.0.1:2379"]}
 
 
 @scenario()
@@ -19,6 +26,11 @@ async def test_the_lost_entries_are_appended_again(clients):
     another = await write(clients)
     await insist(lambda: clients.erase(another))
     assert etcd.entries.raw[: len(log)] == log
+
+
+def ask_no_voter() -> None:
+    """As when they have all forgotten. It lasts for the simulation's process."""
+    control_log.entries_beyond = lambda *_: asyncio.sleep(0, [])
 
 
 async def lose_an_erasure_while_a_node_lags(clients) -> bool:
@@ -47,11 +59,18 @@ async def lose_an_erasure_while_a_node_lags(clients) -> bool:
 
 @scenario(shares_bundle=False)
 async def test_tombstones_survive_when_a_node_that_lags_writes_on_top_of_the_loss(clients):
+    ask_no_voter()
     assert await lose_an_erasure_while_a_node_lags(clients)
+
+
+@scenario(shares_bundle=False)
+async def test_the_voters_keep_a_node_that_lags_from_writing_on_top_of_the_loss(clients):
+    assert not await lose_an_erasure_while_a_node_lags(clients)
 
 
 @scenario()
 async def test_the_bundle_keeps_a_node_that_lags_from_writing_on_top_of_the_loss(clients):
+    ask_no_voter()
     assert not await lose_an_erasure_while_a_node_lags(clients)
 
 
@@ -79,3 +98,56 @@ async def test_every_node_answers_again_after_a_fork_that_lost_many_entries(clie
     for node in world.machines:
         assert await clients.get_record(kept, node)
         assert not await clients.get_record(erased, node)
+
+
+@pytest.mark.parametrize("shares_bundle", [True, False])
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_tenant_is_kept_when_the_one_node_that_missed_it_is_first_at_the_restored_etcd(shares_bundle, restarts):
+    @scenario(**OUTSIDE_ETCD, shares_bundle=shares_bundle)
+    async def run(clients):
+        world, faults = clients.world, Faults(clients)
+        await write(clients)
+        backup, records = world.etcd.entries.tip.position, s.WriteRecords([s.Record("r", ["ada"], [s.Chunk("hi")])])
+
+        async def stored() -> None:
+            while (await world.ask("write_records", "new", records, node="n2")).results[0].status != "stored":
+                await asyncio.sleep(0.1)
+
+        with faults.cut(lambda sender, to: (sender.node == "n1") != (to.node == "n1")):
+            await insist(stored)
+            for name in ("n2", "n3"):
+                world.machines[name].kill()
+            world.etcd.restore(backup)
+        if restarts:
+            world.machines["n1"].kill()
+            world.machines["n1"].start()
+        await attempt(world.ask("put_tenant", "other", s.TenantSettings(1), node="n1"))
+        await asyncio.sleep(5)
+        for name in ("n2", "n3"):
+            world.machines[name].start()
+        await asyncio.sleep(20)
+        for node in world.machines:
+            assert await insist(partial(world.ask, "get_record", "new", id="r", node=node))
+
+    run()
+
+
+@scenario(**OUTSIDE_ETCD)
+async def test_nodes_whose_disks_are_all_empty_write_nothing_to_an_outside_etcd(clients):
+    world, kept = clients.world, await write(clients)
+    await asyncio.sleep(3)
+    machines, right = world.machines.values(), {}
+    for machine in machines:
+        machine.kill()
+        right[machine] = machine.disk, machine.databases
+        machine.disk, machine.databases, machine.disk_is_current = machine.new_drive(), Databases(), False
+    tip = world.etcd.entries.tip
+    for machine in machines:
+        machine.start()
+    await asyncio.sleep(30)
+    assert world.etcd.entries.tip == tip
+    for machine in machines:
+        machine.kill()
+        (machine.disk, machine.databases), machine.disk_is_current = right[machine], True
+        machine.start()
+    assert await insist(partial(clients.get_record, kept))

@@ -5,7 +5,7 @@ import copy
 import hashlib
 import random
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +41,7 @@ class Shape:
     workers: int = 1
     encrypt: bool = True
     shares_bundle: bool = True  # otherwise its path is another folder on each machine
+    etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
     purge_interval_s: float = 0.2

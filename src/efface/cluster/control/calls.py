@@ -36,6 +36,13 @@ class Follow(Call[list[bytes]]):
     wait_s: float
 
 
+class Beyond(Call[list[bytes] | None]):
+    """Some entries that follow this one. None if the node has none, and may have forgotten some."""
+
+    position: int
+    link: bytes
+
+
 class Chase(Call[None]):
     """The log is known to reach this position: fetch it from wherever it is."""
 

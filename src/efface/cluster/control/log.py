@@ -28,6 +28,7 @@ from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
 from efface.cluster.control.store import ControlStore, Tip
+from efface.cluster.control.tips import entries_beyond
 from efface.cluster.etcd.calls import BootWitnessed, GetStanding
 
 log = logging.getLogger(__name__)
@@ -57,6 +58,7 @@ class Log:
         self.archive, self._marks = local_log.LocalLog(db), Marks(db)
         self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
+        self._is_store_outside = bool(env.config.settings.etcd_endpoints)
         self._may_have_forked = False
         self.has_seceded = False  # from its era's control store (cluster/recovery.py)
         while page := self.archive.read(self.state.position):
@@ -86,6 +88,7 @@ class Log:
         net = self._env.net
         net.handle(calls.GetState, Images(self.state).part)
         net.handle(calls.Follow, self._follow)
+        net.handle(calls.Beyond, self._beyond)
         net.handle(calls.Chase, lambda call: self._chase(call.position))
         net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s))
         net.handle(calls.Forward, self._forwarded)
@@ -222,6 +225,13 @@ class Log:
             await self.grown.wait(call.wait_s)
         return self.archive.read(call.after)
 
+    def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
+        if call.position < self.tip.position and self.archive.link(call.position) == call.link:
+            return self.archive.read(call.position)
+        # The nodes' own etcd leaves an old disk out of its majority by itself.
+        remembers = self._disk_is_current or self.booted or not self._is_store_outside
+        return [] if remembers and self._admitted and not self.has_seceded else None
+
     async def reach(self, position: int) -> None:
         self._chase(position)
         await self.grown.until(lambda: self.tip.position >= position, PROPOSAL_S, "this node lacks part of the log")
@@ -316,6 +326,12 @@ class Log:
             raise Unavailable("this node waits for a new control store")
         commands = [command for proposal in batch for command in proposal.commands]
         after, raw = self.tip, self.next_entry(commands, tuple(proposal.id for proposal in batch))
+        # An outside etcd may be restored at any time, and the nodes' own only while they are stopped.
+        if self._is_store_outside or not self.booted:
+            voters = self.state.control or self._env.config.control
+            self.take(lacking := await entries_beyond(self._env, voters, after))
+            if lacking or self.tip != after:
+                return
         ours = Tip(after.position + 1, c.link_of(raw))
         tip = await self._store.append(after, raw, ours.link)
         if tip == ours:

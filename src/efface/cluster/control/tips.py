@@ -1,0 +1,34 @@
+"""Asks the voters whether the log goes on past this node's end, which a control store that has gone back cannot say.
+
+Whatever was acknowledged is with a majority of them. So a node that has heard a majority before it appends writes over
+nothing: it takes the entries that it lacks, and gives them back to the store.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt
+from efface.cluster.control.calls import Beyond
+from efface.cluster.control.model import majority
+from efface.cluster.control.store import Tip
+
+ASK_S = 1.0
+
+
+async def entries_beyond(env: Environment, voters: Sequence[str], tip: Tip) -> list[bytes]:
+    """Some entries that follow the tip, or none if a majority of the voters has none."""
+    call, votes = Beyond(*tip), 0
+    asked = [asyncio.ensure_future(attempt(env.net.call(Address(name, "log"), call, ASK_S))) for name in voters]
+    try:
+        for answer in asyncio.as_completed(asked):
+            if entries := await answer:
+                return entries
+            if (votes := votes + (entries is not None)) >= majority(len(voters)):
+                return []
+    finally:
+        for pending in asked:
+            pending.cancel()
+    raise Unavailable("too few voters can say where the control log ends")
