@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -14,7 +15,9 @@ from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
+from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
+from tests.simulation.etcd import OUTSIDE
 from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, delay, is_a, leave_for_good, scenario, write
@@ -200,6 +203,26 @@ async def test_it_is_refused_while_the_store_works_or_too_few_nodes_are_up(clien
     with faults.cut(apart(("n5", "n6", "n7"))), pytest.raises(Refused, match="only 3 of the 7 nodes"):
         await world.ask("recover", node="n7")
     await asyncio.wait_for(write(clients), 10)
+
+
+@scenario(etcd_endpoints=["http://127.0.0.1:2379"])
+async def test_it_is_refused_while_an_outside_etcd_works_for_other_nodes(clients):
+    with Faults(clients).cut(lambda sender, to: (sender.node, to) == ("n1", OUTSIDE)):
+        with pytest.raises(Refused, match="nothing to recover"):
+            await clients.world.ask("recover", node="n1")
+        await clients.erase(await write(clients), "n2")
+
+
+@scenario(etcd_endpoints=["http://127.0.0.1:2379"])
+async def test_no_node_leaves_an_outside_etcd_that_is_away(clients):
+    with (
+        Faults(clients).cut(lambda _, to: to == OUTSIDE),
+        patch.object(MemoryControlStore, "read", side_effect=Unavailable("no answer")),
+        pytest.raises(Unavailable, match="cannot reach the etcd"),
+    ):
+        await clients.world.ask("recover", node="n1")
+    await clients.wait_complete(await insist(partial(clients.erase, await write(clients))))
+    assert not clients.world.etcd.state.era.number
 
 
 @scenario(**SHAPE)

@@ -20,7 +20,7 @@ from efface.cluster.recovery import FAILED, MAKING, WAITING
 
 POLL_S = 0.5
 PATIENCE_S = 600.0
-STALLED_POLLS = 8  # longer than a node's notices take to show
+NOTICES_S = 4.0  # longer than a node's notices take to show
 NO_BUNDLE = (
     "The nodes share no recovery bundle. Erasures that only the missing nodes had are lost: send those of the last"
     " minutes before the failure again. Nothing shuts the missing nodes out either, so make sure that they are off."
@@ -70,6 +70,7 @@ def _begin(folder: Path) -> tuple[str, s.Recovering]:
 def _await_voters(client: Client, count: int) -> list[str]:
     """A new store has one voter at first, and is left only once it could lose some."""
     deadline, told, stalled = time.monotonic() + PATIENCE_S, "", 0
+    time.sleep(NOTICES_S)
     while time.monotonic() < deadline:
         time.sleep(POLL_S)
         try:
@@ -80,12 +81,12 @@ def _await_voters(client: Client, count: int) -> list[str]:
             raise Unavailable(failed[0])
         problems = " ".join(now.problems)
         stalled = stalled + 1 if WAITING in problems and MAKING not in problems else 0
-        if stalled >= STALLED_POLLS:  # the node has restarted, and forgotten what it was asked
+        if stalled * POLL_S >= NOTICES_S:  # the node has restarted, and forgotten what it was asked
             stalled = 0
             with contextlib.suppress(Refused, Unavailable):
                 client.recover()
         voters = [node.name for node in now.nodes if node.control]
-        if not _serves(client):
+        if MAKING in problems or WAITING in problems or not _serves(client):
             line = "Waiting until the former voters have stopped serving."
         elif len(voters) < count or "etcd" in problems:
             line = "The nodes serve again. Waiting until more of them vote."

@@ -29,6 +29,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
+from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra
 
 log = logging.getLogger(__name__)
@@ -37,7 +38,7 @@ SECEDED = "control/seceded"  # the number of the era that this node has last lef
 NODE_S = 2.0
 APPEND_S = 3.0
 BUNDLE_S = 3.0
-OUTSET_S = APPEND_S + BUNDLE_S + NODE_S + 1
+OUTSET_S = APPEND_S + BUNDLE_S + NODE_S + 2
 INVITE_S = 1.0
 NOTICE = "recovering"
 WAITING = "it waits for a new control store. If that lasts, run `efface cluster recover` again"
@@ -54,6 +55,10 @@ class Stance(Struct, array_like=True):
 
 class Secede(Call[Stance]):
     era: int  # 0 only asks
+
+
+class TryAppend(Call[bool]):
+    """Whether the control store works for this node."""
 
 
 class Outset(Struct, array_like=True):
@@ -73,14 +78,20 @@ class Recover(Call[Outset]):
 
 class Recovery:
     def __init__(
-        self, env: Environment, own: Log, disk_is_current: bool, open_store: Callable[[str], ObjectStore]
+        self,
+        env: Environment,
+        own: Log,
+        store: ControlStore,
+        disk_is_current: bool,
+        open_store: Callable[[str], ObjectStore],
     ) -> None:
         self._env, self._log, self._state, self._open_store = env, own, own.state, open_store
-        self._disk_is_current = disk_is_current
+        self._store, self._disk_is_current = store, disk_is_current
         self._seceded_for = max(int(env.disk.read_file(SECEDED) or 0), env.era.number)
         self._attempts: asyncio.Queue[tuple[int, dict[str, Stance]]] = asyncio.Queue()
         self._stand_still()
         env.net.handle(Secede, self._secede)
+        env.net.handle(TryAppend, self._try_append)
         env.net.handle(Recover, self._begin)
 
     async def run(self) -> None:
@@ -116,7 +127,9 @@ class Recovery:
 
     async def _begin(self, _: Recover) -> Outset:
         state, me = self._state, self._env.node
-        stances, appended = await asyncio.gather(self._ask(state.members, 0), self._can_append())
+        stances, appended, can_found = await asyncio.gather(
+            self._ask(state.members, 0), self._any_can_append(), self._can_found()
+        )
         if me not in stances:
             raise Unavailable(f"{me} has lost its data, so another node must be asked")
         unfinished = any(stance.seceded_for > self._env.era.number for stance in stances.values())
@@ -125,6 +138,8 @@ class Recovery:
         if not refusal and not unfinished and appended and voters_up:
             refusal = "store_works", "the control store works, so there is nothing to recover"
         if not refusal:
+            if not can_found:
+                raise Unavailable(f"{me} cannot reach the etcd in etcd_endpoints, where a new control store would be")
             if state.bundle.shared:
                 await self._bundle()
             era = 1 + max(stance.seceded_for for stance in stances.values())
@@ -136,7 +151,15 @@ class Recovery:
         missing = [name for name in state.members if name not in stances]
         return Outset(refusal, list(stances), missing, state.bundle.shared)
 
-    async def _can_append(self) -> bool:
+    async def _any_can_append(self) -> bool:
+        asked = (Address(name, "log") for name in dict.fromkeys([self._env.node, *self._state.control]))
+        return any(await attempt_all(self._env.net.call(to, TryAppend(), APPEND_S + 1) for to in asked))
+
+    async def _can_found(self) -> bool:
+        is_outside = self._env.config.settings.etcd_endpoints
+        return not is_outside or await attempt(self._store.read(self._log.tip.position)) is not None
+
+    async def _try_append(self, _: TryAppend) -> bool:
         try:
             async with asyncio.timeout(APPEND_S):
                 return bool(await attempt(self._log.propose([], here=True)))

@@ -70,7 +70,7 @@ async def run_log(
 ) -> None:
     log = Log(env, store, disk_is_current)
     witness = OutsideWitness(env, log, open_store)
-    recovery = Recovery(env, log, disk_is_current, open_store)
+    recovery = Recovery(env, log, store, disk_is_current, open_store)
     kept_its_log = disk_is_current and log.state.position > 0
     env.net.handle(KeptItsLog, lambda _: kept_its_log)
     _report(env, lambda: {"efface_log_position": log.state.position}, witness.gauges)
