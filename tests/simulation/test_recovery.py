@@ -20,7 +20,7 @@ from tests.simulation import inspection
 from tests.simulation.etcd import OUTSIDE
 from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
-from tests.simulation.scenarios import TENANT, delay, is_a, leave_for_good, scenario, write
+from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, leave_for_good, scenario, write
 from tests.simulation.schedule import simulate
 from tests.simulation.settling import unwhole
 from tests.simulation.world import Shape
@@ -236,6 +236,31 @@ async def test_it_is_run_again_when_its_node_dies_after_the_claim(clients):
         assert "recover` again" in " ".join((await world.ask("cluster", node="n6")).problems)
         await asyncio.wait_for(recover(clients, "n6"), 20)
     assert await insist(partial(clients.get_record, kept, "n7"))
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_it_is_run_again_when_its_node_dies_with_entries_that_only_the_bundle_has(comes_back):
+    @scenario(**SHAPE | {"evict_after_s": 60.0})
+    async def run(clients):
+        world, (kept, proved), doomed = clients.world, await history(clients), await write(clients, 0)
+        others = [world.machines[name] for name in ("n3", "n4", "n5", "n6")]
+        async with contextlib.AsyncExitStack() as outage:
+            for name in LOST:
+                await outage.enter_async_context(Faults(clients).down(world.machines[name]))
+            delay(clients, NEVER_S, lambda sender, _, call: sender.node == "n7" and is_a(call, "EnterEra"))
+            await recover(clients, "n7")
+            last = await insist(partial(clients.erase, doomed, "n7"))
+            if comes_back:
+                await outage.enter_async_context(Faults(clients).down(world.machines["n7"]))
+            else:
+                leave_for_good(clients, world.machines["n7"])
+            assert not any(machine.era.number for machine in others)
+            await asyncio.wait_for(recover(clients, "n6"), 30)
+            assert await insist(partial(clients.follow, last))
+            assert (await insist(partial(clients.follow, proved))).state == "complete"
+        assert await insist(partial(clients.get_record, kept))
+
+    run()
 
 
 @pytest.mark.parametrize("gap_s", [0, 0.5, 7.5])

@@ -24,11 +24,12 @@ from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, every, together
 from efface.bundle import succession
 from efface.bundle.stores.objects import ObjectStore
-from efface.bundle.tail import Bundle
+from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
+from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra
 
@@ -116,8 +117,8 @@ class Recovery:
         answers = await attempt_all(self._env.net.call(Address(name, "log"), Secede(era), NODE_S) for name in names)
         return {name: stance for name, stance in zip(names, answers, strict=True) if stance and stance.counts}
 
-    def _shortfall(self, stances: dict[str, Stance]) -> str:
-        members = self._state.members
+    def _shortfall(self, stances: dict[str, Stance], state: ClusterState | None = None) -> str:
+        members = (state or self._state).members
         if (count := len(stances.keys() & set(members))) >= majority(len(members)):
             return ""
         missing = ", ".join(name for name in members if name not in stances)
@@ -141,7 +142,7 @@ class Recovery:
             if not can_found:
                 raise Unavailable(f"{me} cannot reach the etcd in etcd_endpoints, where a new control store would be")
             if state.bundle.shared:
-                await self._bundle()
+                await self._bundle(stances)
             era = 1 + max(stance.seceded_for for stance in stances.values())
             stances = await self._ask(list(stances), era)
             if self._shortfall(stances) or me not in stances:
@@ -166,7 +167,8 @@ class Recovery:
         except TimeoutError:
             return False
 
-    async def _bundle(self) -> Bundle:
+    async def _bundle(self, stances: dict[str, Stance]) -> tuple[Bundle, list[bytes]]:
+        """Also returns the entries of any recovery that none of these nodes has heard of."""
         place = self._env.settings.bundle_path
         try:
             async with asyncio.timeout(BUNDLE_S):
@@ -176,8 +178,27 @@ class Recovery:
             raise Unavailable(f"the recovery bundle at {place} does not answer") from None
         if tail is None or tail.origin != self._state.bundle.origin:
             raise Unavailable(f"the recovery bundle is missing from {bundle.store.place}")
-        succession.require_recoverable(bundle, tail, self._state.bundle.generation)
-        return bundle
+        state, entries = self._state, list[bytes]()
+        if tail.generation > state.bundle.generation and tail.recovers is not None:
+            state, entries = await self._read_on(bundle, tail)
+        succession.require_recoverable(bundle, tail, state.bundle.generation)
+        if shortfall := self._shortfall(stances, state):  # the others may have gone on without these nodes
+            raise Unavailable(shortfall)
+        return bundle, entries
+
+    async def _read_on(self, bundle: Bundle, tail: Tail) -> tuple[ClusterState, list[bytes]]:
+        """The entries that continue our log as far as a restore, and a copy of the state after them."""
+        state, link, entries = ClusterState.decode(self._state.encode()), self._log.tip.link, list[bytes]()
+        async for page in bundle.pages(tail, state.position):
+            for raw in page:
+                entry = c.decode(raw)
+                if entry.previous != link or any(isinstance(command, c.Restored) for command in entry.commands):
+                    return state, entries
+                state.position, link = entry.position, c.link_of(raw)
+                for command in entry.commands:
+                    state.apply(command)
+                entries.append(raw)
+        return state, entries
 
     async def _finish_attempts(self) -> NoReturn:
         while True:
@@ -189,13 +210,15 @@ class Recovery:
 
     async def _finish(self, era: int, stances: dict[str, Stance]) -> None:
         env, own, state = self._env, self._log, self._state
+        if state.bundle.shared:
+            own.extend((await self._bundle(stances))[1])
         longest = max(stances, key=lambda name: (stances[name].era, stances[name].position))
-        while own.tip.position < stances[longest].position:
+        while (state.era.number, own.tip.position) < (stances[longest].era, stances[longest].position):
             if not own.extend(await env.net.call(Address(longest, "log"), Follow(own.tip.position, 0), NODE_S)):
                 raise Unavailable(f"the log of {longest} does not continue that of {env.node}")
         commands: list[c.Command] = [c.Recovered(era, env.node)]
         if state.bundle.shared:
-            bundle = await self._bundle()
+            bundle, _ = await self._bundle(stances)
             tail = await succession.claim(bundle, recovers=state.bundle.generation)
             async for page in bundle.pages(tail, own.tip.position):
                 own.extend(page)
