@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+from itertools import chain
 from unittest import mock
 
 from click.testing import CliRunner
@@ -70,7 +71,8 @@ def test_an_old_copy_of_the_snapshots_restores_everyone_but_the_erased(tmp_path)
         (["--bundle", tmp_path / "nothing"], "no recovery bundle"),
         (["--snapshots", tmp_path / "nothing"], "no whole snapshot"),
     ):
-        assert reason in efface("restore", new, "--node=127.0.0.1:28500", *sources, *wrong).output
+        options = dict(zip(sources[::2] + wrong[:1], sources[1::2] + wrong[1:], strict=True))
+        assert reason in efface("restore", new, "--node=127.0.0.1:28500", *chain(*options.items())).output
         assert not new.exists()
 
     with restored(new, *sources) as group, Client(group.client_toml) as client:
