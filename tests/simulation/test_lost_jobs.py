@@ -57,8 +57,9 @@ async def test_a_lease_that_has_run_out_does_not_swallow_the_next_job(clients):
         await plain.store(record(name, "text"))
         await asyncio.sleep(1.2)
         assert await plain.lease() == []
-        await plain.store(record(name, "text", "appended", embedded=False))
-        assert await plain.complete(*await plain.lease()) == ["stored"]
+        await plain.reembed()
+        await plain.serve()
+        assert (await plain.ask("list_jobs", s.JobsQuery())).waiting == 0
 
 
 @pytest.mark.parametrize("recipe", ["embed", "summary"])
