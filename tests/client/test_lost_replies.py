@@ -84,6 +84,17 @@ def item(request, direct, tenant):
 
 
 @pytest.mark.parametrize("earlier", [0, 12], ids=["new", "an update"])
+@pytest.mark.parametrize("later", [1, 12])
+def test_a_write_that_was_stored_does_not_come_back_over_later_ones(lossy, direct, item, earlier, later):
+    for number in range(earlier):
+        item.put(direct, f"earlier {number}")
+    client = lossy(is_stored, lambda: [item.put(direct, f"later {number}") for number in range(later, 0, -1)])
+    with pytest.raises(Unavailable, match="written again since"):
+        item.put(client, "mine")
+    assert item.text(direct) == "later 1"
+
+
+@pytest.mark.parametrize("earlier", [0, 12], ids=["new", "an update"])
 @pytest.mark.parametrize("arrives", [True, False], ids=["the reply is lost", "the request is lost"])
 def test_a_write_that_nobody_disturbs_is_stored_once(lossy, direct, item, earlier, arrives):
     versions = [item.put(direct, f"earlier {number}").version for number in range(earlier)]

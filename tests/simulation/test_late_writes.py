@@ -7,7 +7,10 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
+from efface.server.writing import SEEN_S
 from efface.shard.routing import PRIMARY_S
+from efface.shard.writes.fence import WRITES_KEPT
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
 from tests.simulation.settling import unwhole
@@ -184,3 +187,79 @@ async def test_a_crowd_that_writes_one_record_all_get_through(clients):
     plain = Plain(clients)
     versions = await asyncio.gather(*(plain.store(record("x", str(number))) for number in range(40)))
     assert len({version for [version] in versions}) == 40
+
+
+def is_write(call):
+    return is_a(call, "WriteRecords") or is_a(call, "WriteArtifacts")
+
+
+@each_kind
+@pytest.mark.parametrize("gives_seen", [False, True])
+@pytest.mark.parametrize("later", [0, 1, WRITES_KEPT + 2])
+def test_a_write_that_was_stored_as_its_term_ended_is_not_stored_again_over_later_ones(item, gives_seen, later):
+    async def script(clients):
+        world, (plain, _) = clients.world, await begin(clients, item, "old")
+        primary = world.etcd.state.shards[0].primary
+        front, other = (name for name in world.machines if name != primary)
+        name, tenant, request = request_of(item("a"))
+        await world.ask(*request_of(item("old")), node=front)
+        request.seen = (await plain.put(item("old"))).seen if gives_seen else None
+        world.wires.cuts.append(lambda sender, to: (sender.node, to.node, to.role) == (primary, front, "serve"))
+        tries = []
+        delay(
+            clients,
+            4,
+            lambda sender, _, call: (
+                sender.node == front and is_write(call) and not tries.append(call) and len(tries) == 2
+            ),
+        )
+        first = world.spawn(world.ask(name, tenant, request, node=front))
+        await asyncio.sleep(0.5)
+        await plain.fail_over(0)
+        world.wires.cuts.clear()
+        for number in range(later, 0, -1):
+            assert statuses(await world.ask(*request_of(item(f"later {number}")), node=other)) == ["stored"]
+        assert not first.done()
+        [result] = (await first).results
+        assert (result.status, await plain.text("x")) == (("unavailable", "later 1") if later else ("stored", "a"))
+        if later and gives_seen:
+            assert [result.doubt, (await plain.ask(name, request)).results[0].doubt] == ["unanswered", "replaced"]
+
+    run(script)
+
+
+@each_kind
+def test_an_update_that_its_primary_never_got_is_stored_by_the_next(item):
+    async def script(clients):
+        world, (plain, _) = clients.world, await begin(clients, item, "old")
+        primary = world.machines[world.etcd.state.shards[0].primary]
+        front, other = (name for name in world.machines if name != primary.name)
+        for number in range(WRITES_KEPT + 2):
+            await world.ask(*request_of(item(str(number))), node=other)
+        await asyncio.sleep(SEEN_S)
+        primary.freeze()
+        assert statuses(await world.ask(*request_of(item("old")), node=front)) == ["stored"]
+        primary.thaw()
+        assert await plain.text("x") == "old"
+
+    run(script)
+
+
+@scenario(shards=2)
+async def test_a_later_write_of_an_id_goes_again_with_an_earlier_one_that_must(clients):
+    plain = Plain(clients)
+    await plain.store(record("x", "opened", who="ann"))
+    older, newer = s.Record("x", ["ann", "bob"], [s.Chunk("older")]), s.Record("x", ["ann"], [s.Chunk("newer")])
+    batch = [older, *(record(f"r{number}", "text") for number in range(300)), newer]
+    lost = []
+
+    def is_first_logging(_, __, call):
+        return (
+            is_a(call, "Propose") and c.LogSubjects in map(type, call.commands) and not lost and not lost.append(call)
+        )
+
+    delay(clients, NEVER_S, is_first_logging)
+    reply = await plain.put(*batch)
+    assert statuses(reply)[0] == "unavailable"
+    await plain.store(*(each for each, status in zip(batch, statuses(reply), strict=True) if status == "unavailable"))
+    assert await plain.text("x") == "newer"

@@ -1,7 +1,7 @@
 """Tenants, records and artifacts on their way in: ids become digests, vectors are checked, and shards are chosen."""
 
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET
@@ -25,6 +25,13 @@ from efface.shard.jobs.calls import Condense
 from efface.shard.routing import MOVED_S, ask_primary
 
 DRAFTS_A_STEP = 128
+SEEN_S = (
+    60.0  # a primary can tell what became of a try only if the item has had few writes since its `seen`, or that is 0
+)
+
+Outcome = calls.Outcome | tuple[Literal["replaced"], None]
+UNANSWERED: Outcome = "unavailable", None
+REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
 
 _encode_meta = msgspec.json.Encoder(order="sorted").encode
 
@@ -33,6 +40,7 @@ class Writing(Erasing):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
         self._seen: dict[bytes, Seqnos] = {}  # by tenant, for clients that send none
+        self._forgotten_s = now_s()
 
     async def put_tenant(self, grant: s.Grant, tenant: str, request: s.TenantSettings) -> s.TenantInfo:
         key = self.tenant_key(tenant)
@@ -84,6 +92,11 @@ class Writing(Erasing):
             await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
         return key, iter(checked)
 
+    def _marker(self, token: str | None) -> Callable[[s.Record | s.Artifact], bytes]:
+        """The tries of one write share a `seen`, or else this request."""
+        sender = f"{self.env.me} {now_s()}" if token is None else token
+        return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item))
+
     async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         records = request.records
         seen = self._seen_by(tenant, request.seen)
@@ -96,21 +109,23 @@ class Writing(Erasing):
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, vectors = await self._prepare(tenant, given, request.check)
         drafts: list[Item] = []
+        terms, mark = list[calls.Terms](), self._marker(request.seen)
         async for some in paced(records, DRAFTS_A_STEP):
             drafts += [self._draft(key, record, vectors) for record in some]
+            terms += [calls.Terms(record.if_version, record.merge, mark(record)) for record in some]
         if request.check:
             return _checked(given, request.seen)
         known = self.state.tenants[key]
         if known.gone:
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
-        terms = [calls.Terms(record.if_version, record.merge) for record in records]
         outcomes = await self._send(
             key,
             seen,
             request.seen is None,
             calls.WriteRecords,
             lambda at: known.writer_of(drafts[at].head.key),
+            [draft.head.key for draft in drafts],
             drafts,
             terms,
         )
@@ -122,10 +137,12 @@ class Writing(Erasing):
     async def _erase_merged(self, grant: s.Grant, tenant: str, results: list[s.WriteResult]) -> None:
         blocked = await self.erase(grant, tenant, s.Erase([s.Target(record=result.id) for result in results]))
         for result, erasure in zip(results, blocked.erasures, strict=True):
-            result.status, result.erasure = "erased", erasure.id
+            result.status, result.erasure, result.doubt = "erased", erasure.id, UNSET
 
     def _seen_by(self, tenant: str, token: str | None) -> Seqnos:
         key = self.tenant_key(tenant)
+        if now_s() > self._forgotten_s + SEEN_S:
+            self._seen, self._forgotten_s = {}, now_s()
         return dict(self._seen.get(key, ())) if token is None else decode_seen(key, token)
 
     async def _send(
@@ -135,34 +152,43 @@ class Writing(Erasing):
         retries_fenced: bool,
         kind: Callable[..., Call[calls.Written]],
         shard_of: Callable[[int], int | None],
+        keys: list[bytes],
         *columns: Sequence[Any],
-    ) -> list[calls.Outcome]:
+    ) -> list[Outcome]:
         """Gives each item to its shard's primary, and brings `seen` up to date. A column has a value for each item.
 
         A client that sends `seen` must do its own retries: this request may be one that it has long given up.
         """
         known = self.state.tenants[key]
-        outcomes: list[calls.Outcome] = [("unavailable", None)] * len(columns[0])
+        outcomes: list[Outcome] = [UNANSWERED] * len(keys)
         failures: list[Unavailable] = []
         moving: list[int] = []
         fenced: list[int] = []
-        retried: set[int] = set()
         sent = seen if retries_fenced else dict(seen)
 
         async def write(shard: int, places: list[int]) -> None:
-            fields = key, sent.get(shard, 0), *([column[at] for at in places] for column in columns)
+            fields = [key, sent.get(shard, 0), *([column[at] for at in places] for column in columns)]
+            fields += [dict(sent)] * (kind is calls.WriteRecords)  # only records move between shards
+            retried: list[None] = []
             try:
-                reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.update(places))
+                reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.append(None))
             except Unavailable as failure:
                 failures.append(failure)
                 return
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
-            for at, outcome in zip(places, reply.outcomes, strict=True):
+            unsettled: dict[bytes, Outcome | None] = {}  # an id's later writes must go again too, to stay later
+            replaced = set(reply.replaced)
+            for at, answer in zip(places, reply.outcomes, strict=True):
+                given = REPLACED if keys[at] in replaced and answer == calls.FENCED else answer
+                may_be_own_doing = retried and (given is None or given[0] in ("replaced", "conflict"))
+                outcome = unsettled.get(keys[at], UNANSWERED if may_be_own_doing else given)
+                if outcome in (None, UNANSWERED, calls.FENCED, REPLACED):
+                    unsettled[keys[at]] = outcome
                 if outcome is None:
                     moving.append(at)
-                elif outcome == calls.FENCED and retries_fenced:
+                elif outcome in (calls.FENCED, REPLACED) and retries_fenced:
                     fenced.append(at)
-                elif not (at in retried and outcome[0] == "conflict"):  # it may be in conflict with its own first try
+                else:
                     outcomes[at] = outcome
 
         left, deadline_s = list(range(len(outcomes))), now_s() + MOVED_S
@@ -200,7 +226,7 @@ class Writing(Erasing):
         if not artifacts:
             return s.WriteResults([], request.seen or "")
         self._check_job_sizes(tenant, artifacts)
-        given = [each.vector for each in artifacts if each.vector is not None]
+        given, mark = [each.vector for each in artifacts if each.vector is not None], self._marker(request.seen)
         key, vectors = await self._prepare(tenant, given, request.check)
         if request.check:
             return _checked(given, request.seen)
@@ -208,9 +234,10 @@ class Writing(Erasing):
         if known.gone:
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
-        drafts = [self._artifact_draft(key, artifact, vectors) async for [artifact] in paced(artifacts, 1)]
+        drafts = [self._artifact_draft(key, each, vectors, mark(each)) async for [each] in paced(artifacts, 1)]
+        keys = [draft.key for draft in drafts]
         outcomes = await self._send(
-            key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], drafts
+            key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts
         )
         return s.WriteResults(list(map(_result, (a.id for a in artifacts), outcomes)), encode_seen(key, seen))
 
@@ -222,7 +249,9 @@ class Writing(Erasing):
                 problem = f"at {known.dim} dimensions, an artifact with a recipe may have at most {most} parents"
                 raise Refused(400, "too_many_parents", problem)
 
-    def _artifact_draft(self, tenant: bytes, artifact: s.Artifact, vectors: Iterator[bytes]) -> calls.ArtifactDraft:
+    def _artifact_draft(
+        self, tenant: bytes, artifact: s.Artifact, vectors: Iterator[bytes], mark: bytes
+    ) -> calls.ArtifactDraft:
         digest, parents = self.names.digest, artifact.parents
         vector = None if artifact.vector is None else next(vectors)
         keys = [
@@ -240,6 +269,7 @@ class Writing(Erasing):
             [(key, parent.version or 0) for key, parent in zip(keys, parents, strict=True) if parent.artifact],
             None if artifact.text is None and vector is None else Chunk(artifact.text or "", vector),
             [] if order[: len(records)] == records else order,
+            mark,
         )
 
     async def condense(self, tenant: str) -> s.Queued:
@@ -256,6 +286,12 @@ def _checked(vectors: Sequence[s.Vector], token: str | None) -> s.WriteResults:
     return s.WriteResults([], token or "", dimensions(vectors[0]) if vectors else UNSET)
 
 
-def _result(name: str, outcome: calls.Outcome) -> s.WriteResult:
+def _result(name: str, outcome: Outcome) -> s.WriteResult:
     status, version = outcome
-    return s.WriteResult(name, "unavailable" if status == "fenced" or status == "merged" else status, version)
+    if status == "fenced":
+        return s.WriteResult(name, "unavailable")
+    if status == "replaced":
+        return s.WriteResult(name, "unavailable", doubt="replaced")
+    if status == "unavailable" or status == "merged":
+        return s.WriteResult(name, "unavailable", version, doubt="unanswered")
+    return s.WriteResult(name, status, version)
