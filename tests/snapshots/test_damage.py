@@ -2,8 +2,8 @@
 
 import pytest
 
+from efface.bundle.copies import Damaged
 from efface.snapshots.format import content
-from efface.snapshots.format.copies import Damaged
 from tests.snapshots.test_archive import both_modes, filled
 from tests.snapshots.world import World
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
+from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, TakenOver, own_names
 from efface.cluster.control import commands as c
 from efface.snapshots import pulse
@@ -33,7 +34,6 @@ from efface.snapshots.bundle import (
     read_manifest,
     write_manifest,
 )
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.sites import CONTENT, Site, for_each
 
 

@@ -19,10 +19,10 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from msgspec import Struct
 
 from efface.base.config.layout import Credentials
+from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
 from efface.snapshots.format.content import ContentFile
-from efface.snapshots.format.copies import Damaged, either, is_twice, twice
 
 T = TypeVar("T")
 

@@ -17,13 +17,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
+from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import fetch
 from efface.engine.lineage.encoding import decode
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.reach import Erased
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site

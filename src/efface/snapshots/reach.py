@@ -13,6 +13,7 @@ from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.items import Head, Kind
 from efface.base.tasks import paced
+from efface.bundle.copies import Damaged
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.shard.routing import across_moves
@@ -20,7 +21,6 @@ from efface.snapshots import calls
 from efface.snapshots.dispatch import Waiting
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
 

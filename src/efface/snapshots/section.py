@@ -9,6 +9,7 @@ from dataclasses import replace
 
 from msgspec import Struct
 
+from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import own_names
 from efface.cluster.control.commands import Loss
@@ -28,7 +29,6 @@ from efface.snapshots.bundle import (
     write,
     write_manifest,
 )
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.sites import Site, for_each
 
 

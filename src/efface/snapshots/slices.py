@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind, artifact_detail
+from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.commands import Loss
 from efface.engine.catalog import seqno_in
@@ -24,7 +25,6 @@ from efface.engine.slice import size_of
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Inspection
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
 

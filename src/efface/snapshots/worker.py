@@ -14,13 +14,13 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.items import Item
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
+from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.shard.routing import settle_links
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
 from efface.snapshots.dispatch import WAITING, Waiting
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.purge import purge
 from efface.snapshots.reach import Erased, Reach
 from efface.snapshots.scrub import scrub

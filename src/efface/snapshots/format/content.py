@@ -24,9 +24,9 @@ from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Head, Item, Kind, artifact_detail
+from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
-from efface.snapshots.format.copies import Damaged
 from efface.snapshots.format.keytree import KeyTree
 
 T = TypeVar("T")
