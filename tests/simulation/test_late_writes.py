@@ -248,7 +248,7 @@ def test_an_update_that_its_primary_never_got_is_stored_by_the_next(item):
 @scenario(shards=2)
 async def test_a_later_write_of_an_id_goes_again_with_an_earlier_one_that_must(clients):
     plain = Plain(clients)
-    await plain.store(record("x", "opened", who="ann"))
+    seen = (await plain.put(record("x", "opened", who="ann"))).seen
     older, newer = s.Record("x", ["ann", "bob"], [s.Chunk("older")]), s.Record("x", ["ann"], [s.Chunk("newer")])
     batch = [older, *(record(f"r{number}", "text") for number in range(300)), newer]
     lost = []
@@ -259,7 +259,7 @@ async def test_a_later_write_of_an_id_goes_again_with_an_earlier_one_that_must(c
         )
 
     delay(clients, NEVER_S, is_first_logging)
-    reply = await plain.put(*batch)
+    reply = await plain.put(*batch, seen=seen)
     assert statuses(reply)[0] == "unavailable"
     await plain.store(*(each for each, status in zip(batch, statuses(reply), strict=True) if status == "unavailable"))
     assert await plain.text("x") == "newer"
