@@ -2,7 +2,10 @@
 
 import asyncio
 
+import pytest
+
 from efface.api import schemas as s
+from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt
 from tests.simulation.bundling import bundle_away
 from tests.simulation.scenarios import scenario
@@ -29,3 +32,23 @@ async def test_a_worker_is_told_of_an_erasure_only_once_the_bundle_holds_it(clie
         assert await statuses() == ["unavailable"] * 2
     await asyncio.sleep(5)
     assert await statuses() == ["erased"] * 2
+
+
+@scenario()
+async def test_a_tenant_is_called_erased_only_once_the_bundle_holds_that(clients):
+    world = clients.world
+    process, service = world.machines["n1"].services[0]
+
+    def refusals():
+        yield world.ask("put_tenant", "own", s.TenantSettings())
+        yield world.loop.start(process, service.create_token(s.Grant("own", "admin", "own"), s.NewToken("read", "own")))
+
+    with bundle_away(world):
+        assert not await attempt(world.ask("erase", "own", s.Erase([s.Target(everything=True)])))
+        for refusal in refusals():
+            with pytest.raises(Unavailable):
+                await refusal
+    await asyncio.sleep(5)
+    for refusal in refusals():
+        with pytest.raises(Refused, match="has been erased"):
+            await refusal

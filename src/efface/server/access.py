@@ -54,7 +54,7 @@ class Access(Front):
         return s.Grant(token.id, cast(s.Role, token.role), tenant)
 
     async def create_token(self, grant: s.Grant, request: s.NewToken) -> s.IssuedToken:
-        self.refuse_if_erased(grant)
+        await self.refuse_if_erased(grant)
         await self.mirror.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
         issued = s.IssuedToken(f"tok-{secrets.token_hex(6)}", f"efface-{secrets.token_urlsafe(32)}")
         sealed = self.sealer.seal_name(request.tenant) if request.tenant else None

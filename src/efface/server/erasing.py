@@ -38,7 +38,7 @@ class Erasing(Previewing, Noting):
         digests = await self._digests_of(key, request)
         # A repeat, such as of the call that erased the tenant, adds no tombstone.
         if self.state.tenants[key].gone and {*digests} - self.tombstones.among(digests, self.state.position):
-            self.refuse_if_erased(grant)
+            await self.refuse_if_erased(grant)
         kinds = bytes(c.TARGET_KINDS.index(target.kind) for target in request.targets)
         fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
         matching = asyncio.ensure_future(self.matched(key, digests))

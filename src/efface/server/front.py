@@ -39,9 +39,10 @@ class Front:
         tenant = self.state.tenants.get(key)
         return tenant if tenant and tenant.shards and not tenant.gone else None
 
-    def refuse_if_erased(self, grant: s.Grant) -> None:
+    async def refuse_if_erased(self, grant: s.Grant) -> None:
         """An erased tenant's tokens can still fetch its certificate, but add nothing that is kept for ever."""
         if grant.tenant and (tenant := self.state.tenants.get(self.tenant_key(grant.tenant))) and tenant.gone:
+            await self.mirror.bundled(tenant.erased_at)
             raise Refused(403, "tenant_erased", "this token's tenant has been erased")
 
     async def decide(self, *commands: c.Command) -> int:

@@ -46,21 +46,22 @@ class Writing(Erasing):
         key = self.tenant_key(tenant)
         if (request.shards or 1) > len(self.state.shards):
             raise Refused(409, "too_many_shards", f"the cluster has only {len(self.state.shards)} shards")
-        self._check_settings(key, request)
+        await self._check_settings(key, request)
         try:
             known = await self.ensure_tenant(
                 key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1, request.subject_match
             )
         finally:
-            self._check_settings(key, request)  # another caller may have come first
+            await self._check_settings(key, request)  # another caller may have come first
         if request.shards and request.shards > len(known.shards):
             await self.decide(c.Spread(key, request.shards, ()))
         await self.mirror.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
         return self.get_tenant(tenant)
 
-    def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:
+    async def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:
         known = self.state.tenants.get(key)
         if known and known.gone:
+            await self.mirror.bundled(known.erased_at)
             raise Refused(409, "tenant_erased", "this tenant has been erased, and its name cannot be used again")
         if known and known.dim and request.dim not in (None, known.dim):
             raise Refused(409, "dim_fixed", f"this tenant's vectors have {known.dim} dimensions")
