@@ -30,6 +30,7 @@ from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, ch
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.control.tips import entries_beyond
 from efface.cluster.etcd.calls import BootWitnessed, GetStanding
+from efface.cluster.keys import replica_keys
 
 log = logging.getLogger(__name__)
 
@@ -358,7 +359,9 @@ class Log:
         replaced = not self._disk_is_current
         old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
         doubted = standing.unvouched or standing.trusted
-        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted)
+        is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
+        lacks = replica_keys.missing_replicas(env.disk, config.shards)
+        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, is_blank, lacks)
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)

@@ -1,0 +1,65 @@
+"""A shard whose replicas all come back with nothing is lost, and does not pass for repaired."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.tasks import attempt, insist
+from efface.cluster.keys.replica_keys import FOLDER
+from tests.simulation.settling import unwhole
+from tests.simulation.test_lost_shards import (
+    a_tenant_on_each_shard,
+    bare,
+    found,
+    losing,
+    put,
+    snapshot,
+)
+
+
+async def empty_all_replicas_of_the_first_shard(world, how):
+    """Returns its tenant, and each node's earlier disk."""
+    tenant, nodes = (await a_tenant_on_each_shard(world))[0], losing(world, 0)[0]
+    await snapshot(world)
+    await put(world, tenant, "late", "eve")
+    earlier = {}
+    for machine in map(world.machines.get, nodes):
+        machine.kill(power=True)
+        earlier[machine] = machine.disk.image(), machine.databases.after_kill()
+        machine.swap_disk() if how == "disk" else machine.disk.remove_tree(FOLDER)
+    for _ in range(2):  # the second start finds a folder
+        for machine in earlier:
+            machine.kill()
+            machine.start()
+        await asyncio.sleep(15.0)
+        assert any(problem.startswith("lost: ") for problem in (await world.ask("cluster")).problems)
+        hits = await attempt(world.ask("search", tenant, s.Search(text="word")))
+        assert hits is None or hits.partial
+    return tenant, earlier
+
+
+@pytest.mark.parametrize("how", ["disk", "folder"])
+def test_a_shard_whose_replicas_all_come_back_empty_is_lost_until_it_is_given_up(how):
+    @bare(evict_after_s=3600.0)
+    async def run(clients):
+        world = clients.world
+        tenant, _ = await empty_all_replicas_of_the_first_shard(world, how)
+        for number in losing(world, 0)[1]:
+            await insist(partial(world.ask, "give_up_shard", id=str(number)))
+        assert await found(world, tenant) == ["ann's", "bob's"]
+        await world.until(lambda: unwhole(world), 120)
+
+    run()
+
+
+@bare(evict_after_s=3600.0)
+async def test_such_a_shard_loses_nothing_if_one_of_its_disks_is_put_back(clients):
+    world = clients.world
+    tenant, earlier = await empty_all_replicas_of_the_first_shard(world, "disk")
+    machine, image = earlier.popitem()
+    machine.kill()
+    machine.swap_disk(image)
+    machine.start()
+    assert await found(world, tenant) == ["ann's", "bob's", "late"]
