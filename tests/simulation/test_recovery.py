@@ -132,7 +132,8 @@ def test_with_no_bundle_the_longest_log_goes_on_and_a_voter_that_returns_brings_
         async with contextlib.AsyncExitStack() as outage:
             with Faults(clients).cut(lambda sender, to: sender.role == "log" and sender.node not in LOST):
                 if come_back:  # past the history, since it is not in force until then
-                    await world.ask("erase", "other", s.Erase([s.Target(subject="ada")]), node="n1")
+                    with pytest.raises(Unavailable, match="send it again"):
+                        await world.ask("erase", "other", s.Erase([s.Target(subject="ada")]), node="n1")
                 for machine in (world.machines[name] for name in LOST):
                     if come_back:
                         await outage.enter_async_context(Faults(clients).down(machine))
@@ -148,6 +149,20 @@ def test_with_no_bundle_the_longest_log_goes_on_and_a_voter_that_returns_brings_
             assert await put(world, "other", "ada") == "erased"
 
     run()
+
+
+@scenario(**SHAPE, shares_bundle=False)
+async def test_with_no_bundle_cut_off_voters_show_no_status_that_a_recovery_would_take_back(clients):
+    world, (kept, _) = clients.world, await history(clients)
+    erasure = await clients.erase(await write(clients, 0), "n1")
+    with Faults(clients).cut(apart(OLD_SIDE)):
+        position = world.etcd.state.position
+        await world.until(lambda: world.etcd.state.position == position, 10)
+        with pytest.raises(Unavailable, match="majority of all nodes"):
+            await world.ask("get_erasure", id=erasure.id, node="n1")
+        await recover(clients)
+    await insist(partial(clients.wait_complete, erasure))
+    assert await insist(partial(clients.get_record, kept))
 
 
 async def put(world, tenant, subject):

@@ -22,8 +22,7 @@ POLL_S = 0.5
 PATIENCE_S = 600.0
 NOTICES_S = 4.0  # longer than a node's notices take to show
 NO_BUNDLE = (
-    "The nodes share no recovery bundle. Erasures that only the missing nodes had are lost: send those of the last"
-    " minutes before the failure again. Nothing shuts the missing nodes out either, so make sure that they are off."
+    "The nodes share no recovery bundle, so nothing stops the missing nodes from serving. Make sure that they are off."
 )
 
 

@@ -95,7 +95,7 @@ class StatusQueries:
             position = self._state.position
             newest = self._newest_shown(call)
             await self._announcer.announce(position)
-            await self._mirror.bundled(newest)
+            await self._mirror.bundled(newest if self._state.needs_bundle else position)
             return answer
 
         self._env.net.handle(kind, handle)

@@ -91,10 +91,12 @@ class StateFollower:
             await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
 
     async def bundled(self, position: int) -> None:
-        """Waits until no restore can take back the log through this position. It must come before a reply shows it."""
+        """Waits until no restore or recovery can take back the log through this position, before a reply shows it."""
         if position > max(self._bundled, self.state.bundle.holds) and self.state.needs_bundle:
             held = await self.env.net.call(self._log, calls.AwaitBundle(position), BUNDLE_S)
             self._bundled = max(self._bundled, held)
+        if not self.state.needs_bundle and self.state.outnumbers_voters:
+            await self.published(position)
 
     async def published(self, position: int) -> None:
         """Waits until a control store that is rebuilt without the voters has the log through this position."""

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from efface.base.era import Era
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Node
+from efface.cluster.control.model import Node, majority
 
 
 class Membership(Struct):
@@ -22,6 +22,11 @@ class Membership(Struct):
     def members(self) -> tuple[str, ...]:
         """All nodes, in "a majority of all nodes". One that is away or revoked counts until it is removed."""
         return tuple(name for name, node in self.nodes.items() if node.started and not node.leaving)
+
+    @property
+    def outnumbers_voters(self) -> bool:
+        """Whether a majority of all nodes could make a new control store without any of a majority of the voters."""
+        return self.size - majority(len(self.control)) >= majority(self.size)
 
     @property
     def min_disks(self) -> int:
