@@ -13,6 +13,9 @@ ever asked. Of the log that lost, only tombstones were carried over.
 With an outside etcd it asks before every append. With the nodes' own, which cannot go back while they run, it asks until
 its start is in the log. A voter that has not yet compared its log with the bundle does not count.
 
+With an outside etcd a node also syncs each entry. Otherwise a power cut and a restore of etcd together left the last
+entries nowhere (`test_a_power_cut_after_which_an_outside_etcd_is_restored_loses_nothing`).
+
 Carrying more kinds of command over was rejected: most name positions or epochs of the lost log, and a tenant that is
 made again may get other shards. Asking only at a start misses a node that was frozen. A fork is still possible if the
 store is restored between a node's question and its append, and other nodes have appended in that time too. It is then
@@ -22,5 +25,5 @@ handled as before.
 `test_the_voters_keep_a_node_that_lags_from_writing_on_top_of_the_loss`. The two tests of what lies behind this check
 now switch it off.
 
-**Cost.** With an outside etcd, one more round trip to the voters for each entry, and no entry without a majority of them.
-Every read and erasure needed that majority already.
+**Cost.** With an outside etcd, one more round trip to the voters and a sync on every node for each entry, and no entry
+without a majority of the voters. Every read and erasure needed that majority already.

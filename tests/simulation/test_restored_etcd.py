@@ -151,3 +151,19 @@ async def test_nodes_whose_disks_are_all_empty_write_nothing_to_an_outside_etcd(
         (machine.disk, machine.databases), machine.disk_is_current = right[machine], True
         machine.start()
     assert await insist(partial(clients.get_record, kept))
+
+
+@scenario(**OUTSIDE_ETCD, shares_bundle=False)
+async def test_a_power_cut_after_which_an_outside_etcd_is_restored_loses_nothing(clients):
+    world, erased = clients.world, await write(clients)
+    backup = world.etcd.entries.tip.position
+    await clients.wait_complete(await clients.erase(erased))
+    log = list(world.etcd.entries.raw)
+    for machine in world.machines.values():
+        machine.kill()
+        machine.databases = Databases({name: images[:1] for name, images in machine.databases.images().items()})
+    world.etcd.restore(backup)
+    for machine in world.machines.values():
+        machine.start()
+    assert not await insist(partial(clients.get_record, erased))
+    assert world.etcd.entries.raw[: len(log)] == log

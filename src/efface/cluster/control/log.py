@@ -133,9 +133,10 @@ class Log:
                 tip = Tip(entry.position, c.link_of(raw))
         if taken:
             # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
+            # So it may if an outside etcd is restored after a power cut.
             # And a node that starts with no majority judges tokens by its own copy.
             revokes = any(isinstance(command, c.RemoveToken) for entry, _ in taken for command in entry.commands)
-            self.archive.append(taken, sync=revokes or len(self.state.control) <= 1)
+            self.archive.append(taken, sync=revokes or self._is_store_outside or len(self.state.control) <= 1)
             self.tip = tip
             for entry, raw in taken:
                 self._apply(entry)
