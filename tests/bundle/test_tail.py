@@ -52,13 +52,19 @@ async def test_the_recovery_key_alone_reads_the_log_from_any_position(tmp_path):
         await bundle_in(tmp_path, "two").read()
 
 
-async def test_no_changed_bit_of_the_tail_goes_unnoticed(tmp_path):
-    bundle, _ = await filled(tmp_path)
+async def test_no_changed_bit_of_the_tail_goes_unnoticed_and_one_costs_nothing(tmp_path):
+    bundle, tail = await filled(tmp_path)
     sound = (tmp_path / TAIL).read_bytes()
+    sound = sound[: len(sound) // 2]
     for at in range(len(sound)):
-        (tmp_path / TAIL).write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
-        with pytest.raises(ArchiveError):
-            await bundle.read()
+        flipped = sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]
+        for data in flipped, flipped + flipped:
+            (tmp_path / TAIL).write_bytes(data)
+            with pytest.raises(ArchiveError):
+                await bundle.read()
+        for data in flipped + sound, sound + flipped, sound:
+            (tmp_path / TAIL).write_bytes(data)
+            assert replace(await (await Bundle.unlock(bundle.store, KEY)).read(), tag=tail.tag) == tail
 
 
 async def test_a_claim_takes_in_every_swap_that_succeeded_and_fails_every_later_one(tmp_path):

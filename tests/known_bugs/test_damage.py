@@ -4,10 +4,8 @@ import asyncio
 import errno
 
 from efface.api import schemas as s
-from efface.bundle.tail import PARTS, TAIL
 from tests.known_bugs.marks import known_bug
 from tests.known_bugs.simulated import reach, simulated, within
-from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
 from tests.simulation.storage import Drive
 
@@ -24,42 +22,6 @@ async def test_records_in_a_zeroed_block_of_a_snapshot_can_be_written_again(shop
     await shop.restore(taken)
     await reach("the restored cluster", lambda: shop.is_stored(record("new", "text")))
     assert {result.status for result in (await shop.put(*RECORDS)).results} == {"stored"}
-
-
-@known_bug("damaged_log_part")
-@simulated()
-async def test_a_snapshot_after_damage_to_the_bundles_log_can_be_restored(shop):
-    await shop.store(*RECORDS)
-    crowd = await shop.ask("erase", s.Erase([s.Target(f"gone{n}") for n in range(3000)]))  # enough to fill a part
-    await shop.certificate(crowd.erasures[-1].id)
-    await shop.snapshot()
-    await asyncio.sleep(5)
-    flip(shop.bundle, min(name for name in shop.bundle.objects if name.startswith(PARTS)), 50)
-    await asyncio.sleep(130)
-    assert await shop.try_to_restore(await shop.snapshot())
-
-
-@known_bug("damaged_position_note")
-@simulated()
-async def test_a_snapshot_after_damage_to_the_note_of_the_bundles_position_can_be_restored(shop):
-    await shop.store(*RECORDS)
-    await shop.snapshot()
-    await asyncio.sleep(6)
-    flip(shop.archive, "bundle-position", len(shop.archive.objects["bundle-position"]) - 20)
-    await shop.certificate(await shop.erase("of r0"))
-    await asyncio.sleep(10)
-    assert await shop.try_to_restore(await shop.snapshot())
-
-
-@known_bug("damaged_tail")
-@simulated()
-async def test_erasures_go_on_after_damage_to_the_bundles_tail(shop):
-    await shop.store(*RECORDS)
-    await shop.snapshot()
-    before = shop.bundle.objects[TAIL]
-    await reach("a write of the log", lambda: shop.bundle.objects[TAIL] != before, 0.01)  # the next is 2 s away
-    flip(shop.bundle, TAIL, len(shop.bundle.objects[TAIL]) - 20)
-    assert await within(120, lambda: shop.try_to_erase("of r0"))
 
 
 def overwrite_first_segment(machine, data):

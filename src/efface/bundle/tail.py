@@ -10,8 +10,9 @@ a node can judge its disk by the bundle before it has any key that a majority mu
 import contextlib
 import hashlib
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from functools import cached_property
+from typing import TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -22,8 +23,11 @@ from msgspec.structs import replace
 
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import NodeConfig
+from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import seal, unseal
-from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, Stored, fetch
+
+T = TypeVar("T")
 
 TAIL = "tail"
 PARTS = "entries"
@@ -83,25 +87,38 @@ class Bundle:
         """With the recovery key alone. None if there is no tail, as in formats 1 and 2."""
         if (stored := await store.get(TAIL)) is None:
             return None
-        label = _split(stored.data, store.place)[0]
-        try:
-            plain = _SUITE.decrypt(label.sealed_credentials, operator_key, info=_FORMAT)
-        except (InvalidTag, ValueError):
-            raise ArchiveError("the recovery key does not open this bundle") from None
-        credentials = msgspec.msgpack.decode(plain, type=Credentials)
-        return cls(store, label.cluster, credentials, operator_key.public_key().public_bytes_raw())
+
+        def unlock(copy: bytes) -> Bundle:
+            label = _split(copy, store.place)[0]
+            try:
+                plain = _SUITE.decrypt(label.sealed_credentials, operator_key, info=_FORMAT)
+            except (InvalidTag, ValueError):
+                raise ArchiveError("the recovery key does not open this bundle") from None
+            credentials = msgspec.msgpack.decode(plain, type=Credentials)
+            bundle = cls(store, label.cluster, credentials, operator_key.public_key().public_bytes_raw())
+            bundle.decode(Stored(copy, ""))
+            return bundle
+
+        return _either(stored.data, unlock)
 
     def at(self, store: ObjectStore) -> "Bundle":
         """The same cluster's, in another place."""
         return Bundle(store, self.cluster, self.credentials, self._operator_key)
 
     async def read(self, name: str = TAIL) -> Tail | None:
-        if (stored := await self.store.get(name)) is None:
-            return None
-        label, sealed = _split(stored.data, self.store.place)
-        if label.cluster != self.cluster:
-            raise ArchiveError(f"{self.store.place} is the recovery bundle of another cluster")
-        return replace(unseal(self._key(msgspec.msgpack.encode(label)), name, sealed, Tail), tag=stored.tag)
+        return self.decode(stored, name) if (stored := await self.store.get(name)) else None
+
+    def decode(self, stored: Stored, name: str = TAIL) -> Tail:
+        def decode(copy: bytes) -> Tail:
+            label, sealed = _split(copy, self.store.place)
+            if label.cluster != self.cluster:
+                raise ArchiveError(f"{self.store.place} is the recovery bundle of another cluster")
+            try:
+                return unseal(self._key(msgspec.msgpack.encode(label)), name, sealed, Tail)
+            except ArchiveError:
+                raise Damaged(f"{name} in {self.store.place}") from None
+
+        return replace(_either(stored.data, decode), tag=stored.tag)
 
     async def require(self) -> Tail:
         if (tail := await self.read()) is None:
@@ -112,25 +129,36 @@ class Bundle:
         """Writes it over the object that has its tag, or raises Conflict."""
         label = _Label(self.cluster, tail.generation, tail.position, secrets.token_bytes(16), self._sealed_credentials)
         sealed = seal(self._key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
-        return replace(
-            tail, tag=await self.store.swap(name, _FORMAT + msgspec.msgpack.encode((label, sealed)), tail.tag)
-        )
+        data = twice(_FORMAT + msgspec.msgpack.encode((label, sealed)))
+        return replace(tail, tag=await self.store.swap(name, data, tail.tag))
 
     async def write_part(self, entries: list[bytes], last: int) -> Part:
         part = Part(secrets.token_bytes(8), last, sum(map(len, entries)))
-        await self.store.swap(part.name, seal(self._key(part.id), part.name, entries), None)
+        await self.store.swap(part.name, self._seal_part(part, entries), None)
         return part
 
     async def rewrite_part(self, part: Part, entries: list[bytes]) -> None:
         """Puts a part where it is missing or may be damaged. A rival that wins has written the same entries."""
         stored = await self.store.get(part.name)
         with contextlib.suppress(Conflict):
-            await self.store.swap(
-                part.name, seal(self._key(part.id), part.name, entries), stored.tag if stored else None
-            )
+            await self.store.swap(part.name, self._seal_part(part, entries), stored.tag if stored else None)
 
     async def read_part(self, part: Part) -> list[bytes]:
-        return unseal(self._key(part.id), part.name, (await fetch(self.store, part.name)).data, list[bytes])
+        return self._open_part(part, (await fetch(self.store, part.name)).data)
+
+    async def is_worn(self, part: Part) -> bool:
+        """Whether it is there, and lacks a sound copy."""
+        if (stored := await self.store.get(part.name)) is None:
+            return False
+        with contextlib.suppress(Damaged):
+            return not (is_twice(stored.data) and self._open_part(part, stored.data))
+        return True
+
+    def _seal_part(self, part: Part, entries: list[bytes]) -> bytes:
+        return twice(seal(self._key(part.id), part.name, entries))
+
+    def _open_part(self, part: Part, data: bytes) -> list[bytes]:
+        return either(part.name, data, lambda copy: unseal(self._key(part.id), part.name, copy, list[bytes]))
 
     async def pages(self, tail: Tail, after: int = 0) -> AsyncIterator[list[bytes]]:
         """The entries past a position. A cluster that is running may merge a part away before it is read."""
@@ -155,10 +183,17 @@ def new_origin() -> str:
     return secrets.token_hex(8)
 
 
+def _either(data: bytes, decode: Callable[[bytes], T]) -> T:
+    """If neither copy will do, the error is that of the first. Earlier releases wrote only one."""
+    with contextlib.suppress(Damaged):
+        return either(TAIL, data, decode)
+    return decode(data[: len(data) // 2] if is_twice(data) else data)
+
+
 def _split(data: bytes, place: str) -> tuple[_Label, bytes]:
     try:
         if data.startswith(_FORMAT):
             return msgspec.msgpack.decode(data[len(_FORMAT) :], type=tuple[_Label, bytes])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         pass
-    raise ArchiveError(f"{place} is damaged, or is not a recovery bundle that this release reads")
+    raise Damaged(place, "damaged, or is not a recovery bundle that this release reads")

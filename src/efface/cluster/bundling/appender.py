@@ -13,6 +13,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, Conflict, own_names
 from efface.bundle.tail import PARTS, Bundle, Part, Tail
+from efface.cluster.bundling.noting import Noting
 from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
@@ -40,6 +41,7 @@ class Draft(NamedTuple):
 class Appender:
     def __init__(self, env: Environment, own: Log, site: Site) -> None:
         self._env, self._log, self._state, self._site = env, own, own.state, site
+        self._noting = Noting(env, own.state, site)
         self.held = 0  # the bundle is known to have held our log through this position
         self.stamps: dict[str, int] = {}
         self._last: tuple[str, Bundle, Tail] | None = None  # its own last write, and the setting that led there
@@ -51,7 +53,7 @@ class Appender:
         self._counted: tuple[list[Part], float] = [], 0.0
 
     async def run(self) -> None:
-        await together(self._append_when_asked(), self._draft_parts(), self._sweep())
+        await together(self._append_when_asked(), self._draft_parts(), self._sweep(), self._noting.run())
 
     def beat(self) -> None:
         self._beat = True
@@ -68,7 +70,9 @@ class Appender:
             await self._ended.until(lambda: self.held >= position or self._failure is not before, WAIT_S, slow)
             if self.held < position:
                 raise Unavailable(str(self._failure))
-        return self.held
+        held = self.held
+        await self._noting.note(held)
+        return held
 
     async def _append_when_asked(self) -> NoReturn:
         while True:
@@ -109,6 +113,14 @@ class Appender:
             draft = None
         least = tail.position if sound == tail.position else self._log.tip.position
         parts, entries = await self._catch_up(bundle, draft.after if draft else parts, least)
+        self._last = place, bundle, await self._write(bundle, tail, parts, entries)
+        if draft:
+            self._litter.append((bundle, sorted(set(draft.listed) - {part.name for part in parts})))
+            self._committed.notify()
+        if sum(map(len, entries)) > TAIL_BYTES:
+            self._grown.notify()
+
+    async def _write(self, bundle: Bundle, tail: Tail, parts: list[Part], entries: list[bytes]) -> Tail:
         position = _end(parts) + len(entries)
         stamps = {node: max(stamp, tail.stamps.get(node, 0)) for node, stamp in self.stamps.items()}
         tail = replace(
@@ -117,14 +129,19 @@ class Appender:
         )  # fmt: skip
         async with self._site.within(CALL_S):
             tail = await bundle.swap(tail)
-        self._last, self._counted = (place, bundle, tail), (parts, self._counted[1])
-        self.held = max(self.held, position)
+        self._counted, self.held = (parts, self._counted[1]), max(self.held, position)
         self._env.metrics["efface_bundle_writes_total"] += 1
-        if draft:
-            self._litter.append((bundle, sorted(set(draft.listed) - {part.name for part in parts})))
-            self._committed.notify()
-        if sum(map(len, entries)) > TAIL_BYTES:
-            self._grown.notify()
+        self._noting.ask(position)
+        return tail
+
+    async def write_over(self, bundle: Bundle, earlier: Tail, tag: str) -> None:
+        """Puts the whole log in the place of a damaged tail, with such parts of an earlier one as are left."""
+        self._site.require_owner()
+        self._counted = [], 0.0
+        parts = await self._present(bundle, earlier.parts)
+        await self._write(
+            bundle, replace(earlier, tag=tag), *await self._catch_up(bundle, parts, self._log.tip.position)
+        )
 
     async def _reconcile(self, bundle: Bundle, tail: Tail) -> int:
         """How far the tail agrees with our log. What it alone holds of the irrevocable is added to ours first."""
@@ -168,11 +185,14 @@ class Appender:
         parts, last, size = list(parts), _end(parts) + len(entries), sum(map(len, entries))
         while parts and parts[-1].size <= 2 * size and parts[-1].size + size <= PART_BYTES:
             size += parts.pop().size
-        merged: list[bytes] = []
-        while len(merged) < last - _end(parts):
-            merged += self._log.archive.read(_end(parts) + len(merged))
         async with self._site.within(CALL_S):
-            return [*parts, await bundle.write_part(merged[: last - _end(parts)], last)]
+            return [*parts, await bundle.write_part(self.entries(_end(parts), last), last)]
+
+    def entries(self, after: int, last: int) -> list[bytes]:
+        found: list[bytes] = []
+        while len(found) < last - after:
+            found += self._log.archive.read(after + len(found))
+        return found[: last - after]
 
     async def _draft_parts(self) -> NoReturn:
         """Beside the swaps, so that no erasure waits for it."""

@@ -32,6 +32,7 @@ class Lookout:
     def __init__(self, env: Environment, own: Log, site: Site, appender: Appender) -> None:
         self._env, self._log, self._state, self._site, self._appender = env, own, own.state, site, appender
         self.seen: tuple[Bundle, Tail] | None = None  # by the last look, if it succeeded
+        self.last_seen: tuple[Bundle, Tail] | None = None  # by the last look that let the node serve
         self.trouble = ""
         self._trusted = False
         self._contradicted, self._sound_s = False, now_s()
@@ -41,6 +42,10 @@ class Lookout:
         self._unchanged: tuple[str | None, float] = None, 0.0
         self._wake = Signal()
         env.net.handle(calls.Vouch, lambda _: self._word())
+
+    @property
+    def look_lasts(self) -> bool:
+        return now_s() < self._looked_until_s
 
     async def run(self) -> None:
         await together(self._keep_looking(), self._keep_asking())
@@ -106,7 +111,7 @@ class Lookout:
         await self._show_stamps(bundle, tail)
         if contained:  # else it may hold tombstones that we lack, until an appender has united the two
             self._appender.held = max(self._appender.held, tail.position)
-            self._looked_until_s = began_s + LOOK_LASTS_S
+            self.last_seen, self._looked_until_s = self.seen, began_s + LOOK_LASTS_S
             self._serve_until(self._looked_until_s)
         else:
             self._until_s = -math.inf

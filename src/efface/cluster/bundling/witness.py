@@ -6,13 +6,12 @@ from collections.abc import Callable
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, now_s, together
 from efface.bundle.stores.objects import ObjectStore
-from efface.bundle.succession import BEAT_S, POSITION
-from efface.bundle.tail import Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import Appender
 from efface.cluster.bundling.lookout import Lookout
+from efface.cluster.bundling.mending import Mending
 from efface.cluster.bundling.sharing import Sharing
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import calls as control_calls
@@ -31,17 +30,18 @@ class OutsideWitness:
         self._site = site = Site(env, log, open_store)
         self._appender, self._sharing = Appender(env, log, site), Sharing(env, log, site)
         self._lookout = Lookout(env, log, site, self._appender)
+        self._mending = Mending(env, log, site, self._lookout, self._appender)
         self.admit = self._lookout.admit
         self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
         self._failing = False
-        self._published = self._noted = 0
+        self._published = 0
         env.net.handle(control_calls.AwaitBundle, lambda call: self.hold(call.position))
         env.net.handle(control_calls.Publish, lambda call: self._publish(call.position))
         env.net.handle(calls.AppendToBundle, lambda call: self._appender.append(call.position, call.link))
         env.net.handle(calls.Keep, lambda call: log.keep(call.position))
 
     async def run(self) -> None:
-        await together(self._appender.run(), self._lookout.run(), self._sharing.run(), every(BEAT_S, self._note))
+        await together(self._appender.run(), self._lookout.run(), self._sharing.run(), self._mending.run())
 
     def gauges(self) -> dict[str, float]:
         return {"efface_bundle_position": self._appender.held}
@@ -109,21 +109,3 @@ class OutsideWitness:
             for pending in asked:
                 pending.cancel()
         raise Unavailable("neither the recovery bundle nor a majority of all nodes can be reached")
-
-    async def _note(self) -> None:
-        """Tells the snapshots' folder how far the bundle is, so that a restore can tell an old copy of the bundle."""
-        seen, snapshots = self._lookout.seen, self._state.snapshots
-        if not seen or not (snapshots.marker or snapshots.abandoned):
-            return
-        (bundle, tail), marker = seen, snapshots.marker
-        is_filled = tail.position >= self._state.bundle.decided_at
-        if tail.writer != self._env.node or tail.position == self._noted or not is_filled:
-            return
-        beside = bundle.at(self._site.open_store(self._env.settings.snapshot_dir))
-        async with self._site.within(10 * BEAT_S):
-            old = await beside.read(POSITION)
-            if (old and old.origin == tail.origin) or (marker and await beside.store.get(marker)):
-                if not old or (old.generation, old.position) < (tail.generation, tail.position):
-                    tag = old.tag if old else None
-                    await beside.swap(Tail(tail.origin, tail.generation, tail.position, tag=tag), POSITION)
-                self._noted = tail.position

@@ -1,0 +1,106 @@
+"""Damage to the bundle's log, or to the note of its position, is mended and costs no restore."""
+
+import asyncio
+
+import pytest
+
+from efface.base.config.settings import ConfigError
+from efface.base.tasks import insist
+from efface.bundle import succession
+from efface.bundle.copies import is_twice
+from efface.bundle.succession import POSITION
+from efface.bundle.tail import PARTS, TAIL, Bundle
+from tests.simulation.archive_faults import flip, impaired
+from tests.simulation.bundling import bundle_away, bundle_store, bundled_log
+from tests.simulation.restoring import destroy, restore_and_wait, run_command, take_snapshot
+from tests.simulation.scenarios import scenario, write
+from tests.simulation.test_backups import files_of, stores_of
+from tests.simulation.test_bundle import seconds, serving
+from tests.simulation.test_restores import people
+from tests.simulation.test_succession import until_lost
+
+
+def zero(store, name):
+    store.objects[name] = bytes(len(store.objects[name]))
+
+
+async def erase_somebody(clients):
+    [person] = people(clients, 1)
+    await insist(lambda: clients.erase(person))
+
+
+@until_lost()
+async def test_a_flipped_bit_in_each_object_after_the_loss_costs_nothing(clients, snapshot):
+    content, bundle = stores_of(clients.world)
+    await erase_somebody(clients)
+    destroy(clients.world)
+    assert files_of(bundle, PARTS)
+    for store, name in (content, POSITION), *((bundle, name) for name in files_of(bundle, (TAIL, PARTS))):
+        flip(store, name, 50)
+    await restore_and_wait(clients, snapshot)
+
+
+@until_lost()
+async def test_parts_and_the_note_are_written_again_from_the_nodes_logs(clients, _):
+    world, (content, bundle) = clients.world, stores_of(clients.world)
+    await asyncio.sleep(3)
+    for store, name in (content, POSITION), *((bundle, name) for name in files_of(bundle, PARTS)):
+        zero(store, name)
+    await take_snapshot(clients)
+    await asyncio.sleep(3)
+    destroy(world)
+    await run_command(world, world.config, None)
+
+
+@scenario(shrunk=("TAIL_BYTES", "PART_BYTES"))
+async def test_a_part_that_has_lost_one_copy_is_mended_unasked(clients):
+    world, bundle = clients.world, bundle_store(clients.world)
+    for _ in range(10):
+        await clients.wait_complete(await clients.erase(await write(clients)))
+    flip(bundle, name := min(files_of(bundle, PARTS)), 50)
+    await world.until(lambda: not is_twice(bundle.objects[name]), 120)
+
+
+@scenario(shrunk=("TAIL_BYTES", "PART_BYTES"))
+async def test_a_tail_that_is_beyond_repair_is_written_again(clients):
+    world = clients.world
+    for _ in range(3):
+        await erase_somebody(clients)
+        zero(bundle_store(world), TAIL)
+        assert await seconds(clients, erase_somebody(clients)) < 5
+        assert (log := await bundled_log(world)) == world.etcd.entries.raw[: len(log)]
+        await asyncio.sleep(3)
+
+
+@until_lost()
+async def test_damage_does_not_give_the_bundle_back_to_a_cluster_that_has_missed_a_claim(clients, _):
+    world, store = clients.world, bundle_store(clients.world)
+    with bundle_away(world):
+        await succession.claim(Bundle.of(world.config, store))
+        zero(store, TAIL)
+    await asyncio.sleep(30)
+    assert not any(store.objects[TAIL])
+
+
+@until_lost()
+async def test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused(clients, _):
+    world, store = clients.world, bundle_store(clients.world)
+    await asyncio.sleep(5)
+    older = dict(store.objects)
+    await erase_somebody(clients)
+    destroy(world)
+    store.objects = older
+    with pytest.raises(ConfigError, match="old copy"):
+        await run_command(world, world.config, None)
+
+
+@scenario()
+async def test_erasures_wait_only_once_for_a_snapshot_place_that_hangs(clients):
+    world, place = clients.world, clients.world.config.settings.snapshot_dir
+    await write(clients)
+    await take_snapshot(clients)
+    n1, n2, n3 = world.machines.values()
+    with impaired(n1, place, True), impaired(n2, place, True), impaired(n3, place, True):
+        assert await seconds(clients, erase_somebody(clients)) < 0.6
+        assert await seconds(clients, erase_somebody(clients)) < 0.1
+        assert await serving(clients) == list(world.machines)
