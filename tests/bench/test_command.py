@@ -20,7 +20,12 @@ SMALL += ["--calm-s", 1, "--burst-s", 2, "--processes", 2]
 
 
 async def start(*arguments, **streams):
-    command = [sys.executable, "-m", "efface", "bench", *map(str, arguments)]
+    """A later value of one of SMALL's options replaces it."""
+    words = list(map(str, arguments))
+    for option in SMALL[::2]:
+        if words.count(option) > 1:
+            del words[words.index(option) : words.index(option) + 2]
+    command = [sys.executable, "-m", "efface", "bench", *words]
     return await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE, **streams)
 
 

@@ -20,7 +20,7 @@ from tests.cluster.traffic import wait_for
 def pid_of(cluster, node, name):
     for stat in Path("/proc").glob("[0-9]*/stat"):
         try:
-            if f"({name})" in stat.read_text() and os.getpgid(pid := int(stat.parent.name)) == cluster.pid(node):
+            if f"({name}" in stat.read_text() and os.getpgid(pid := int(stat.parent.name)) == cluster.pid(node):
                 return pid
         except OSError:
             continue

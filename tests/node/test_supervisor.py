@@ -44,7 +44,7 @@ class Node:
         return report
 
     async def etcd(self):
-        while not (found := [p for p in psutil.Process(self.process.pid).children(True) if p.name() == "etcd"]):
+        while not (found := [p for p in psutil.Process(self.process.pid).children(True) if "etcd" in p.name()]):
             await asyncio.sleep(0.02)
         return found[0]
 

@@ -37,7 +37,7 @@ async def power_loss_all(scene: Scene) -> None:
 
 async def _signal_child(scene: Scene, number: int, only_etcd: bool = False) -> None:
     with contextlib.suppress(psutil.NoSuchProcess):
-        children = [child for child in scene.lab.children(scene.victim) if not only_etcd or child.name() == "etcd"]
+        children = [child for child in scene.lab.children(scene.victim) if not only_etcd or "etcd" in child.name()]
         for child in scene.rng.sample(children, min(1, len(children))):
             with scene.recorded([scene.victim], f"{child.name()} {child.pid}"):
                 child.send_signal(number)
