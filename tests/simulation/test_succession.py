@@ -17,7 +17,7 @@ from efface.bundle.tail import PARTS, TAIL
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.snapshots.bundle import HEAD
-from tests.simulation.archive import SlowStore, places_of
+from tests.simulation.archive import SlowStore, places_of, words_in_snapshots
 from tests.simulation.archive_faults import move, unmounted
 from tests.simulation.bundling import bundle_store, bundled
 from tests.simulation.instants import Instants
@@ -258,3 +258,47 @@ async def test_a_failed_move_leaves_none_of_the_plain_files_that_an_encrypting_c
     [small] = add_places(world, Filling("/small", world.random))
     assert "No space left" in (await move_to(clients, small.place)).detail
     assert plain not in small.objects
+
+
+@scenario()
+async def test_erasures_complete_after_the_bundle_goes_back_to_before_a_restore(clients):
+    world, records = clients.world, [await write(clients) for _ in range(3)]
+    snapshot, store = await take_snapshot(clients), bundle_store(clients.world)
+    older = dict(store.objects)
+    destroy(world)
+    await restore_and_wait(clients, snapshot)
+    await outcomes(clients, records[0])
+    store.objects = older
+    await world.until(lambda: known(world).by_id[snapshot[0]].state != "failed", 60)
+    assert "verified" in await outcomes(clients, records[1])
+    assert (await words_in_snapshots(world)).intersection(records) == {records[2]}
+
+
+@scenario()
+async def test_a_bundle_is_moved_out_of_a_bucket_that_keeps_versions_which_is_then_listed(clients):
+    async def keeps_versions(_):
+        raise ArchiveError("the bucket keeps versions")
+
+    world, record = clients.world, await write(clients)
+    snapshot, _ = await take_snapshot(clients)
+    bundle_store(world).require_no_history = keeps_versions
+    erasure = await clients.erase(record)
+    await asyncio.sleep(15)
+    add_places(world, SlowStore("/second", world.random))
+    await clients.read("move_snapshots", request=s.Places(None, "/second"))
+    await world.until(lambda: "--abandon" not in known(world).trouble, 60)
+    assert (await clients.follow(erasure)).state != "complete"
+    await move_to(clients, bundle="/second", abandon=True)
+    assert sorted(await outcomes(clients, record)) == ["abandoned", "verified"]
+    assert known(world).is_ready(snapshot)
+
+
+@scenario()
+async def test_the_snapshots_move_back_to_a_place_that_was_left_when_there_were_none(clients):
+    world = clients.world
+    add_places(world, SlowStore("/first", world.random), SlowStore("/second", world.random))
+    assert (await move_to(clients, "/first")).state == "done"
+    await clients.read("delete_snapshot", id=(await take_snapshot(clients))[0])
+    await world.until(lambda: known(world).marker, 60)
+    for place in "/second", "/first":
+        assert (await move_to(clients, place)).state == "done"

@@ -66,7 +66,13 @@ class Archive:
 
     @classmethod
     async def claim(
-        cls, site: Site, secret: bytes, inherited: bytes | None, name: str | None, anew: bool = False
+        cls,
+        site: Site,
+        secret: bytes,
+        inherited: bytes | None,
+        name: str | None,
+        anew: bool = False,
+        is_moving: bool = False,
     ) -> "Archive":
         """`inherited` is the secret of a lost cluster.
 
@@ -74,7 +80,8 @@ class Archive:
         name, and None makes that an error. Only one that is begun `anew` takes the place of one that has moved away.
         """
         await cls._read(site, secret, inherited, name, anew)  # so that a writer with no right to it disturbs nobody
-        await site.require_no_history()
+        if not is_moving:  # which is a cure for it. Each receipt asks for itself
+            await site.require_no_history()
         await site.bundle.claim()
         await site.content.claim()
         return await cls._read(site, secret, inherited, name, anew)

@@ -14,7 +14,7 @@ from efface.base.ages import Age
 from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import every, now_s, together
+from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
@@ -29,6 +29,7 @@ from efface.snapshots.leadership import Leadership
 from efface.snapshots.moving import ArchiveMover
 from efface.snapshots.outlook import Outlook
 from efface.snapshots.pulse import PULSE_S
+from efface.snapshots.relapse import adopt_earlier_copy
 from efface.snapshots.sites import MARKERS, Sites
 from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
 from efface.snapshots.worker import SnapshotWorker
@@ -220,6 +221,9 @@ class SnapshotLeader:
     async def _miss(self) -> None:
         """Deleting every snapshot is the operator's word that an archive which no node finds is destroyed."""
         snapshots = self._snapshots
+        if await attempt(adopt_earlier_copy(self._sites.at(), self._env.config, self._state)):
+            log.error("the recovery bundle is a copy from before the cluster was restored")
+            return
         if self._election.lost and not snapshots.kept and self._failure and now_s() > self._failing_s + FAILING_S:
             log.error("the snapshot archive is abandoned, and certificates will say so")
             await self._mirror.propose(c.AbandonArchive(snapshots.marker, snapshots.taken, self._env.wall_ms()))
@@ -263,7 +267,7 @@ class SnapshotLeader:
             archive = await Archive.claim(site, secret, seed.read_secret(self._env.config.folder), None)
             await site.leave_marker(marker)
         elif marker and await site.has_marker(marker):
-            archive = await Archive.claim(site, secret, None, snapshots.archive)
+            archive = await Archive.claim(site, secret, None, snapshots.archive, is_moving=bool(snapshots.moving))
         else:
             raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
         if archive.catalog.version < known or not archive.catalog.turn:

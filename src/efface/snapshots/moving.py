@@ -199,6 +199,11 @@ class ArchiveMover:
     async def _clear(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         here, left = self._sites.at(), self._sites.at(move.left)
         await self._mirror.bundled(self._state.position)
+        if not archive and not move.failure:
+            for store in (store for store in left.stores if store not in here.stores):
+                async with _if_it_answers():  # or a move back would take it for another cluster's
+                    ours = filter(here.is_own_marker, await store.names(MARKERS))
+                    await store.delete([name for name in ours if name not in self._snapshots.abandoned])
         if archive and left.bundle is not here.bundle:
             await self._clear_bundle(left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
         if archive and left.content is not here.content:
@@ -210,7 +215,7 @@ class ArchiveMover:
         await _require_marker(store, marker)
         old = await store.get(HEAD)
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
-        await store.require_no_history(HEAD)
+        await _require_no_history(store, HEAD)
         for folder in (*KEY_FOLDERS, PARTS):
             await store.delete(await own_names(store, folder))
         await store.delete([self._snapshots.marker, pulse.name_of(signpost.cluster)])
@@ -221,7 +226,7 @@ class ArchiveMover:
         for shard in range(len(self._state.shards)):  # which removes the drafts of writers that crashed
             await store.claim_part(f"shard-{shard}")
         await store.delete(await own_names(store, archive.catalog.archive))
-        await store.require_no_history(archive.catalog.archive)
+        await _require_no_history(store, archive.catalog.archive)
         await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
         await _require_marker(store, marker)
 
@@ -231,6 +236,13 @@ async def _if_it_answers() -> AsyncIterator[None]:
     with contextlib.suppress(ArchiveError, TimeoutError):
         async with asyncio.timeout(ABANDONED_S):
             yield
+
+
+async def _require_no_history(store: ObjectStore, prefix: str) -> None:
+    try:
+        await store.require_no_history(prefix)
+    except ArchiveError as error:
+        raise ArchiveError(f"{error}; or leave them, and repeat `efface snapshot move` with --abandon") from None
 
 
 async def _require_marker(store: ObjectStore, marker: str) -> None:
