@@ -29,6 +29,9 @@ class Model:
     def cluster(self):
         return s.Cluster([s.Node("n1", "up", self.url, "", True)], 1, True)
 
+    def get_settings(self):
+        return {}
+
     def put_settings(self, grant, request):
         return request
 
