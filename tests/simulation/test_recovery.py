@@ -15,6 +15,7 @@ from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
+from efface.cluster.recovery import SECEDED
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
 from tests.simulation.etcd import OUTSIDE
@@ -327,3 +328,17 @@ async def test_a_node_that_reads_past_the_recovery_of_a_lost_cluster_founds_noth
     await asyncio.sleep(20)
     assert not any(machine.era.number for machine in world.machines.values())
     assert await insist(partial(clients.get_record, kept, swapped.name))
+
+
+@scenario(**SHAPE)
+async def test_a_damaged_note_of_secession_stops_no_node_and_none_outlasts_the_recovery(clients):
+    world, (kept, _) = clients.world, await history(clients)
+    for name in LOST:
+        leave_for_good(clients, world.machines[name])
+    await insist(partial(world.ask, "recover", node="n7"))
+    async with Faults(clients).down(world.machines["n6"]):
+        world.machines["n6"].disk.write_file(SECEDED, b"q")
+    await asyncio.sleep(2)
+    assert "recover` again" in " ".join((await world.ask("cluster", node="n6")).problems)
+    assert await insist(partial(clients.get_record, kept, "n6"))
+    assert not any(world.machines[name].disk.read_file(SECEDED) for name in ("n6", "n7"))

@@ -35,7 +35,7 @@ from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra
 
 log = logging.getLogger(__name__)
 
-SECEDED = "control/seceded"  # the number of the era that this node has last left its own for
+SECEDED = "control/seceded"  # the number of the era that this node has left its own for, until it is in it
 NODE_S = 2.0
 APPEND_S = 3.0
 BUNDLE_S = 3.0
@@ -77,6 +77,16 @@ class Recover(Call[Outset]):
     own_node_only = True
 
 
+def _recall_secession(env: Environment) -> int:
+    if (note := env.disk.read_file(SECEDED)) is not None:
+        if not note.isdigit():  # damaged, but it still shows that the node has left its era
+            env.disk.write_file(SECEDED, note := b"%d" % (env.era.number + 1))
+        if int(note) > env.era.number:
+            return int(note)
+        env.disk.remove(SECEDED)
+    return env.era.number
+
+
 class Recovery:
     def __init__(
         self,
@@ -88,7 +98,7 @@ class Recovery:
     ) -> None:
         self._env, self._log, self._state, self._open_store = env, own, own.state, open_store
         self._store, self._disk_is_current = store, disk_is_current
-        self._seceded_for = max(int(env.disk.read_file(SECEDED) or 0), env.era.number)
+        self._seceded_for = _recall_secession(env)
         self._attempts: asyncio.Queue[tuple[int, dict[str, Stance]]] = asyncio.Queue()
         self._stand_still()
         env.net.handle(Secede, self._secede)
