@@ -36,7 +36,7 @@ def test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_
         cluster.wait_healthy()
         assert not list(old.glob("n*/data/etcd/raft"))
         (old / "recovery").rename(tmp_path / "recovery")
-        client.put_tenant("unknown-to-the-bundle")
+        client.put_records("unknown-to-the-bundle", [ticket("late", "late")])
     sources = [
         "--snapshots",
         old / "snapshots",
