@@ -189,8 +189,8 @@ async def test_a_move_that_abandons_cannot_be_cancelled_once_it_has_touched_the_
 async def test_a_restore_that_another_has_overtaken_is_refused(clients, snapshot):
     claim = succession.claim
 
-    async def claim_and_stall(bundle):
-        own = await claim(bundle)
+    async def claim_and_stall(bundle, **options):
+        own = await claim(bundle, **options)
         await claim(bundle)
         return own
 
@@ -211,6 +211,22 @@ async def test_an_old_bundle_stays_refused_after_a_restore_with_a_surviving_log_
     await run_command(world, world.config, None, [surviving])
     with pytest.raises(ConfigError, match="old copy"):
         await run_command(world, world.config, None)
+
+
+@until_lost()
+async def test_a_surviving_log_takes_a_copy_from_before_a_restore_past_that_restore_s_generation(clients, snapshot):
+    world, store = clients.world, bundle_store(clients.world)
+    older = dict(store.objects)
+    destroy(world)
+    await restore_and_wait(clients, snapshot)
+    erasure = await clients.erase(*people(clients, 1))
+    await asyncio.sleep(12)
+    surviving = LocalLog(world.machines["n4"].databases.after_kill().open(DATABASE))
+    destroy(world)
+    store.objects = older
+    await restore_and_wait(clients, snapshot, [surviving])
+    assert world.etcd.state.bundle.generation == 2
+    await insist(lambda: clients.wait_complete(erasure))
 
 
 @scenario()

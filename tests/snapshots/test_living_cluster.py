@@ -127,7 +127,7 @@ def test_a_cluster_moves_into_a_bucket_and_an_old_bundle_needs_a_surviving_log(t
         erase(client, old, "acme", "a")
         assert "5 records" in efface("restore", *sources(old, snapshots), "--check").output
         places = (*sources(old, snapshots, earlier), "--check")
-        until(lambda: "is an older copy" in efface("restore", *places).output)
+        until(lambda: "is an old copy" in efface("restore", *places).output)
         cluster.stop()
         assert "A restore would work" in efface("restore", *places, "--log", cluster.data(0)).output
         (cluster.data(0) / "control/log.db").write_bytes(b"not a database" * 1000)

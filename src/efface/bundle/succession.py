@@ -32,18 +32,18 @@ async def advances(bundle: Bundle) -> bool:
     return False
 
 
-async def claim(bundle: Bundle, recovers: int | None = None) -> Tail:
+async def claim(bundle: Bundle, recovers: int | None = None, above: int = 0) -> Tail:
     """Shuts out the cluster that has the bundle, and returns once its nodes have stopped serving.
 
     The tail that is returned holds all that they ever acknowledged. The new cluster's log must go on from it, with a
-    `ClaimBundle` that names its origin and generation.
+    `ClaimBundle` that names its origin and generation. An old copy may be behind the generation to get `above`.
     """
 
     def next_generation(tail: Tail) -> Tail:
         require_unmoved(bundle, tail)
         if recovers is not None:
             require_recoverable(bundle, tail, recovers)
-        return replace(tail, generation=tail.generation + 1, writer="", recovers=recovers)
+        return replace(tail, generation=max(tail.generation, above) + 1, writer="", recovers=recovers)
 
     claimed = await _change(bundle, next_generation)
     await asyncio.sleep(LOOK_LASTS_S)

@@ -97,7 +97,7 @@ class Remains:
                 f"{bundle} was abandoned by `efface snapshot move --abandon`, and lacks the erasures since. Give the"
                 " bundle that took its place"
             )
-        generation = self.tail.generation if self.tail else 0
+        generation = max(self.tail.generation if self.tail else 0, self.state.bundle.generation)
         if self.noted and (self.noted.generation > generation or self.noted.position > self.state.position):
             raise ConfigError(
                 f"{bundle} is an old copy of the recovery bundle: {content} shows that the cluster went on, and"

@@ -153,7 +153,7 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
         await succession.follow_moves(remains.log, open_store)
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
-        claimed = await succession.claim(remains.log)
+        claimed = await succession.claim(remains.log, above=remains.state.bundle.generation)
         return claimed, reading.result() if reading.done() and not reading.exception() else None
     finally:
         reading.cancel()
