@@ -21,8 +21,10 @@ the answer in doubt. Senders therefore drop their tokens every minute.
 A fenced write that would change nothing is let through, which answers `stored` when the lost try is still current. It
 is not, if the call names that id twice: the second write would pass the fence behind the first.
 
-**Doubt where there was no need:** a lost try, and then either over eight changes to that item since a token of at most a
-minute, or a write with the token `""` of exactly what created the item. The caller gets `Unavailable`.
+**Doubt where there was no need:** a lost try, and then over eight changes to that item since a token of at most a minute.
+The caller gets `Unavailable`. A tester (a model) showed two more, which are mended (`reimport_false_replaced`,
+`lost_reply_alone`). With the token `""`, a second import had the same mark as the first, so the client now draws a random
+token of no tenant. And a repeated request for a build was not let through once a parent had changed.
 
 **Cost.** About 25 bytes an item, and up to 200 for one that has changed often. One digest of each item as it arrives.
 One more round trip a minute for each tenant that a client updates.

@@ -7,6 +7,8 @@
   kept connection broke. A change of settings was repeated blindly too.
 - **Fix.** After a try whose fate is unknown the client keeps its token, and raises `Unavailable` if the item may have been
   stored and replaced: [the design](../writes-land-once.md). Only the session repeats a call. `put_settings` looks before it
-  repeats, and stops if somebody has set another value; it cannot see one that was set back to the earlier value.
+  repeats, and stops if somebody has set another value.
+  A tester then set the earlier value back (`settings_retry_undoes_revert`), so it also looks in the audit trail, as far back
+  as a minute before the call.
 - **Test.** `tests/client/test_lost_replies.py`.
 - **Cost.** In the design, and one more call for `put_settings`.

@@ -4,10 +4,12 @@ import http.client
 import json
 from contextlib import closing
 
+import numpy as np
 import pytest
 
 from efface import Client
 from efface.client import Artifact, Chunk, Parent, Record, Refused, Unavailable
+from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
 
 
@@ -142,3 +144,30 @@ def test_a_change_of_settings_does_not_come_back_over_a_later_one(lossy, direct)
     with pytest.raises(Unavailable, match="another caller has changed"):
         lossy(is_change, lambda: direct.put_settings({"snapshot_keep": 6})).put_settings({"snapshot_keep": 5})
     assert direct.settings()["snapshot_keep"] == 6
+
+
+def test_a_change_of_settings_does_not_come_back_after_it_was_set_back(lossy, direct):
+    before = {"audit_pause_s": direct.settings()["audit_pause_s"]}
+    with pytest.raises(Unavailable, match="another caller has changed"):
+        lossy(is_change, lambda: direct.put_settings(before)).put_settings({"audit_pause_s": 77})
+    assert direct.settings().items() >= before.items()
+
+
+def test_a_new_client_may_send_an_items_first_content_again(lossy, real, connect, direct, tenant):
+    item = Records(tenant)
+    item.put(connect(real.client_toml), "first")
+    item.put(direct, "edited")
+    assert (item.put(lossy(is_change), "first").status, item.text(direct)) == ("stored", "first")
+
+
+def test_a_request_for_a_build_is_stored_though_its_parent_is_edited_meanwhile(lossy, direct, tenant):
+    def build_and_edit():
+        worker = Worker(direct)
+        worker.recipe(tenant)(lambda _: Content("built", np.ones(2)))
+        assert worker.drain() == {"stored": 1}
+        Records(tenant).put(direct, "edited")
+
+    direct.put_records(tenant, [Record("x", ["ada"], [Chunk("first", [1, 0])])])
+    post = Artifact("a", "note", [Parent(record="x")], tenant)
+    assert lossy(is_stored, build_and_edit).put_artifacts(tenant, [post])[0].status == "stored"
+    assert (Records(tenant).text(direct), direct.get_artifact(tenant, "a").text) == ("edited", "built")

@@ -1,7 +1,8 @@
 """Every call of the API, written once. Nothing here awaits anything but the transport, so `Client` can run it too."""
 
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
+from datetime import UTC, datetime, timedelta
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -31,6 +32,7 @@ Json = dict[str, Any]
 RETRY_S = 60.0
 POLL_S = 0.5
 PAGE_SIZE = 1000
+CLOCK_SKEW = timedelta(seconds=60)  # between this machine and the nodes
 _is_partial = attrgetter("partial")
 
 
@@ -364,16 +366,28 @@ class AsyncClient:
     async def put_settings(self, changes: schemas.Settings) -> schemas.Settings:
         """Changes those that are given, on every node, and returns all."""
         body, before, after = encode(changes), schemas.Settings(), schemas.Settings()
+        began = datetime.now(UTC) - CLOCK_SKEW
         with suppress(Refused, ConfigError):  # the node then refuses the change itself
             before, after = await self.settings(), shared.parsed(changes)
 
         async def refuse_if_changed() -> None:
             """A second try must not undo what another operator has done since the first."""
             now = await self.settings()
-            if any(now.get(name) not in (before.get(name), value) for name, value in after.items()):
+            # A value that is as before may also have been changed and set back.
+            is_set_back = not after.items() <= now.items() and await self._settings_changed(set(after), began)
+            if is_set_back or any(now.get(name) not in (before.get(name), value) for name, value in after.items()):
                 raise Unavailable("a try got no answer, and another caller has changed the same settings since")
 
         return await self._session.call(b"PUT", "/v1/settings", schemas.Settings, body, after_doubt=refuse_if_changed)
+
+    async def _settings_changed(self, names: set[str], since: datetime) -> bool:
+        async with aclosing(self.audit()) as trail:
+            async for entry in trail:
+                if datetime.fromisoformat(entry.at) < since:
+                    break
+                if entry.action == "change_settings" and any(f"{name}=" in entry.detail for name in names):
+                    return True
+        return False
 
     async def add_node(self, node: schemas.NewNode) -> None:
         """Admits a node. `efface cluster add` also writes the folder that it needs."""

@@ -5,6 +5,7 @@ whose fate is unknown goes again with the same `seen`, so that no item is stored
 """
 
 import functools
+import secrets
 import time
 from collections.abc import Iterable
 from typing import Any, Protocol, TypeVar
@@ -45,7 +46,9 @@ class Writer:
 
         async def check(part: list[bytes]) -> int | None:
             # With the same `seen` as the write, so that it is no smaller.
-            body = _body(field, part, None if tenant is None else self._tokens().get(tenant, ""), b',"check":true')
+            body = _body(
+                field, part, None if tenant is None else self._tokens().get(tenant) or _blank_token(), b',"check":true'
+            )
             reply = await self._session.call(b"POST", path, _results_of(result), body, tenant=tenant, is_read=True)
             dim: int | None = reply.dim
             return dim
@@ -62,7 +65,7 @@ class Writer:
         self, path: str, field: bytes, result: type[Result], tenant: str | None, batch: list[bytes]
     ) -> list[Result]:
         session, tokens = self._session, self._tokens()
-        seen = None if tenant is None else tokens.get(tenant, "")
+        seen = None if tenant is None else tokens.get(tenant) or _blank_token()
         settled: dict[int, Result] = {}
         waiting = list(range(len(batch)))
         doubted: set[int] = set()  # those that a try with this `seen` may have stored
@@ -107,6 +110,11 @@ class Writer:
             # An item that was fenced goes again at once, while its `seen` is fresh. A crowd needs pauses too.
             if not (is_fresh and rounds % 2):
                 await session.pause(min((rounds + 1) // 2, FENCED_PAUSES) if is_fresh else rounds)
+
+
+def _blank_token() -> str:
+    """Of no tenant, so it counts as "". But a node can tell this call's tries from another's of the same item."""
+    return secrets.token_hex(6)
 
 
 def _body(field: bytes, items: list[bytes], seen: str | None, more: bytes = b"") -> bytes:

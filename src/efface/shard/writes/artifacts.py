@@ -64,7 +64,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
         is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
-            fence.admits_repeat(draft.key) and _changes_nothing(primary, slice_, draft, remote)
+            fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, remote)
         )
         if is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)  # its children in this call must be judged after it
@@ -145,11 +145,14 @@ def _publish(
     return "stored", item.head.version if item.head.chunks else None
 
 
-def _changes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
+def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
     if _refusal(slice_, draft, remote):
         return False
     old = _repeated(slice_, item := derive(primary, slice_, draft))
-    return old is not None and states.posted_again(slice_, old, item) == old
+    if old is None:
+        return False
+    is_own = any(mark == draft.mark for _, _, mark in writes_of(old)[-1:])  # then it may ask for its build again
+    return is_own or states.posted_again(slice_, old, item) == old
 
 
 def _repeated(slice_: Slice, new: Item) -> Item | None:
