@@ -151,3 +151,14 @@ def test_the_catalog_finds_by_tombstone_just_what_the_definition_covers(subjects
     tombstones = set(map(digest, erased))
     covered = {item.head.key for item in items if covers(tombstones, item.head)}
     assert set(catalog.heads.covered(b"".join(tombstones), False)) == covered
+
+
+async def test_a_new_record_waits_for_its_own_commit_where_a_lost_write_had_its_id(rig):
+    lost, key = record(1, "ada"), digest("r1")
+    rig.slice.admit([lost], {key: (1, 1)})
+    rig.slice.admit([record(2, "ada")], {digest("r2"): (2, 1)})
+    rig.slice.admit([Item(replace(lost.head, seqno=3, number=3), lost.body)], {key: (2, 2)})
+    await rig.slice.confirm((2, 1))
+    assert rig.found() == {"r2"}
+    await rig.slice.confirm((2, 2))
+    assert rig.found() == {"r1", "r2"}

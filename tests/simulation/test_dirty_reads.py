@@ -93,3 +93,75 @@ async def test_a_write_whose_subject_is_erased_before_its_content_lands_is_not_c
     await plain.erase("bob")
     await writing
     assert await plain.text("ticket") is None
+
+
+@scenario(builtin_workers=False)
+async def test_a_job_result_between_a_writes_subjects_and_its_content_does_not_fence_it(clients):
+    world, plain = clients.world, Plain(clients)
+    first = await plain.put(record("ticket", "ann asks", who="ann", embedded=False), seen="")
+    [job] = await plain.lease()
+    update = record("ticket", WORDS, who="bob", if_version=first.results[0].version)
+    delay(clients, 0.8, lambda _, __, call: is_a(call, "Replicate") and call.changes)
+    writing = world.spawn(plain.put(update, seen=first.seen))
+    await asyncio.sleep(0.3)
+    assert await plain.complete(job) == ["stored"]
+    assert [result.status for result in (await writing).results] == ["stored"]
+    assert await plain.text("ticket") == WORDS
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "a job result", "an update", "a repeat"])
+def test_a_write_that_a_failover_cut_after_its_subjects_is_finished_or_in_doubt(meanwhile):
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        world, plain = clients.world, Plain(clients)
+        first = await plain.put(record("ticket", "ann asks", who="ann", embedded=False), seen="")
+        version, shard = first.results[0].version, world.etcd.state.shards[0]
+        update = record("ticket", WORDS, who="bob", if_version=version)
+        slow = next(node for node in shard.members if node != shard.primary)
+        delay(clients, NEVER_S, lambda _, to, call: to.node == slow and is_a(call, "Replicate"))
+        request = s.WriteRecords([update], first.seen)
+        world.spawn(attempt(world.ask("write_records", TENANT, request, node=shard.primary)))
+        await asyncio.sleep(0.5)
+        world.wires.taps.clear()
+        await plain.fail_over(0)
+        await world.until(lambda: unwhole(world), 60)
+        assert await plain.text("ticket") == "ann asks"
+        if meanwhile == "a job result":
+            assert await plain.complete(*await plain.lease()) == ["stored"]
+        if rival := {"an update": "closed", "a repeat": "ann asks"}.get(meanwhile):
+            await plain.store(record("ticket", rival, who="ann", embedded=False, if_version=version))
+        [result] = (await plain.put(update, seen=first.seen)).results
+        if rival:
+            assert (result.status, result.doubt) == ("unavailable", "replaced")
+        else:
+            assert result.status == "stored" and result.version > version
+        assert await plain.text("ticket") == (rival or WORDS)
+
+    script()
+
+
+@pytest.mark.parametrize("read", ["get", "search"])
+def test_a_returning_replica_holds_back_only_the_new_record_of_a_batch(read):
+    @scenario()
+    async def script(clients):
+        world, plain = clients.world, Plain(clients)
+        await plain.store(record("first", "ann asks"))
+        primary = world.etcd.state.shards[0].primary
+        away = next(node for node in world.machines if node != primary)
+        world.machines[away].kill()
+        await world.until(lambda: away in world.etcd.state.shards[0].members, 30)
+        seen = (await plain.put(record("old", WORDS))).seen
+        delay(clients, 3.0, lambda _, to, call: to.node == away and is_a(call, "Fingerprints"))
+        world.machines[away].start()
+        while away not in world.etcd.state.shards[0].members:
+            await asyncio.sleep(0.02)
+        await asyncio.sleep(0.1)
+        delay(clients, NEVER_S, lambda _, to, call: to.node == away and is_a(call, "Confirm"))
+        batch = s.WriteRecords([record("old", WORDS, "more"), record("new", WORDS)], seen)
+        world.spawn(attempt(world.ask("write_records", TENANT, batch, node=primary)))
+        await world.until(lambda: away not in world.etcd.state.shards[0].trusted, 30)
+        await asyncio.sleep(0.5)
+        assert (await shown_on(clients, away, "old", read)).count(WORDS) == 1
+        assert not await shown_on(clients, away, "new", "get")
+
+    script()

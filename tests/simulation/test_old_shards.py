@@ -177,7 +177,9 @@ def test_three_old_copies_bring_back_no_erased_record_and_their_merge_is_reporte
                 for machine in replicas:
                     machine.start()
                 await asyncio.sleep(8)
-                assert any("so all are merged" in note for note in world.notes) == (restart == "after the merge")
+                has_begun = any("so all are merged" in note for note in world.notes)
+                assert has_begun == (restart == "after the merge")
+                assert not has_begun or world.etcd.state.shards[0].trusted, "the merge has not ended"
                 for machine in world.machines.values():
                     machine.kill()
         for machine in world.machines.values():

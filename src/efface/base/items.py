@@ -63,6 +63,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     outdated: tuple[int, ...] = ()  # the chunks whose vector serves only until a job has made another
     set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
     writes: Writes = ()
+    begun: bytes = b""  # the mark of a write that has put its subjects and not its content, until any write is stored
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

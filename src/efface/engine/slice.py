@@ -27,7 +27,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.manifest import Listing, Manifest
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.traces import Traces
-from efface.engine.unconfirmed import Put, Stored, Unconfirmed
+from efface.engine.unconfirmed import New, Put, Stored, Unconfirmed
 
 # How much is done between turns of the event loop, which tombstones wait for.
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
@@ -85,7 +85,7 @@ class Slice:
       the only way to forget. Each updates all four before it returns, and any exception in one closes the replica.
     - What is dead is in neither the index nor the suggest list. It is hidden before anything of its batch is shown.
     - An artifact is shown only while every one of its sources is here and alive.
-    - A new record that comes with its `put` is shown only after `confirm`.
+    - A record that is admitted as `new` is shown only after `confirm`.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
     """
 
@@ -151,17 +151,17 @@ class Slice:
         while await self.index.maintain():  # a search of rows that wait for training scans them all
             pass
 
-    def admit(self, items: Sequence[Item], put: Put | None = None) -> list[Item]:
+    def admit(self, items: Sequence[Item], new: New | None = None) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
         self._require_open()
         if len(parts := self._in_turn(items)) > 1:
             kept: dict[int, Item] = {}
             for part in parts:
-                kept.update(zip(part, self.admit([items[at] for at in part], put), strict=True))
+                kept.update(zip(part, self.admit([items[at] for at in part], new), strict=True))
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, items)
         try:
-            self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, put)
+            self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, new)
         except Exception as error:
             raise self._fail(error) from error
         return screened
@@ -215,7 +215,7 @@ class Slice:
             raise self._fail(error) from error
 
     def _enter(
-        self, stored: Sequence[Stored], refused: dict[bytes, None], put: Put | None = None, loading: bool = False
+        self, stored: Sequence[Stored], refused: dict[bytes, None], new: New | None = None, loading: bool = False
     ) -> None:
         catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
         searchable: dict[bytes, Stored] = {}
@@ -235,10 +235,10 @@ class Slice:
             catalog.enter(entry[0])
             if not body or head.kind is not Kind.RECORD:
                 self.unconfirmed.discard([key])
+            elif new and key in new and not (old and old.number == head.number):  # a lost write had another number
+                self.unconfirmed.add(new[key], entry)
             elif key in self.unconfirmed:
                 self.unconfirmed.replace(entry)
-            elif put and not old:
-                self.unconfirmed.add(put, entry)
             if body and key not in refused:
                 if key not in self.unconfirmed:
                     searchable[key] = entry

@@ -4,12 +4,13 @@ If it were shown and then lost, its id could be written again without its subjec
 then descend from a record that their erasure does not reach.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import islice, takewhile
 
 from efface.base.items import Item
 
 Put = tuple[int, int]  # the term, and the primary's ticket
+New = Mapping[bytes, Put]  # by key. Only the primary can tell, since a member that is being copied lacks old ones too
 Stored = tuple[Item, Sequence[int]]  # with the locators of its chunks
 
 
@@ -24,7 +25,10 @@ class Unconfirmed:
         return key in self._held
 
     def add(self, put: Put, stored: Stored) -> None:
-        self._held[stored[0].head.key] = put, stored
+        key = stored[0].head.key
+        if key in self._held and self._held[key][0] != put:  # from a lost write; what came since must not wait for this
+            del self._held[key]
+        self._held[key] = put, stored
 
     def replace(self, stored: Stored) -> None:
         """A later version waits only as long as the first."""

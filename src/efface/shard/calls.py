@@ -28,7 +28,8 @@ class Change(Struct, array_like=True, gc=False):
     tenant: bytes
     items: list[Item]
     drops: list[bytes]
-    ticket: int = 0  # if it has new records, which are shown only once this is confirmed
+    new: list[bytes] = []  # the records that the primary did not have
+    ticket: int = 0  # they are shown only once this is confirmed
 
 
 class Replicate(FromPrimary[Room]):

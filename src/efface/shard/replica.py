@@ -19,7 +19,7 @@ from efface.cluster.control.model import Shard, without
 from efface.engine.catalog import BUCKETS
 from efface.engine.purge import destroy, destroy_files, purge
 from efface.engine.slice import EngineContext, Slice, steps
-from efface.engine.unconfirmed import Put
+from efface.engine.unconfirmed import New, Put
 from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
@@ -105,13 +105,13 @@ class Replica:
         return PeerView(self.slice(tenant))
 
     def apply(
-        self, tenant: bytes, items: Sequence[Item], drops: Sequence[bytes] = (), put: Put | None = None
+        self, tenant: bytes, items: Sequence[Item], drops: Sequence[bytes] = (), new: New | None = None
     ) -> list[Item]:
         """The one way in. Returns the items as the door has let them be stored. They are durable after `sync`."""
         slice_ = self.slice(tenant)
         if drops:
             slice_.drop(drops)
-        stored = slice_.admit(items, put) if items else []
+        stored = slice_.admit(items, new) if items else []
         if slice_.unconfirmed:
             self._unconfirmed[slice_] = None
         return stored
@@ -288,17 +288,17 @@ class Replica:
             if not self.state.tenants[change.tenant].gone:
                 slice_ = self.slice(change.tenant)
                 if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
-                    put = (call.term, change.ticket) if change.ticket else None
-                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops, put)
+                    new = dict.fromkeys(change.new, (call.term, change.ticket))
+                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops, new)
                     self._stored = (*order, at)
                 touched[slice_] = touched.get(slice_, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 
-    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], put: Put | None) -> None:
+    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], new: New) -> None:
         latest = {item.head.key: item for item in items}
         fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
-        self.apply(slice_.tenant, fresh, drops, put)
+        self.apply(slice_.tenant, fresh, drops, new)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""

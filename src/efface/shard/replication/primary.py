@@ -378,13 +378,16 @@ class Primary:
     def put(self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
         """Stores numbered items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
-        first = self._ticket + 1
-        sent = [*again, *self.replica.apply(slice_.tenant, items, put=(self.term, first))]
-        ticket = first if any(item.head.key in slice_.unconfirmed for item in sent) else 0
+        first, heads = self._ticket + 1, slice_.catalog.heads
+        records = (item.head.key for item in items if item.head.kind is Kind.RECORD)
+        new = {key: (self.term, first) for key in records if key not in heads}
+        sent = [*again, *self.replica.apply(slice_.tenant, items, new=new)]
         for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
-            self._send(slice_, calls.Change(slice_.tenant, sent[step], [], ticket), sum(map(size_of, sent[step])))
-        if ticket:
-            self._new.append((ticket, self._ticket))
+            some = sent[step]
+            its_new = [item.head.key for item in some if item.head.key in new]
+            self._send(slice_, calls.Change(slice_.tenant, some, [], its_new, first), sum(map(size_of, some)))
+        if new:
+            self._new.append((first, self._ticket))
 
     def _send(self, slice_: Slice, change: calls.Change, size: int) -> None:
         self._ticket += 1

@@ -6,6 +6,9 @@ is written after the sender has given up gets a higher seqno, in this term or a 
 A sender whose reply was lost must not take a newer `seen` if its try was stored, or the write would land twice. So an
 item remembers the marks of its latest writes, and of its first, which is the only one that a try with no seqno can be.
 Of those between, it keeps the last seqno in each shard, with an empty mark.
+
+A write that has put only its subjects counts as stored, for it can no longer be refused. Until another write is stored,
+a try with its mark passes the fence and finishes it.
 """
 
 from collections import Counter
@@ -50,7 +53,8 @@ class Fence:
         return calls.FENCED
 
     def with_write(self, writes: Writes, seqno: int, mark: bytes) -> Writes:
-        writes += ((self._primary.replica.number, seqno, mark),) if mark else ()
+        if mark and all(its != mark for _, _, its in writes):
+            writes += ((self._primary.replica.number, seqno, mark),)
         if len(marked := [write for write in writes[1:] if write[2]]) <= WRITES_KEPT:
             return writes
         shard, oldest, _ = marked[0]

@@ -18,7 +18,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.subjects import adding, bundle_subjects, outlived, retract_subjects
-from efface.shard.writes.updates import over, repeats, with_writes, writes_of
+from efface.shard.writes.updates import begun_by, over, repeats, with_subjects_of, with_writes, writes_of
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 _REFUSALS = ("has_erased_subject", "conflict", "too_many_subjects")  # which leave a living record as it was
@@ -165,6 +165,8 @@ class _Plan:
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads)
         self._forgotten = door.forgotten_subjects(heads)
         self._keys = [head.key for head in heads]
+        self._marks = {(draft.head.key, terms.mark) for draft, terms in drafts if terms.mark}
+        self._first_marks: dict[bytes, bytes] = {}  # by record, of its first draft that is to be stored
         self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
         for at, planned in learnt.begun.items():  # it has had an effect, so it can no longer be refused
             if not _is_stored(self.outcomes[at]):
@@ -187,8 +189,8 @@ class _Plan:
         """
         keys = filter(self.slice.catalog.heads.__contains__, self.gained)
         return [
-            Item(replace(old.head, seqno=seqno, subjects=self.changed[old.head.key].head.subjects), old.body)
-            for seqno, old in enumerate(map(self.slice.stored, keys), self._primary.last_seqno(self.slice) + 1)
+            with_subjects_of(self.slice.stored(key), self.changed[key], seqno, self._first_marks[key])
+            for seqno, key in enumerate(keys, self._primary.last_seqno(self.slice) + 1)
         ]
 
     def outcomes_of(self, items: list[Item]) -> dict[int, calls.Outcome]:
@@ -224,7 +226,7 @@ class _Plan:
         if head.key in self._learnt.withheld:
             return "unavailable", None
         old = self.changed.get(head.key) or (known and self.slice.stored(head.key))
-        if old and self._fence.refuses(known) and not (self._fence.admits_repeat(head.key) and repeats(old, draft)):
+        if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft):
             return self._fence.refusal(head.key, writes_of(old), terms.mark)
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
@@ -254,7 +256,14 @@ class _Plan:
         if not old or version != old.head.version:
             draft = with_writes(draft, self._fence.with_write(writes_of(draft), self._seqno, terms.mark))
         self.changed[head.key] = Item(head, draft.body)
+        self._first_marks.setdefault(head.key, terms.mark)
         return "stored", version
+
+    def _undoes_nothing(self, old: Item, draft: Item) -> bool:
+        """Whether it is a repeat, or the last write to the record is the first half of this call's."""
+        key = draft.head.key
+        is_repeat = self._fence.admits_repeat(key) and repeats(old, draft)
+        return is_repeat or (key, begun_by(self.slice.stored(key))) in self._marks
 
     def _note_subjects(self, head: Head, listed: bytes, before: bytes) -> None:
         every = set(unpack(head.subjects))

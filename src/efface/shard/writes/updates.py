@@ -77,6 +77,18 @@ def with_writes(item: Item, writes: Writes) -> Item:
     return Item(item.head, replace(body_of(item), detail=encode_detail(replace(_detail_of(item), writes=writes))))
 
 
+def begun_by(record: Item) -> bytes:
+    return record_detail(body_of(record).detail).begun
+
+
+def with_subjects_of(old: Item, planned: Item, seqno: int, mark: bytes) -> Item:
+    """The first half of a write: its subjects and its mark, with the old content and version."""
+    body = body_of(old)
+    detail = replace(record_detail(body.detail), writes=writes_of(planned), begun=mark)
+    head = replace(old.head, seqno=seqno, subjects=planned.head.subjects)
+    return Item(head, replace(body, detail=encode_detail(detail)))
+
+
 def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:
     return (record_detail if item.head.kind is Kind.RECORD else artifact_detail)(body_of(item).detail)
 
