@@ -11,7 +11,7 @@ whole log.
 while its last good look lasted. Writing over it at any time would undo a restore's claim. A claim since that look is
 still in its wait, and fails when it reads the tail again.
 
-**Tests.** `test_no_changed_bit_of_the_tail_goes_unnoticed_and_one_costs_nothing`,
+**Tests.** `test_no_changed_bit_of_the_tail_is_believed_and_one_costs_nothing`,
 `test_a_tail_that_is_beyond_repair_is_written_again`,
 `test_damage_does_not_give_the_bundle_back_to_a_cluster_that_has_missed_a_claim`.
 

@@ -2,17 +2,20 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
 from efface.base.config.layout import Credentials
 from efface.bundle import succession
+from efface.bundle.sealing import unseal
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.stores.places import open_store
-from efface.bundle.tail import TAIL, Bundle
+from efface.bundle.tail import TAIL, Bundle, Tail
 
 KEY = X25519PrivateKey.generate()
+FORMAT = b"efface-bundle-3\n"
 ENTRIES = [b"entry %d" % number for number in range(1, 8)]
 
 
@@ -25,6 +28,10 @@ def short_waits(monkeypatch):
 def bundle_in(folder, cluster="one"):
     credentials = Credentials(*(cluster.encode().ljust(32, fill) for fill in (b"a", b"b", b"c")))
     return Bundle(open_store(str(folder)), cluster, credentials, KEY.public_key().public_bytes_raw())
+
+
+def flipped(data, at):
+    return data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
 
 
 async def filled(folder):
@@ -52,19 +59,37 @@ async def test_the_recovery_key_alone_reads_the_log_from_any_position(tmp_path):
         await bundle_in(tmp_path, "two").read()
 
 
-async def test_no_changed_bit_of_the_tail_goes_unnoticed_and_one_costs_nothing(tmp_path):
+async def test_no_changed_bit_of_the_tail_is_believed_and_one_costs_nothing(tmp_path):
     bundle, tail = await filled(tmp_path)
     sound = (tmp_path / TAIL).read_bytes()
-    sound = sound[: len(sound) // 2]
     for at in range(len(sound)):
-        flipped = sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]
-        for data in flipped, flipped + flipped:
-            (tmp_path / TAIL).write_bytes(data)
-            with pytest.raises(ArchiveError):
-                await bundle.read()
-        for data in flipped + sound, sound + flipped, sound:
-            (tmp_path / TAIL).write_bytes(data)
-            assert replace(await (await Bundle.unlock(bundle.store, KEY)).read(), tag=tail.tag) == tail
+        (tmp_path / TAIL).write_bytes(flipped(sound, at))
+        assert replace(await (await Bundle.unlock(bundle.store, KEY)).read(), tag=tail.tag) == tail
+    label, sealed = msgspec.msgpack.decode(sound.removeprefix(FORMAT))
+    alone = FORMAT + msgspec.msgpack.encode((label[:5], sealed))  # as earlier releases wrote it
+    (tmp_path / TAIL).write_bytes(alone)
+    assert replace(await bundle.read(), tag=tail.tag) == tail
+    for at in range(len(alone)):
+        (tmp_path / TAIL).write_bytes(flipped(alone, at))
+        with pytest.raises(ArchiveError):
+            await bundle.read()
+
+
+async def test_a_node_of_the_last_release_can_read_a_claim(tmp_path):
+    """It would take any other tail for damaged, and serve on beside the restored cluster."""
+
+    class Label(msgspec.Struct, array_like=True):
+        cluster: str
+        generation: int
+        position: int
+        salt: bytes
+        sealed_credentials: bytes
+
+    bundle, _ = await filled(tmp_path)
+    await succession.claim(bundle)
+    data = (tmp_path / TAIL).read_bytes().removeprefix(FORMAT)
+    label, sealed = msgspec.msgpack.decode(data, type=tuple[Label, bytes])
+    assert unseal(bundle._key(msgspec.msgpack.encode(label)), TAIL, sealed, Tail).generation == 1
 
 
 async def test_a_claim_takes_in_every_swap_that_succeeded_and_fails_every_later_one(tmp_path):

@@ -19,7 +19,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import NodeConfig
@@ -33,6 +33,7 @@ TAIL = "tail"
 PARTS = "entries"
 
 _FORMAT = b"efface-bundle-3\n"
+_SPARE_END = b"\nefface-spare-end\n"
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 
 
@@ -129,7 +130,9 @@ class Bundle:
         """Writes it over the object that has its tag, or raises Conflict."""
         label = _Label(self.cluster, tail.generation, tail.position, secrets.token_bytes(16), self._sealed_credentials)
         sealed = seal(self._key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
-        data = twice(_FORMAT + msgspec.msgpack.encode((label, sealed)))
+        spare = _FORMAT + msgspec.msgpack.encode((label, sealed)) + _SPARE_END
+        # Earlier releases skip a further field of the label. Their nodes must read a claim, or they would serve on.
+        data = _FORMAT + msgspec.msgpack.encode(((*astuple(label), spare), sealed))
         return replace(tail, tag=await self.store.swap(name, data, tail.tag))
 
     async def write_part(self, entries: list[bytes], last: int) -> Part:
@@ -184,10 +187,13 @@ def new_origin() -> str:
 
 
 def _either(data: bytes, decode: Callable[[bytes], T]) -> T:
-    """If neither copy will do, the error is that of the first. Earlier releases wrote only one."""
-    with contextlib.suppress(Damaged):
-        return either(TAIL, data, decode)
-    return decode(data[: len(data) // 2] if is_twice(data) else data)
+    """The spare is found by its two ends, since the framing may be what is damaged. Earlier releases wrote none."""
+    try:
+        return decode(data)
+    except ArchiveError:
+        with contextlib.suppress(ArchiveError):
+            return decode(data[data.find(_FORMAT, 1) : data.find(_SPARE_END)])
+        raise
 
 
 def _split(data: bytes, place: str) -> tuple[_Label, bytes]:
