@@ -263,3 +263,25 @@ async def test_a_later_write_of_an_id_goes_again_with_an_earlier_one_that_must(c
     assert statuses(reply)[0] == "unavailable"
     await plain.store(*(each for each, status in zip(batch, statuses(reply), strict=True) if status == "unavailable"))
     assert await plain.text("x") == "newer"
+
+
+@each_kind
+def test_a_try_that_was_called_fenced_stays_fenced_though_the_primary_fails(item):
+    """Its sender goes on with another `seen`, and so could not tell that a held copy had landed."""
+
+    async def script(clients):
+        world, (plain, seen) = clients.world, await begin(clients, item, "old")
+        primary = world.machines[world.etcd.state.shards[0].primary]
+        front = next(name for name in world.machines if name != primary.name)
+        delay(clients, NEVER_S, lambda sender, _, call: sender.node == primary.name and is_a(call, "Replicate"))
+        world.spawn(attempt(world.ask(*request_of(item("lost")), node=primary.name)))
+        await asyncio.sleep(0.1)
+        name, tenant, request = request_of(item("a"))
+        request.seen = seen
+        first = world.spawn(world.ask(name, tenant, request, node=front))
+        await asyncio.sleep(0.1)
+        primary.kill()
+        assert statuses(await first) == statuses(await plain.ask(name, request))
+        primary.start()
+
+    run(script)

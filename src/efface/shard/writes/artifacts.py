@@ -45,7 +45,7 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
         outcomes = await _publish_all(primary, call, fence)
     finally:
         publishing.release()
-    await fence.committed(outcomes)
+    await primary.committed()
     return fence.reply(outcomes)
 
 

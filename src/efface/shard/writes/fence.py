@@ -64,12 +64,8 @@ class Fence:
     def passed(self, items: Iterable[Item]) -> None:
         self._own.update([item.head.seqno for item in items])
 
-    async def committed(self, outcomes: Sequence[calls.Outcome | None]) -> None:
-        """A call that was refused whole does not wait for others' writes, or it would lose its next race too."""
-        if any(outcome != calls.FENCED for outcome in outcomes):
-            await self._primary.committed()
-
     def reply(self, outcomes: Sequence[calls.Outcome | None]) -> calls.Written:
+        """Only after a commit, for a refusal too: if what has fenced a try were lost, a copy of it could still land."""
         return calls.Written(list(outcomes), self._last_seqno(), list(self._replaced))
 
     def _last_seqno(self) -> int:

@@ -41,7 +41,7 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
         primary.require_room()
         fence = Fence(primary, call.tenant, call.seen, (draft.head.key for draft in call.drafts), call.seen_by_shard)
         outcomes, linked = await _write(primary, call, fence)
-    await fence.committed(outcomes)
+    await primary.committed()
     if call.tenant in primary.state.links:
         await settle_links(primary.mirror, call.tenant, (draft.head.key for draft in call.drafts))
     if refused := {at: planned for at, planned in linked.items() if planned and planned != outcomes[at]}:
