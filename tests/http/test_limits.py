@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from efface.api import limits
+from efface.api.schemas import Record
 from efface.node.local import LocalCluster
 from tests.http.live import Caller
 
@@ -120,3 +121,9 @@ def test_a_body_that_swells_when_decoded(capped, name):
     for repeats in (fitting, min(fitting, by_commas, by_brackets)):
         status, reply = capped.ask("POST", "/v1/tenants/t/records", before + unit * repeats + after)
         assert status in (400, 413), reply
+
+
+def test_a_meta_within_the_limit_as_json_is_taken():
+    assert Record("r", ["ada"], meta={"readings": [1.5] * 16_000}).meta
+    with pytest.raises(ValueError, match="larger than"):
+        Record("r", ["ada"], meta={"readings": [1.5] * 17_000})

@@ -33,6 +33,14 @@ def test_nodes_end_with_up(tmp_path, number, status):
             time.sleep(0.05)
 
 
+def test_only_its_own_user_can_read_the_logs_also_in_a_folder_of_an_earlier_release(tmp_path):
+    with contextlib.closing(LocalCluster(tmp_path, nodes=1, workers=1, stores=1)) as cluster:
+        (logs := cluster.log_path(0).parent).mkdir(exist_ok=True)
+        logs.chmod(0o755)
+        cluster.start(0)
+        assert not logs.stat().st_mode & 0o077
+
+
 def test_a_node_is_ready_again_after_a_crash_and_after_a_stop(tmp_path):
     with LocalCluster(tmp_path, workers=1, stores=1) as cluster:
         for end in (cluster.kill, cluster.stop):

@@ -65,10 +65,10 @@ def _check_one_of(**fields: object) -> None:
 
 def _check_meta(meta: dict[str, Any]) -> None:
     try:
-        size = len(msgspec.msgpack.encode(meta))
+        size = len(msgspec.msgpack.encode(meta))  # which gives every decimal number nine bytes
     except OverflowError:
         raise ValueError("`meta` holds an integer of more than 64 bits") from None
-    if size > limits.META_BYTES:
+    if size > limits.META_BYTES and len(msgspec.json.encode(meta)) > limits.META_BYTES:
         raise ValueError(f"`meta` is larger than {limits.META_BYTES} bytes")
     level: list[Any] = [meta]
     for _ in range(limits.META_DEPTH):

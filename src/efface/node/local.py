@@ -54,6 +54,7 @@ class NodeGroup:
         if node in self._processes:
             raise ValueError(f"node {node} has been started already")
         self.log_path(node).parent.mkdir(exist_ok=True)
+        self.log_path(node).parent.chmod(0o700)
         arguments = ["node", str(self.configs[node].folder), "--parent", str(os.getpid()), *options]
         with self.log_path(node).open("ab") as log:
             self._processes[node] = subprocess.Popen(
