@@ -19,6 +19,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [Freshness](freshness.md)
 - [One log for everything](control-log.md)
+- [A proposal lands in the control log once](proposals-land-once.md)
+- [What bounds each message](messages.md)
 - [The control log with ten years of tombstones](control-log-size.md)
 - [etcd: reaching it, running it, changing its members](etcd.md)
 - [Who votes](voters.md)
@@ -30,6 +32,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [Replication by state, not by log](replication.md)
 - [Late writes](late-writes.md)
+- [A write lands once](writes-land-once.md)
 - [Updates keep what did not change](updates.md)
 - [Silent machines](failover.md)
 - [Old and empty disks](old-disks.md)
@@ -53,6 +56,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Lineage in 12 bytes a chunk](lineage-encoding.md)
 - [Where a tenant's artifacts live](lineage-placement.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
+- [The states of a job](job-states.md)
 - [Deep backlogs](backlogs.md)
 - [How long rebuilds are held](rebuild-holds.md)
 
@@ -62,6 +66,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Damage in a snapshot](snapshot-damage.md)
 - [Knowing that the snapshots' places are the right ones](snapshot-places.md)
 - [A compare-and-swap in a folder, and buckets as they are](object-stores.md)
+- [Moving the bundle without a gap](succession.md)
 - [The recovery bundle as the outside witness](outside-witness.md)
 
 ## Machines that fail
@@ -98,6 +103,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Bugs
 
 [bugs/](bugs) has a file for each bug of the last round: who found it, how it showed, its cause, its fix and its test.
+[bugs/open/](bugs/open) has those that were found in this round and are not fixed.
 
 ## Not landed
 
