@@ -9,9 +9,11 @@ stayed.
 
 **Fix.** Folding cannot change, and `yildiz@` may be somebody else, so the erasure cannot take both. It now asks the shards
 whether any reading with a dotless i has records, and is refused if one has and is no target. Lower case is never in doubt.
-If a shard is slow to say, the erasure goes on: hiding comes first.
 
 **Test.** `test_capitals_that_may_be_of_an_address_with_a_dotless_i_are_not_erased_as_another` in
 `tests/simulation/test_spellings.py`.
 
 **Cost.** An erasure of an address with a capital `I` waits for one more call to each shard.
+
+A tester (a model) measured 3 to 8 s for an erasure of 10,000 addresses in capitals, against 0.3 to 0.5 s. See also
+[capitals_check_fails_open](capitals_check_fails_open.md).

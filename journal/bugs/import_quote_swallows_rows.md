@@ -16,3 +16,5 @@ a comma that a space follows does not count, and an id may not have more words t
 **Test.** The stray quotes, and `test_prose_of_several_lines_is_not_taken_for_rows`, in `tests/cli/test_tickets.py`.
 
 **Cost.** A ticket that quotes a row of exactly this table's shape is a bad row. JSON Lines has no such doubt.
+
+The count of words was wrong both ways, and is replaced: see [sound_quoted_cells_refused](sound_quoted_cells_refused.md).

@@ -24,6 +24,7 @@ ADA = "ada@example.com"
         "&lt;ada&#64;example.com&gt;",
         f"&#{'9' * 5000}; {ADA}",
         f'"Hello\\n{ADA}"',
+        f"Ada \\u003c{ADA}\\u003e",
         f"**{ADA}**",
         f"_{ADA}_",
         f"\u201c{ADA}\u201d",

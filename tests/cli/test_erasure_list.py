@@ -34,6 +34,8 @@ def read(text, column="subject"):
         "subject,tenant\nada,acme\nben,acme\nada,acme\n",
         "subject,case\nada,1\n\ufeffsubject,case\nben,2\n",
         ",subject\n,ada\n,ben,,\n",
+        'subject,note\nada,"Hello,\nplease delete my data.\nThanks,\nAda"\nben,\n',
+        'case,subject,day\n"C-17\nsecond line",ada,1\nC-18,ben,2\n',
     ],
 )
 def test_the_same_people_in_any_dress(text):

@@ -182,6 +182,10 @@ def test_people_are_parted_outside_display_names_or_the_row_is_bad(cell, separat
         "1,200 dollars\n\nRegards,\nAda",
         "Forwarded\nTo: a@x.org, b@x.org, c@x.org\nDate: today",
         "a\n\n,,\nb",
+        "Hi,\nPlease refund\nThanks,",
+        'Error:\n{"code":500,"ok":false,"n":1}\nhelp',
+        "I was charged\n$1,234,567\nplease refund",
+        "I paid $1,200 and not $1,100.\nPlease refund",
     ],
 )
 @pytest.mark.parametrize("columns", [*itertools.permutations(["id", "subjects", "text"])])
@@ -195,6 +199,17 @@ def test_a_tab_separated_export_with_stray_quotes_stores_no_row_under_another_pe
     text = 'id\tsubjects\ttext\n1\tada\t"Out of stock\n2\tben\tmy passport\n3\tcy\tit is 27"\n4\tben\tthanks\n'
     (_, problem), (_, record) = read(read_csv, text)
     assert "runs on over a row for '2' on line 3" in problem and record.id == "4"
+
+
+@pytest.mark.parametrize("person", ["Mary Jo Smith", "Mary (mary@x.org)", "8052"])
+def test_a_line_with_as_many_tabs_as_the_header_is_a_row_whoever_it_names(person):
+    ((_, problem),) = read(read_csv, f'id\tsubjects\ttext\nT1\tann@x.org\t"Urgent\nT2\t{person}\tit is 15"\n')
+    assert "runs on over a row for 'T2'" in problem
+
+
+def test_a_row_with_two_values_that_are_also_headings_is_no_header():
+    ((_, record),) = read(read_csv, "id,subjects,text,email,channel,country\nT1,ada,hi,a@x.org,email,ID\n")
+    assert record.id == "T1"
 
 
 def test_a_shifted_row_is_bad_also_after_a_spreadsheet_has_padded_the_others():

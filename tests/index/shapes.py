@@ -96,4 +96,5 @@ def recall(node: Node, data: Data, query: np.ndarray, k: int = 10, groups: Seque
     scores = data.vectors @ query
     least = np.sort(scores[slice(None) if groups is None else np.isin(data.groups, groups)])[-k] - 1e-6
     hits = node.search(query, k=k, meta=None if groups is None else {"in": {"$in": groups}})
+    assert len(hits) == k
     return sum(scores[int(hit["record"]) + hit["chunk"]] >= least for hit in hits) / k

@@ -46,7 +46,10 @@ async def test_recall_is_calibrated(node, rng, draw):
 
 @pytest.mark.parametrize(
     ("shape", "memory_mb"),
-    [*((shape, 1024) for shape in ("products", "wide", "template", "leaflets", "copies", "curved")), ("cone", 1)],
+    [
+        *((shape, 1024) for shape in ("products", "wide", "template", "manuals", "leaflets", "copies", "curved")),
+        ("cone", 1),
+    ],
 )
 async def test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest(make_node, rng, shape, memory_mb):
     node, data = make_node(memory_mb=memory_mb), shapes.SHAPES[shape](rng, 40)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.cluster.control import commands as c
 from efface.engine import traces
 from efface.engine.storage.segment_store import SegmentStore
@@ -49,6 +49,10 @@ async def test_capitals_that_may_be_of_an_address_with_a_dotless_i_are_not_erase
     await plain.store(record("hers", "ticket", who=hers), record("his", "ticket", who="ian@gmail.com"))
     for sent in capitals, f"Yildiz <{capitals}>":
         assert await refusal(plain.ask("erase", s.Erase(subjects("IAN@GMAIL.COM", sent)))) == (400, "bad_address")
+    delay(clients, 10, lambda _, __, call: is_a(call, "Matched"))
+    with pytest.raises(Unavailable, match="lower case"):
+        await clients.world.ask("erase", TENANT, s.Erase(subjects(capitals)))
+    clients.world.wires.taps.clear()
     assert await plain.text("his")
     await plain.ask("erase", s.Erase(subjects("IAN@GMAIL.COM", capitals, hers)))
     await plain.erase(capitals)

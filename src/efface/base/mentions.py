@@ -14,7 +14,7 @@ from efface.base.text import UNSPACED, visible
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
 _MOST_CUTS = 8  # on each side, the nearest to the `@`
 _ENCODED_MARK = re.compile(r"%(?:25)?40|&(?:#0{0,5}64|#[xX]0{0,5}40|commat);")
-_ESCAPED_SPACE = re.compile(r"\\[nrt]")
+_ESCAPED_SPACE = re.compile(r"\\(?:[nrt]|u00(?:3[cCeE]|2[267]))")
 _LONG_NUMBER = re.compile(r"&#\d{10,}")  # is no character, and Python refuses to read one of thousands of digits
 _LOCAL_BACKWARDS = re.compile(r"""[^\s@<>()\[\]\\,;:"]+""")
 _DOMAIN = re.compile(r"[^\s!-,/:-@\[-`{-~]+")

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from efface.api import limits
-from efface.base.spellings import address_of, names_several
+from efface.base.spellings import address_of
 
 SEPARATORS = ",;\t|"
 HEADER_WITHIN_LINES = 100
@@ -53,11 +53,11 @@ class Sheet:
         self._named = set(self._headings) - {""}
         self._named_width = 1 + max((index for index, name in enumerate(self._headings) if name), default=0)
         self._heading_chars = 2 * max(map(len, self.header.cells)) + 8  # leaves room for spaces around one
+        self._is_in_prose = self.separator in ",;"
         # In prose a space follows each comma and semicolon. In a row it does so only if it does in the header.
-        is_tight = self.separator in ",;" and not spaced
-        self._split = re.compile(re.escape(self.separator) + "(?! )" * is_tight).split
+        self._split = re.compile(re.escape(self.separator) + "(?! )" * (self._is_in_prose and not spaced)).split
         for row in (*self.title, self.header):
-            if problem := self._swallowing(row):
+            if problem := self._swallowing(row, None):
                 raise BadFile(f"line {row.line}: {problem}")
 
     def columns(self, name: str) -> list[int]:
@@ -88,11 +88,11 @@ class Sheet:
                 raise BadFile(f"line {row.line}: it looks like a second header, unlike the first; keep one table")
 
     def inner_rows(self, row: Row) -> Iterator[list[str]]:
-        """The later lines of a row's cells, as the rows that they are if the quotes around them are only text."""
+        """What the lines of a row's cells hold if the quotes around them are only text, but for the row's own cells."""
         for index, cell in enumerate(row.cells):
-            if lines := _lines(cell)[1:]:
-                yield from map(self._split, lines[:-1])
-                yield self._split(lines[-1]) + row.cells[index + 1 :]
+            if len(lines := _lines(cell)) > 1:
+                yield [""] * index + self._split(lines[0])
+                yield from map(self._split, lines[1:])
 
     def _is_header(self, cells: list[str]) -> bool:
         if len(cells) == 1:  # another table may have another separator
@@ -101,7 +101,7 @@ class Sheet:
         key, shared = self._headings[self._key], self._named.intersection(names)
         if key in shared and names.index(key) == self._key:
             return True
-        return len(shared) > 1 and (key in shared or 2 * len(shared) > len(cells) - names.count(""))
+        return len(shared) > 1 and 2 * len(shared) + (key in shared) > len(cells) - names.count("")
 
     def _misfit(self, cells: list[str], last_column: int) -> str | None:
         """Says why a row's cells may not be under their headings."""
@@ -118,8 +118,11 @@ class Sheet:
             return f"it has {count} of the {width} cells; add the missing ones, even if they are empty"
         return None
 
-    def _swallowing(self, row: Row, people: Sequence[int] = ()) -> str | None:
-        """Two stray quotes make one valid cell of all that lies between them, rows included."""
+    def _swallowing(self, row: Row, people: Sequence[int] | None) -> str | None:
+        """Two stray quotes make one valid cell of all that lies between them, rows included.
+
+        A line that fits the headings is such a row. Prose may fit by chance, so its ids must be like the first's.
+        """
         line, width = row.line, len(self._headings)
         for index, cell in enumerate(row.cells):
             if len(lines := _lines(cell)) > 1:
@@ -127,7 +130,7 @@ class Sheet:
                 first, others[-1] = row.cells[:index] + first, others[-1] + row.cells[index + 1 :]
                 for number, cells in enumerate(others[: None if len(first) >= width else -1], line + 1):
                     name = cells[self._key].strip() if len(cells) == width else ""
-                    if name and not any(_is_prose(cells[at], first[at : at + 1]) for at in (self._key, *people)):
+                    if name and (people is None or not self._is_in_prose or self._has_like_ids(first, cells, people)):
                         return (
                             f"a quoted cell runs on over a row for {name[:80]!r} on line {number}; quote each cell "
                             f"that has a quote and double that, or if it is one text, take its {self.separator!r} out"
@@ -135,14 +138,28 @@ class Sheet:
                 line += len(others)
         return None
 
+    def _has_like_ids(self, first: list[str], later: list[str], people: Sequence[int]) -> bool:
+        if len(first) < len(later):
+            return False
+        pairs = [(first[at], later[at]) for at in people if first[at].strip() and later[at].strip()]
+        have_like_people = all(_kind(one) == _kind(other) for one, other in pairs)
+        return have_like_people and _shape(first[self._key].strip()) == _shape(later[self._key].strip())
+
 
 def _lines(cell: str) -> list[str]:
     return _LINE_END.split(cell) if "\n" in cell or "\r" in cell else [cell]
 
 
-def _is_prose(cell: str, above: list[str]) -> bool:
-    """Whether it has more words than the id above it, and is no mail header."""
-    return len(cell.split()) > max(1, len("".join(above).split())) and not (address_of(cell) or names_several(cell))
+def _kind(person: str) -> str:
+    return "address" if "@" in person else "number" if any(map(str.isdigit, person)) else "name"
+
+
+def _shape(name: str) -> object:
+    """What the ids of one column have in common, and a word of prose mostly has not."""
+    if address_of(name):
+        return "address"
+    has_digit = any(map(str.isdigit, name))
+    return has_digit, has_digit or name[:1].isupper(), {sign for sign in name if not sign.isalnum()}
 
 
 def _trimmed(headings: list[str]) -> list[str]:

@@ -99,9 +99,11 @@ class Erasing(Previewing, Noting):
         for digest in asked:
             others.pop(digest, None)
         for at, found in zip(others.values(), await self.matched(key, list(others)) if others else (), strict=True):
+            problem = f"`targets[{at}].subject` may be the capitals of a stored address with a dotless i"
             if found:
-                problem = "may be the capitals of a stored address with a dotless i; give it in lower case"
-                raise Refused(400, "bad_address", f"`targets[{at}].subject` {problem}")
+                raise Refused(400, "bad_address", f"{problem}; give it in lower case")
+            if found is None and self.living(key):
+                raise Unavailable(f"{problem}, and a shard cannot say now; in lower case it needs no answer")
 
     async def _earlier(self, digests: list[bytes], position: int) -> dict[bytes, tuple[s.State, bool | None]]:
         earlier: list[bytes] = []
