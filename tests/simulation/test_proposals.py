@@ -95,9 +95,10 @@ async def test_a_snapshot_stays_whose_deletion_was_refused_while_the_hub_was_pau
     world = clients.world
     await write(clients)
     snapshot = (await world.ask("create_snapshot")).id
-    await world.until(lambda: not world.etcd.state.snapshots.is_ready(snapshot), 60)
+    while (await world.ask("get_snapshot", id=snapshot, node="n2")).state == "running":
+        await asyncio.sleep(0.1)
     delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Propose") and c.RebuiltShard in map(type, call.commands))
-    rebuild = (await world.ask("rebuild", id=snapshot)).operation
+    rebuild = (await world.ask("rebuild", id=snapshot, node="n2")).operation
     world.machines["n1"].freeze()
     with pytest.raises(Refused, match="being filled"):
         await world.ask("delete_snapshot", id=snapshot, node="n2")
