@@ -10,4 +10,5 @@
   successes in a row, which breaks any fixed order of turns and leaves only a chance.
 - **Test.** `test_a_broken_worker_beside_a_sound_one_sets_nothing_aside`,
   `test_a_bad_input_is_set_aside_though_a_broken_worker_runs_and_the_sound_one_dies_of_it`
-- **Cost.** A few more probes before a verdict.
+- **Cost.** A few more probes before a verdict. This rule alone brought two bugs: `outage_sets_job_aside.md` and
+  `short_lived_workers.md`.

@@ -10,7 +10,7 @@ the person back.
 **Fix.** A preview waits until the bundle has the tombstones that it shows. It does not wait for the tenant's later ones, so
 a list with people who were erased earlier can still be previewed and erased while the bundle is away.
 
-A worker's `erased`, for a result or a lease, had the same fault, and is `unavailable` until then. The refusal `tenant_erased` waits too.
+A worker's `erased`, for a result or a lease, had the same fault, and is `expired` until then. The refusal `tenant_erased` waits too.
 
 **Tests.** `test_a_preview_shows_an_erasure_only_once_the_bundle_holds_it`, and those of `test_shown_erasures.py`.
 

@@ -221,3 +221,38 @@ async def test_inputs_come_in_the_declared_order_with_their_ids_and_kinds(client
     await plain.erase("of 5")
     await plain.work(5)
     assert (await plain.text("s4"), await plain.text("s6")) == ("9 + 3 + 7", "y + 9 + 3 + x + 7")
+
+
+@scenario(nodes=1, builtin_workers=False)
+async def test_an_outage_sets_nothing_aside_though_many_workers_were_sound_before_it(clients):
+    plain, workers = Plain(clients), [f"worker {number}" for number in range(12)]
+    for worker in workers:
+        await plain.store(*(record(f"{worker} {at}", "text", embedded=False) for at in range(4)))
+        assert await plain.complete(*await plain.lease(worker=worker)) == ["stored"] * 4
+    await plain.store(record("good", "good", embedded=False))
+    for worker in workers * 2:
+        await plain.lease(lease_s=1, worker=worker)
+        await asyncio.sleep(1.1)
+    await plain.serve()
+    assert "good" in await plain.embedded()
+
+
+@pytest.mark.parametrize("is_busy", [False, True], ids=["with no other work", "leased with others"])
+def test_a_bad_input_is_set_aside_by_workers_that_live_for_one_lease(is_busy):
+    @scenario(nodes=1, builtin_workers=False)
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("bad", POISON, embedded=False))
+        for run in range(40):
+            if is_busy:
+                await plain.store(record(f"r{run}", "other", embedded=False))
+            for job in await plain.lease(lease_s=1, worker=f"run {run}"):
+                if job.inputs[0].text == POISON:
+                    await plain.ask("fail_jobs", s.FailJobs([job.token]))
+                else:
+                    await plain.complete(job)
+            await asyncio.sleep(1.1)
+        assert await plain.set_aside() == {"bad"}
+        await plain.erase("of bad")
+
+    script()

@@ -242,3 +242,46 @@ def test_builds_that_wait_for_a_lost_shard_hold_up_no_other_job_and_go_on_when_i
         assert all([await large.text(f"s{number}") for number in range(30)])
 
     script()
+
+
+@pytest.mark.parametrize("shard", [0, 1])
+@pytest.mark.parametrize("is_first", [False, True], ids=["a rebuild", "a first build"])
+def test_the_same_post_during_a_build_gets_another_for_what_was_appended(is_first, shard):
+    @scenario(shards=2, builtin_workers=False)
+    async def script(clients):
+        plain = Plain(clients)
+        name = plain.named_in(shard)
+        await plain.store(record(name, "text"))
+        await plain.store(summary("s", [name]))
+        if not is_first:
+            await plain.serve()
+            await plain.store(record(name, "text", meta={"n": 1}))
+            await plain.store(summary("s", [name]))
+        [build] = await plain.lease("summary")
+        await plain.store(record(name, "text", "reply"))
+        await plain.store(summary("s", [name]))
+        assert await plain.complete(build) == ["stored"]
+        await plain.serve()
+        assert await plain.text("s") == "text\nreply"
+
+    script()
+
+
+@pytest.mark.parametrize("rebuild", [False, True])
+def test_reembed_embeds_a_roll_up_that_has_no_parent_left(rebuild):
+    @alone
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("ada", "ada"), record("ben", "ben"))
+        await plain.store(summary("day", ["ada"], "ada"))
+        await plain.store(summary("week", [], "week", await parent(plain, "day")))
+        await plain.reembed(rebuild=True)
+        await plain.store(summary("day", ["ben"], "ben"))
+        await plain.erase("of ben")
+        await plain.serve()
+        assert await plain.set_aside() == {"week"}
+        await plain.reembed(rebuild)
+        assert "week" in [given.text for job in await plain.work(15) for given in job.inputs]
+        assert await plain.text("week") == "week"
+
+    script()

@@ -29,7 +29,7 @@ async def test_a_worker_is_told_of_an_erasure_only_once_the_bundle_holds_it(clie
 
     with bundle_away(world):
         assert not await attempt(world.ask("erase", "own", s.Erase([s.Target("ann")])))
-        assert await statuses() == ["unavailable"] * 2
+        assert await statuses() == ["expired"] * 2
     await asyncio.sleep(5)
     assert await statuses() == ["erased"] * 2
 

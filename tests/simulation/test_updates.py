@@ -51,9 +51,9 @@ def test_only_changed_text_voids_a_result(shard):
         await plain.store(record(parent, "one"), record(bare, "one", embedded=False))
         await plain.store(summary("s", [parent]))
         jobs = await plain.lease()
+        await plain.store(summary("s", [parent]))
         for fields in HARMLESS.values():
             await plain.store(record(parent, "one", **fields), record(bare, "one", embedded=False, **fields))
-        await plain.store(summary("s", [parent]))
         await plain.store(record(parent, "one", "two"), record(bare, "one", "two", embedded=False))
         assert await plain.complete(*jobs) == await plain.complete(*jobs) == ["stored"] * 2
         assert (await plain.ask("condense")).queued == 1  # the nightly summary alone

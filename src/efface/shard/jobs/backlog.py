@@ -4,7 +4,7 @@ import heapq
 import math
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, record_detail
+from efface.base.items import Item, artifact_detail, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move
@@ -12,6 +12,7 @@ from efface.engine.slice import Slice
 from efface.shard.jobs import calls, changes, states
 from efface.shard.jobs.leases import Jobs
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.artifacts import draft_of
 from efface.shard.writes.updates import body_of
 
 PAGE_CHUNKS = 8000  # about how much one call queues to be embedded again
@@ -71,8 +72,18 @@ async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[i
     keys = heapq.nsmallest(PAGE_ARTIFACTS, (key for key in catalog.artifact_keys if key > call.after))
 
     def change(slice_: Slice, artifact: Item) -> Item | None:
+        if _is_orphan(slice_, artifact):
+            return states.to_embed(artifact)
         return (states.to_refresh(slice_, artifact) if call.rebuild else None) or states.to_reembed(artifact)
 
     jobs.start_over(call.tenant, keys)
     count = await changes.change_all(primary, call.tenant, keys, change)
     return count, keys[-1] if len(keys) == PAGE_ARTIFACTS else None
+
+
+def _is_orphan(slice_: Slice, artifact: Item) -> bool:
+    """Whether it is a roll-up with no parent left, whose build could only be set aside."""
+    if not artifact_detail(body_of(artifact).detail).artifacts:
+        return False
+    draft = draft_of(slice_.catalog, artifact, body_of(artifact))
+    return not draft.records and not draft.artifacts

@@ -1,9 +1,11 @@
 """Tells an input that no worker can do from a worker that can do nothing.
 
-A failure counts against a job only if that very worker had just shown itself sound with that tenant and recipe. If no
-other job gives it the chance, a probe does: a job with a harmless text of ours. So an outage, however long, counts as
-one failure, and a broken worker beside a sound one as none. Workers that share a token and give no name look like one,
-so each strike takes a longer run of successes than the last, which no fixed order of turns between them gives.
+A failure counts against a job only if that very worker had just shown itself sound with that tenant and recipe, and
+some worker has succeeded since the job last failed. If no other job gives them the chance, a probe does: a job with a
+harmless text of ours. So an outage, however long, counts as one failure at most, and so does a broken worker beside a
+sound one. A worker may live for one lease, so a new one starts with the standing of all that share its token. Those
+that give no name look like one, so each strike takes a longer run of successes than the last, which no fixed order of
+turns between them gives.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
@@ -11,7 +13,7 @@ input's and not the job's, so text that replaces it starts with none.
 """
 
 from collections import OrderedDict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -40,10 +42,25 @@ class Attempt(NamedTuple):
 
 @dataclass(slots=True)
 class Standing:
-    """Of one worker, with one tenant and recipe."""
+    """With one tenant and recipe: of a worker, of all with one token, or of all."""
 
+    group: "Standing | None" = None  # the next wider one
     successes: int = 0  # since its last failure
     does_probes: bool = False  # it did the last one; a recipe may be unable to
+    results: int = 0  # ever
+
+    def with_groups(self) -> list["Standing"]:
+        return [self, *self.group.with_groups()] if self.group else [self]
+
+    @property
+    def everyones_results(self) -> int:
+        return self.with_groups()[-1].results
+
+    def succeeded(self, was_probe: bool) -> None:
+        for standing in self.with_groups():
+            standing.results += 1
+            standing.successes += 1
+            standing.does_probes |= was_probe
 
 
 @dataclass
@@ -51,6 +68,7 @@ class _Trouble:
     streak: int = 0  # failures since the last one that counted
     counted: int = 0
     probes: int = 0  # that may still be offered before the job itself is
+    results: int = 0  # everyone's, at its last failure
     width: int = CHUNKS
     struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
@@ -61,13 +79,18 @@ class Failures:
 
     def __init__(self) -> None:
         self._troubles: dict[JobId, _Trouble] = {}
-        self._standings: OrderedDict[tuple[str, bytes, str], Standing] = OrderedDict()
+        self._standings: OrderedDict[tuple[bytes | str, ...], Standing] = OrderedDict()
 
     def __bool__(self) -> bool:
         return bool(self._troubles)
 
-    def standing(self, worker: str, tenant: bytes, recipe: str) -> Standing:
-        standing = self._standings.setdefault(key := (worker, tenant, recipe), Standing())
+    def standing(self, tenant: bytes, recipe: str, token: str, worker: str) -> Standing:
+        everyone = self._standing((tenant, recipe), None)
+        return self._standing((tenant, recipe, token, worker), self._standing((tenant, recipe, token), everyone))
+
+    def _standing(self, key: tuple[bytes | str, ...], group: Standing | None) -> Standing:
+        standing = self._standings.setdefault(key, replace(group) if group else Standing())
+        standing.group = group
         self._standings.move_to_end(key)
         if len(self._standings) > STANDINGS_KEPT:
             self._standings.popitem(last=False)
@@ -75,12 +98,15 @@ class Failures:
 
     def is_fair_trial(self, job: JobId, worker: Standing) -> bool:
         """Whether it would count if this worker were given the job now, and failed."""
-        return worker.successes > (trouble.strikes if (trouble := self._troubles.get(job)) else 0)
+        trouble = self._troubles.get(job) or _Trouble()
+        return worker.successes > trouble.strikes and worker.everyones_results != trouble.results
 
     def failed(self, job: JobId, worker: Standing, attempt: Attempt, was_alone: bool, counts: bool) -> float:
         """Returns how long to pause if the worker has said so itself."""
-        worker.successes = 0
+        for standing in worker.with_groups():
+            standing.successes = 0
         trouble = self._troubles.setdefault(job, _Trouble())
+        trouble.results = worker.everyones_results
         # Most lost leases are nobody's fault, so a job's first failure is not worth a probe.
         is_first = not (trouble.streak or trouble.counted)
         pause_s = min(LONGEST_PAUSE_S, 2.0 ** min(trouble.streak + trouble.strikes, 16))
@@ -95,8 +121,9 @@ class Failures:
         if trouble := self._troubles.get(job):
             trouble.probes = 0
             trouble.strikes *= not worker.does_probes
-        if worker.does_probes:
-            worker.successes, worker.does_probes = 0, False
+        for standing in worker.with_groups():
+            if standing.does_probes:
+                standing.successes, standing.does_probes = 0, False
 
     def probed(self, job: JobId) -> None:
         if trouble := self._troubles.get(job):

@@ -71,6 +71,7 @@ class Lease:
     draft: ArtifactDraft | None = None  # None for an embedding
     versions: list[int] = field(default_factory=list)  # of the draft's records
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
+    is_behind: bool = False  # the artifact was posted again over newer records than were read
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
 
@@ -177,6 +178,8 @@ class Jobs:
                     return False
             elif (head.version, _declared(item)) != (lease.version, lease.declared):
                 return False
+            elif lease.draft:
+                lease.is_behind = slice_.catalog.living(lease.draft.records)[0].tolist() != lease.versions
             lease.seqno = head.seqno
         return True
 
@@ -315,7 +318,7 @@ class Jobs:
             earlier.outcome = "expired"
             if 0 < earlier.expires_s <= now_s():
                 self._blame(earlier)
-        worker = self.failures.standing(f"{ask.holder} {ask.worker}", job[0], recipe) if ask.holder else None
+        worker = self.failures.standing(job[0], recipe, ask.holder, ask.worker) if ask.holder else None
         course = self.failures.course(job, worker) if worker else Course.AS_USUAL
         if ask.alone == (course is Course.AS_USUAL):
             self.queue.add(job, recipe if ask.alone else ALONE + recipe, hold=False)
@@ -465,8 +468,7 @@ class Jobs:
             is_repeat = outcome == "stored" and ticket.key
             return _repeated(primary.slice(ticket.tenant), ticket.key, version) if is_repeat else outcome
         if lease.worker:
-            lease.worker.successes += 1
-            lease.worker.does_probes |= lease.course is Course.PROBE
+            lease.worker.succeeded(lease.course is Course.PROBE)
         if lease.course is Course.PROBE:
             self._end(lease, "stored")
             return lease.outcome or "stored"
@@ -537,7 +539,8 @@ class Jobs:
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.versions)
-        return [*states.children_to_refresh(slice_, key, is_posted=False), states.built(built)]
+        children = states.children_to_refresh(slice_, key, is_posted=False)
+        return [*children, states.built(built, lease.recipe if lease.is_behind else "")]
 
 
 def _declared(item: Item) -> int:

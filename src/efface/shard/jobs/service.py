@@ -116,7 +116,7 @@ class JobService:
         jobs = self._jobs.get(primary)
         statuses = [jobs.extend(ticket, call.lease_s) if jobs else "unavailable" for ticket in call.tickets]
         if "erased" in statuses and not await may_show_erasures(primary, call.tenant):
-            return ["unavailable" if status == "erased" else status for status in statuses]
+            return ["expired" if status == "erased" else status for status in statuses]
         return statuses
 
     async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
@@ -128,7 +128,7 @@ class JobService:
             await asyncio.sleep(0)
         await primary.committed()
         if "erased" in statuses and not await may_show_erasures(primary, call.tenant):
-            return ["unavailable" if status == "erased" else status for status in statuses]
+            return ["expired" if status == "erased" else status for status in statuses]
         return statuses
 
     async def _work(self, jobs: Jobs) -> NoReturn:

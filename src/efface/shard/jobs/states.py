@@ -10,8 +10,9 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     reembed                    embedding   -               due               -           due
     an input has changed       build       build           build             -           due
 
-    * no job, or an embedding if the result is only text
+    * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
+For a roll-up with no parent left, reembed queues an embedding whatever the state.
 An erasure queues a build whatever the state, in engine/door.py. A record's update is in writes/updates.py.
 """
 
@@ -44,9 +45,9 @@ def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
     return revised(item, chunks, replace(detail, outdated=tuple(at for at in detail.outdated if at not in due)))
 
 
-def built(artifact: Item) -> Item:
+def built(artifact: Item, next_build: str) -> Item:
     [content] = body_of(artifact).chunks
-    return _with_job(artifact, EMBED if content.text and content.vector is None else "")
+    return _with_job(artifact, next_build or (EMBED if content.text and content.vector is None else ""))
 
 
 def set_aside(item: Item, place: int) -> Item:
@@ -73,13 +74,16 @@ def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
     return (to_refresh(slice_, artifact) if is_behind else None) or taken_back(artifact)
 
 
+def to_embed(artifact: Item) -> Item | None:
+    """In place of any build. None if it has no text."""
+    return _with_job(artifact, EMBED) if any(chunk.text for chunk in body_of(artifact).chunks) else None
+
+
 def to_reembed(item: Item) -> Item | None:
     """Its vectors are served until new ones are stored. None if it has nothing to embed."""
     body = body_of(item)
     if item.head.kind is Kind.ARTIFACT:
-        if item.head.job:
-            return taken_back(item)
-        return _with_job(item, EMBED) if any(chunk.text for chunk in body.chunks) else None
+        return taken_back(item) if item.head.job else to_embed(item)
     outdated = tuple(at for at, chunk in enumerate(body.chunks) if chunk.vector)
     detail = replace(record_detail(body.detail), outdated=outdated, set_aside=())
     return revised(item, body.chunks, detail) if body.chunks else None
