@@ -256,3 +256,20 @@ def test_a_bad_input_is_set_aside_by_workers_that_live_for_one_lease(is_busy):
         await plain.erase("of bad")
 
     script()
+
+
+@scenario(nodes=1, builtin_workers=False)
+async def test_a_bad_input_is_set_aside_in_a_quiet_tenant_by_a_worker_that_cannot_do_probes(clients):
+    plain = Plain(clients)
+    await plain.store(record("bad", POISON, embedded=False))
+    for turn in range(160):
+        if turn % 10 == 0:
+            await plain.store(record(f"r{turn}", "good", embedded=False))
+        for job in await plain.lease(lease_s=1, worker="picky"):
+            if job.inputs[0].text == "good":
+                await plain.complete(job)
+            else:
+                await plain.ask("fail_jobs", s.FailJobs([job.token]))
+        await asyncio.sleep(0.2)
+    assert await plain.set_aside() == {"bad"}
+    await plain.erase("of bad")

@@ -4,8 +4,8 @@ A failure counts against a job only if that very worker had just shown itself so
 some worker has succeeded since the job last failed. If no other job gives them the chance, a probe does: a job with a
 harmless text of ours. So an outage, however long, counts as one failure at most, and so does a broken worker beside a
 sound one. A worker may live for one lease, so a new one starts with the standing of all that share its token. Those
-that give no name look like one, so each strike takes a longer run of successes than the last, which no fixed order of
-turns between them gives.
+that give no name look like one, so for them, and for new ones, each strike takes a longer run of successes than the
+last, which no fixed order of turns between them gives.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
@@ -48,6 +48,8 @@ class Standing:
     successes: int = 0  # since its last failure
     does_probes: bool = False  # it did the last one; a recipe may be unable to
     results: int = 0  # ever
+    is_named: bool = False
+    has_succeeded: bool = False  # itself, and not only the group whose standing it began with
 
     def with_groups(self) -> list["Standing"]:
         return [self, *self.group.with_groups()] if self.group else [self]
@@ -57,6 +59,7 @@ class Standing:
         return self.with_groups()[-1].results
 
     def succeeded(self, was_probe: bool) -> None:
+        self.has_succeeded = True
         for standing in self.with_groups():
             standing.results += 1
             standing.successes += 1
@@ -86,7 +89,9 @@ class Failures:
 
     def standing(self, tenant: bytes, recipe: str, token: str, worker: str) -> Standing:
         everyone = self._standing((tenant, recipe), None)
-        return self._standing((tenant, recipe, token, worker), self._standing((tenant, recipe, token), everyone))
+        standing = self._standing((tenant, recipe, token, worker), self._standing((tenant, recipe, token), everyone))
+        standing.is_named = bool(worker)
+        return standing
 
     def _standing(self, key: tuple[bytes | str, ...], group: Standing | None) -> Standing:
         standing = self._standings.setdefault(key, replace(group) if group else Standing())
@@ -99,7 +104,8 @@ class Failures:
     def is_fair_trial(self, job: JobId, worker: Standing) -> bool:
         """Whether it would count if this worker were given the job now, and failed."""
         trouble = self._troubles.get(job) or _Trouble()
-        return worker.successes > trouble.strikes and worker.everyones_results != trouble.results
+        run = 1 if worker.is_named and worker.has_succeeded else trouble.strikes + 1
+        return worker.successes >= run and worker.everyones_results != trouble.results
 
     def failed(self, job: JobId, worker: Standing, attempt: Attempt, was_alone: bool, counts: bool) -> float:
         """Returns how long to pause if the worker has said so itself."""
