@@ -231,7 +231,7 @@ def _found(
     ancestor = layout.Ancestor(
         site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first, heads
     )
-    return layout.init_cluster(root, addresses, len(state.shards), inherited | dict(settings), ancestor)
+    return layout.init_cluster(root, addresses, len(state.shards), shared.bounded(inherited) | dict(settings), ancestor)
 
 
 def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:

@@ -29,9 +29,14 @@ MAX_SHARDS = 1024
 
 # Narrower than what a file or the log may hold, since earlier releases took more. In force, a stored value is the
 # nearest one within them. A shorter eviction ends a sound node's processes, and longer waits make erasures overdue.
-BOUNDS = {"evict_after_s": (2.0, 12 * 3600.0), "purge_interval_s": (0.0, 2 * 3600.0)}
+BOUNDS: dict[str, tuple[float, float]] = {
+    "evict_after_s": (2.0, 12 * 3600.0),
+    "purge_interval_s": (0.0, 2 * 3600.0),
+    "index_memory_mb": (0, 1 << 24),
+    "snapshot_keep": (1, 2**63 - 1),  # the most that the control log can hold
+    "spread_at_chunks": (1, 2**63 - 1),
+}
 
-_MOST = 2**63 - 1  # that the control log can hold
 _CENTURY_S = 100 * 365 * 86400.0
 PLACE_KEYS = ("snapshot_dir", "bundle_path")  # a folder, or s3://BUCKET/PREFIX
 _PATH_KEYS = (*PLACE_KEYS, "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
@@ -52,7 +57,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     purge_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 120.0
     snapshot_dir: str = "../snapshots"
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
-    snapshot_keep: Annotated[int, Meta(ge=1, le=_MOST)] = 7
+    snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
     # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
     # nothing beside a real model's (journal/jobs.md).
@@ -61,8 +66,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     nightly_at: str = "02:00"  # UTC; empty: only on request
     workers: Annotated[int, Meta(ge=1, le=64)] = 1
     stores: Annotated[int, Meta(ge=1, le=MAX_STORES)] = 1  # the same on every node, and fixed at init
-    index_memory_mb: Annotated[int, Meta(ge=0, le=1 << 24)] = 0  # 0: a share of the machine's memory
-    spread_at_chunks: Annotated[int, Meta(ge=1, le=_MOST)] = 8_000_000
+    index_memory_mb: Annotated[int, Meta(ge=0)] = 0  # 0: a share of the machine's memory
+    spread_at_chunks: Annotated[int, Meta(ge=1)] = 8_000_000
     audit_pause_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
     listen: str = ""  # the address to listen on; empty: the node's own
     encrypt: bool = True
@@ -220,7 +225,7 @@ def parse_settings(given: Mapping[str, Any]) -> Settings:
     settings = _convert(values, Settings, "bad setting: ")
     for key, (least, most) in BOUNDS.items():
         if not least <= getattr(settings, key) <= most:
-            raise ConfigError(f"bad setting: {key} is {least:g} to {most:g}")
+            raise ConfigError(f"bad setting: {key} is {int(least)} to {int(most)}")
     return settings
 
 

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping
+from typing import Any
 
 import msgspec
 
@@ -34,9 +35,17 @@ def in_force(config: NodeConfig, shared: Mapping[str, Value]) -> Settings:
     for name in PLACE_KEYS:
         if name in values and "://" not in (place := str(values[name])):
             values[name] = os.path.normpath(config.folder / place)
-    for name, (least, most) in BOUNDS.items():
-        values[name] = min(max(float(values.get(name, getattr(config.settings, name))), least), most)
-    return msgspec.structs.replace(config.settings, **values)
+    own = {name: getattr(config.settings, name) for name in BOUNDS}
+    return msgspec.structs.replace(config.settings, **bounded(own | values))
+
+
+def bounded(stored: Mapping[str, Any]) -> dict[str, Value]:
+    """Each value, or the nearest to it within the bounds."""
+    values = dict(stored)
+    for name in values.keys() & BOUNDS.keys():
+        least, most = BOUNDS[name]
+        values[name] = min(max(values[name], least), most)
+    return values
 
 
 def conflicts(config: NodeConfig, shared: Mapping[str, Value]) -> list[str]:
