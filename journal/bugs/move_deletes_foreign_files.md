@@ -17,4 +17,4 @@ only if it holds nothing but drafts. Refusing a place that has such folders was 
 `test_a_claim_removes_drafts_and_none_of_the_operators_files`.
 
 **Cost.** None. With `encrypt=false`, a foreign file inside a slice's own folder still holds up that tenant's erasures, since
-it may be a copy of the text.
+it may be a copy of the text. See [foreign_file_blocks_erasure](foreign_file_blocks_erasure.md).

@@ -167,6 +167,28 @@ async def test_verification_finds_bytes_and_files_that_the_purge_left():
     assert await world.leftovers("u0") == 0
 
 
+@pytest.mark.parametrize(("plain", "name"), [(False, "notes.txt"), (False, ".DS_Store"), (True, ".DS_Store")])
+async def test_a_foreign_file_that_can_hold_no_text_is_no_leftover(plain, name):
+    world = await filled(plain)
+    name = f"{content_folder(world.archive.catalog.archive, SLICE)}/{name}"
+    await world.site.content.put(name, b"x")
+    await world.erase("u0")
+    async with world.task() as section:
+        await section.drop_slice(SLICE.tenant)
+    assert await world.leftovers() == 0
+    assert name in world.site.content.objects
+
+
+async def test_a_foreign_file_among_plain_ones_holds_up_verification_and_its_folder_is_named():
+    world = await filled(plain=True)
+    folder = content_folder(world.archive.catalog.archive, SLICE)
+    await world.site.content.put(f"{folder}/copy", b"text of r0.")
+    with pytest.raises(ArchiveError, match=f"{folder} holds a file that efface did not write"):
+        await world.erase("u0")
+    await world.site.content.delete([f"{folder}/copy"])
+    assert await world.leftovers("u0") == 0
+
+
 async def test_a_tenant_leaves_without_any_content_being_read_or_written():
     world = await filled()
     assert await world.leftovers() == 2

@@ -5,9 +5,7 @@ from typing import NamedTuple, Protocol
 
 from efface.base.errors import Unavailable
 
-_OWN_NAME = re.compile(
-    r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}"
-)
+OWN_NAME = re.compile(r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}")
 
 
 class ArchiveError(Unavailable):
@@ -69,7 +67,7 @@ class ObjectStore(Protocol):
 
 async def own_names(store: ObjectStore, folder: str) -> list[str]:
     """Those under a folder that efface has written. It never copies or deletes any other."""
-    return list(filter(_OWN_NAME.fullmatch, await store.names(folder)))
+    return list(filter(OWN_NAME.fullmatch, await store.names(folder)))
 
 
 async def fetch(store: ObjectStore, name: str) -> Stored:
