@@ -7,6 +7,9 @@ reached, by any subject, and the nodes' batching is the archive's too.
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from msgspec.structs import replace
+
+from efface.base.digests import unpack
 from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
@@ -101,10 +104,20 @@ class ArchiveCustodian:
         if site.plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
             await self._archive.beat(self._state.snapshots.marker)
         found = 0
-        for part in self._parts(debt, mark):
+        for part in self._parts(debt, await self._still_gone(debt, mark)):
             replica = self._signed_replica(shard, debt.position)
             found += (await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, part)).leftovers
         return verdict(debt, {"snapshot": found})
+
+    async def _still_gone(self, debt: Debt, mark: Targets) -> Targets:
+        """An id that has been posted again since the mark names a living artifact, which the purge rightly leaves."""
+        kept = dict(mark)
+        for tenant, marked in mark.items():
+            if marked and marked.gone_artifacts and not self._state.tenants[tenant].gone:
+                now = set(unpack(await self._gone_artifacts(debt, tenant)))
+                gone = b"".join(filter(now.__contains__, unpack(marked.gone_artifacts)))
+                kept[tenant] = replace(marked, gone_artifacts=gone)
+        return kept
 
     def _may_hold(self, shard: int) -> bool:
         return shard in self._archive.catalog.manifests or self._archive.site.plain
