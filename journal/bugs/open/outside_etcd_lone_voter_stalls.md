@@ -11,4 +11,4 @@ vote.
 
 **A likely fix.** Where the only voter does not remember, take the word of a node that does not vote and has a current disk.
 
-**Test.** None yet.
+**Test.** `test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk` in `tests/known_bugs/test_stuck_membership.py`.
