@@ -122,14 +122,3 @@ async def test_a_cluster_that_grew_from_one_machine_goes_on_without_it(shop):
     await asyncio.sleep(30)
     shop.lose("n1")
     assert await within(60, lambda: shop.try_to_erase("ada"))
-
-
-@known_bug("outside_etcd_lone_voter_stalls")
-@simulated(nodes=2, etcd_endpoints=["http://127.0.0.1:2379"])
-async def test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk(shop):
-    await shop.store(record("t1", "text"))
-    (voter,) = map(shop.world.machines.get, shop.world.etcd.state.control)
-    voter.kill(power=True)
-    voter.swap_disk()
-    voter.start()
-    assert await within(120, lambda: shop.once("get_record", id="t1"))

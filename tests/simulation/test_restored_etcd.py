@@ -9,8 +9,9 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import log as control_log
+from efface.cluster.control.calls import Beyond
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import scenario, write
+from tests.simulation.scenarios import delay, is_a, scenario, write
 from tests.simulation.storage import Databases
 
 OUTSIDE_ETCD = {"etcd_endpoints": ["http://127.0.0.1:2379"]}
@@ -166,4 +167,49 @@ async def test_a_power_cut_after_which_an_outside_etcd_is_restored_loses_nothing
     for machine in world.machines.values():
         machine.start()
     assert not await insist(partial(clients.get_record, erased))
+    assert world.etcd.entries.raw[: len(log)] == log
+
+
+@pytest.mark.parametrize(("is_empty", "encrypt"), [(True, True), (True, False), (False, True)])
+def test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk(is_empty, encrypt):
+    @scenario(**OUTSIDE_ETCD, nodes=2, encrypt=encrypt)
+    async def run(clients):
+        voter = clients.world.machines["n1"]
+        image, kept = (voter.disk.image(), voter.databases.after_kill()), await write(clients)
+        async with Faults(clients).down(voter):
+            voter.swap_disk(None if is_empty else image)
+        assert await asyncio.wait_for(insist(partial(clients.get_record, kept)), 120)
+        if is_empty and encrypt:  # the voter's own key was on no other disk
+            async with Faults(clients).down(voter):
+                voter.swap_disk(image)
+
+    run()
+
+
+@scenario(**OUTSIDE_ETCD, shares_bundle=False)
+async def test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_on_top_of_the_loss(clients):
+    world, erased = clients.world, await write(clients)
+    logs = {name: machine.ends[Address(name, "log")] for name, machine in world.machines.items()}
+    await asyncio.sleep(5)
+    backup = world.etcd.entries.tip.position
+
+    def pause(sender, _, call):
+        if sender.node == "n3" and is_a(call, "Beyond"):
+            logs["n3"].process.pauses = 1
+
+    delay(clients, 0, pause)
+    own_log = logs["n3"].handlers[Beyond].__self__
+    world.keep(world.loop.start(logs["n3"].process, attempt(own_log.propose([], here=True))))
+    await asyncio.sleep(0.1)
+    world.wires.taps.clear()
+    await clients.erase(erased, "n1")
+    await asyncio.sleep(2)
+    log = list(world.etcd.entries.raw)
+    for name in "n1", "n2":
+        logs[name].process.pauses += 1
+    world.etcd.restore(backup)
+    for name in "n3", "n1", "n2":
+        world.loop.resume(logs[name].process)
+        await asyncio.sleep(0.1)
+    await insist(partial(world.ask, "put_tenant", "other", s.TenantSettings(1)))
     assert world.etcd.entries.raw[: len(log)] == log

@@ -9,7 +9,7 @@ import itertools
 import logging
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -25,7 +25,7 @@ from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.images import Images
 from efface.cluster.control.marks import Marks, position_of
-from efface.cluster.control.model import majority
+from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.control.tips import entries_beyond
@@ -230,9 +230,17 @@ class Log:
     def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
         if call.position < self.tip.position and self.archive.link(call.position) == call.link:
             return self.archive.read(call.position)
-        # The nodes' own etcd leaves an old disk out of its majority by itself.
-        remembers = self._disk_is_current or self.booted or not self._is_store_outside
-        return [] if remembers and self._admitted and not self.has_seceded else None
+        return [] if self._remembers and self._admitted and not self.has_seceded else None
+
+    @property
+    def _remembers(self) -> bool:
+        """The nodes' own etcd leaves an old disk out of its majority by itself."""
+        return self._disk_is_current or self.booted or not self._is_store_outside
+
+    def _know_the_end(self) -> Sequence[str]:
+        """The voters. If this node is the only one and has lost its disk, the nodes that do not vote."""
+        voters, me = self.state.control or self._env.config.control, self._env.node
+        return without(self.state.members, me) if tuple(voters) == (me,) and not self._remembers else voters
 
     async def reach(self, position: int) -> None:
         self._chase(position)
@@ -330,8 +338,7 @@ class Log:
         after, raw = self.tip, self.next_entry(commands, tuple(proposal.id for proposal in batch))
         # An outside etcd may be restored at any time, and the nodes' own only while they are stopped.
         if self._is_store_outside or not self.booted:
-            voters = self.state.control or self._env.config.control
-            self.take(lacking := await entries_beyond(self._env, voters, after))
+            self.take(lacking := await entries_beyond(self._env, self._know_the_end(), after))
             if lacking or self.tip != after:
                 return
         ours = Tip(after.position + 1, c.link_of(raw))

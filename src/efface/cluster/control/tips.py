@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt
+from efface.base.tasks import attempt, now_s
 from efface.cluster.control.calls import Beyond
 from efface.cluster.control.model import majority
 from efface.cluster.control.store import Tip
@@ -20,12 +20,14 @@ ASK_S = 1.0
 
 async def entries_beyond(env: Environment, voters: Sequence[str], tip: Tip) -> list[bytes]:
     """Some entries that follow the tip, or none if a majority of the voters has none."""
-    call, votes = Beyond(*tip), 0
+    call, votes, asked_s = Beyond(*tip), 0, now_s()
     asked = [asyncio.ensure_future(attempt(env.net.call(Address(name, "log"), call, ASK_S))) for name in voters]
     try:
         for answer in asyncio.as_completed(asked):
             if entries := await answer:
                 return entries
+            if now_s() > asked_s + ASK_S:  # this process was paused, and the log may have grown since they answered
+                break
             if (votes := votes + (entries is not None)) >= majority(len(voters)):
                 return []
     finally:

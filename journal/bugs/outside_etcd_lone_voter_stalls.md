@@ -9,6 +9,12 @@ nothing is lost. The nodes say only that they cannot write to the control log. `
 **Cause.** n1 is the only voter. `Log._beyond` gives no vote until it has booted, which takes an append, which needs that
 vote.
 
-**A likely fix.** Where the only voter does not remember, take the word of a node that does not vote and has a current disk.
+**Fix.** The only voter, while it does not remember, asks the nodes that do not vote (`Log._know_the_end`). Letting it
+answer in their name was rejected: a voter that is replaying an early part of the log would then let one node count twice.
 
-**Test.** `test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk` in `tests/known_bugs/test_stuck_membership.py`.
+**Test.** `test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk` in `tests/simulation/test_restored_etcd.py`.
+
+**Wrong guess.** That the voter then becomes whole. In an encrypted cluster of two it holds the only copy of the keys, so on
+an empty disk it never gets ready, and the other node serves only until it restarts. One of two is no minority.
+
+**Cost.** None.
