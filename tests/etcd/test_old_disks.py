@@ -7,9 +7,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from efface.base.era import Era
 from efface.cluster.etcd import process, upkeep
-from efface.cluster.etcd.calls import DiskRecovered
-from efface.cluster.etcd.member import DiskWentBack
+from efface.cluster.etcd.calls import ControlSet, DiskRecovered, EnterEra
+from efface.cluster.etcd.member import DiskWentBack, EraEnded
 from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
 from efface.cluster.etcd.process import Folder
 from efface.cluster.etcd.roster import Registrar
@@ -157,6 +158,38 @@ async def test_the_operator_can_overrule_a_wait_and_a_verdict(three, caplog):
     assert await restart(restored, trust=True)
     await three.append()
     await three.check_holds_everything(restored)
+
+
+async def test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it(three):
+    node = three.nodes[2]
+    identity = await three.identity(node)
+    await node.kill()
+    node.copy_disk()
+    assert await restart(node)
+    await three.append()
+    await three.check_holds_everything(node)
+    await node.kill()
+    node.restore_disk()
+    for _ in range(2):  # the second time, the verdict has been recorded
+        assert not await restart(node, trust=True)
+        await check_made_anew(three, node, identity)
+        await node.kill()
+
+
+async def test_an_era_that_comes_while_the_verdict_is_saved_restarts_the_node(make_rig, monkeypatch):
+    """Its other processes read the era from the disk."""
+    node, save = make_rig(1).nodes[0], Notebook.save
+
+    async def save_and_hear(notebook, stamp=0):
+        await save(notebook, stamp)
+        await node.tell(EnterEra(ControlSet([node.config.me], 5, Era(1, 5))))
+
+    monkeypatch.setattr(Notebook, "save", save_and_hear)
+    assert await restart(node)
+    with pytest.raises(EraEnded):
+        await asyncio.wait_for(node.task, PATIENCE_S)
+    node.task = None
+    await node.net.close()
 
 
 async def test_a_node_outside_the_control_set_is_checked_too(make_rig):

@@ -74,6 +74,7 @@ class Recollection(Struct, array_like=True):
     stayed_up: bool  # it has been running ever since it heard that from the node itself
     forgot: bool  # its own disk is empty or old
     control: ControlSet
+    is_running: bool = False  # on a disk that has passed its check
 
 
 class Recall(Call[Recollection]):

@@ -17,7 +17,7 @@ from efface.base.net.rpc import Network
 from efface.cluster.etcd.binary import Binary
 from efface.cluster.etcd.calls import ControlSet, FoundEra, LacksVote, SetControl
 from efface.cluster.etcd.gateway import Gateway
-from efface.cluster.etcd.notes import Notebook, Seat
+from efface.cluster.etcd.notes import Notebook, Seat, read_notes
 from efface.cluster.etcd.process import Ending, Folder, Running, diagnose, run_etcd
 from efface.cluster.etcd.roster import Registrar, Roster, client_url, peer_url
 from efface.cluster.etcd.stamps import Stamper
@@ -75,7 +75,7 @@ class EtcdMember:
         if self._is_wanted() and not self._config.settings.etcd_endpoints:
             await self._find_binary()  # a node that cannot run etcd should say so before it waits for anyone
         await self._stamper.check_disk(trust)
-        self._era = self._notes.control.era
+        self._era = read_notes(self._config).control.era  # as the others read it: a newer one may have come since
         return self.disk_is_current
 
     async def run(self) -> None:

@@ -37,7 +37,7 @@ class Stamper:
         self._notes = notebook.notes
         self._heard_first_hand: set[str] = set()
         self._swapping: set[str] = set()
-        self._cannot_save = self._trusted = False
+        self._cannot_save = self._trusted = self._is_checked = False
         self._own_stamp_heard = 0
         self._acquaintances = [*(one for one in config.founders if one != config.me), *history.known_peers(config)]
         self._noted_peers: list[Member] = []
@@ -68,6 +68,9 @@ class Stamper:
         verdict, highest = await self._gather_verdict(trust)
         if self._own_stamp_heard > notes.stamp:  # from a peer that was not asked
             verdict = Verdict.OLD
+        if trust and (verdict is Verdict.OLD or notes.is_old) and await self._others_go_on():
+            log.warning("ignoring --trust-disk: this disk is old, and a majority of the voters runs without it")
+            trust = False
         if verdict is Verdict.FIRST_START:
             if highest:
                 log.warning("this node has run before, but no node holds anything of that: starting afresh")
@@ -90,9 +93,15 @@ class Stamper:
                 notes.unvouched = True
             await self._save(notes.stamp + 1)
 
+    async def _others_go_on(self) -> bool:
+        answers: dict[str, Recollection] = {}
+        await asyncio.gather(*(self._recall(peer, answers) for peer in self._peers()))
+        running = [peer for peer in self._peers() if peer in answers and answers[peer].is_running]
+        return len(running) > len(self._notes.control.members) // 2
+
     async def run(self) -> None:
         """Runs until cancelled, or until a peer shows that the disk is old after all."""
-        notes = self._notes
+        notes, self._is_checked = self._notes, True
         try:
             async with asyncio.TaskGroup() as swaps:
                 for rise in itertools.count():
@@ -197,7 +206,8 @@ class Stamper:
     def _on_recall(self, call: Recall) -> Recollection:
         notes = self._notes
         forgot = notes.stamp == 0 or notes.is_old
-        return Recollection(notes.heard.get(call.node, 0), call.node in self._heard_first_hand, forgot, notes.control)
+        stamp, stayed_up = notes.heard.get(call.node, 0), call.node in self._heard_first_hand
+        return Recollection(stamp, stayed_up, forgot, notes.control, self._is_checked and not forgot)
 
     async def _on_recovered(self, _: DiskRecovered) -> None:
         if self._notes.is_old:

@@ -9,6 +9,8 @@ never become ready, and log that another cluster has taken over the bundle. A se
 `EtcdMember.check_disk` takes it as `_era`, while the children read the old one from the disk, so `_is_era_over` never
 becomes true.
 
-**A likely fix.** Take `_era` from what was saved.
+**Fix.** `check_disk` reads the era from the disk, as the children do. A newer one in memory then restarts the node.
 
-**Test.** None yet.
+**Test.** `test_an_era_that_comes_while_the_verdict_is_saved_restarts_the_node` in `tests/etcd/test_old_disks.py`.
+
+**Cost.** None.
