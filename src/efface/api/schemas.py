@@ -899,7 +899,7 @@ class Node(Reply):
 class GivenUp(Reply):
     """What is lost with a shard: what `tenants` wrote to it after `snapshot_at`, or all of it if there is no snapshot.
 
-    `moved_tenants` were spread further since the snapshot, and also lose the records that moved to this shard."""
+    `moved_tenants` were spread further since the snapshot. Their moved records come back as they were then."""
 
     shard: int
     snapshot: str | None

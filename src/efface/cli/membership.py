@@ -107,8 +107,7 @@ def give_up(folder: Path, shard: int, yes: bool) -> None:
     say(f"Lost: {lost}, for {counted(len(given.tenants), 'tenant')}, unless a node that is up has a copy.")
     say("Send their writes again.")
     for tenant in given.tenants:
-        moved = " (also the records that moved to this shard since then)" * (tenant in given.moved_tenants)
-        say(f"  {printable(tenant)}{moved}")
+        say(f"  {printable(tenant)}")
     say(
         f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
         f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."

@@ -43,7 +43,7 @@ class LostShards:
         self._env.net.handle(GiveUpShard, self._give_up)
 
     async def run(self) -> None:
-        await every(LOOK_S, self._regroup_all)
+        await every(LOOK_S, self._look)
 
     def has(self, number: int) -> bool:
         return self._health.in_touch and is_lost(self._state, number, self._down())
@@ -55,11 +55,19 @@ class LostShards:
         """A sick node is up, and its disk with it."""
         return {name for name in self._health.away_s if not self._health.is_sick(name)}
 
-    async def _regroup_all(self) -> None:
+    async def _look(self) -> None:
         state, health = self._state, self._health
         if health.leads and self._mirror.booted:
             gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
             await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
+            await self._end_refills_from_nothing()
+
+    async def _end_refills_from_nothing(self) -> None:
+        """Their snapshot has been abandoned since, and with no archive nobody would load it."""
+        snapshots = self._state.snapshots
+        for number, refill in list(snapshots.refills.items()):
+            if not refill.unemptied and not snapshots.is_ready(refill.snapshot):
+                await self._mirror.propose(c.Refilled(number, refill.position))
 
     async def _regroup(self, number: int) -> None:
         """A replica that answers a probe has been loaded, and has told the log of any damage."""

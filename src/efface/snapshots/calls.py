@@ -127,6 +127,15 @@ class LoadSlices(SnapshotTask[Loaded]):
     start: Cursor
 
 
+class LoadMoved(SnapshotTask[Answer]):
+    """Gives a shard that was given up those of this slice's records that are its own by now."""
+
+    number: int
+    tenant: bytes
+    target: int
+    given_up_at: int
+
+
 class IsRunning(Call[bool]):
     turn: Turn
 

@@ -291,7 +291,7 @@ class Leadership:
     async def _refill_shard(self, shard: int, refill: Refill) -> None:
         loader = Loader(self._mirror, self._dispatcher, self._snapshots.by_id[refill.snapshot].number)
         try:
-            while not await self._try(shard, "refill", loader.refill(shard, refill.position)):
+            while not await self._try(shard, "refill", loader.refill(shard, refill)):
                 await asyncio.sleep(RETRY_S)
         finally:
             self._troubles.pop((shard, "refill"), None)

@@ -4,16 +4,21 @@ A replica is rebuilt in place and never leaves its shard, so a rebuild may stop 
 """
 
 import asyncio
+import math
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
+from efface.cluster.control import ranges
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.model import without
+from efface.cluster.control.snapshots import Refill
 from efface.snapshots import calls
 from efface.snapshots.dispatch import Dispatcher
 
 GIVE_UP_S = 10.0  # of errors from the stores
+SILENT_S = 10.0  # then a restore goes on without the node
 STUCK_S = 600.0
 PAUSE_S = 0.2
 
@@ -24,6 +29,8 @@ class Loader:
         self._dispatcher, self._number = dispatcher, number
         self._cursors: dict[tuple[int, str], calls.Cursor | None] = {}  # by shard and node; None once it is filled
         self._troubled_s: dict[tuple[int, str], float] = {}
+        self._silent_s: dict[str, float] = {}  # since when each node's steps fail
+        self._taken: set[tuple[bytes, int]] = set()  # the slices whose moved records are back
         self._busy: set[str] = set()
         self._progress_s, self._has_losses = now_s(), False
         self._repairing: tuple[int, set[str]] = 0, set()  # as of a position
@@ -31,23 +38,65 @@ class Loader:
     async def restore(self) -> None:
         """No replica takes a role, answers or signs until this has ended."""
 
-        async def fill(node: str) -> None:
-            for number, shard in enumerate(self._state.shards):
-                while node in shard.members and not self._is_filled(number, node):
-                    await self._step(number, node)
+        shards = range(len(self._state.shards))
 
-        await together(*map(fill, dict.fromkeys(node for shard in self._state.shards for node in shard.members)))
+        async def fill(node: str) -> None:
+            for number in shards:
+                while self._is_due(number, node):
+                    await self._step(number, node)
+                    if self._is_silent(node):
+                        await self._do_without(number, node)
+
+        while due := [node for node in self._state.nodes if any(self._is_due(number, node) for number in shards)]:
+            await together(*map(fill, due))
         await self._mirror.propose(c.RestoreLoaded())
 
-    async def refill(self, number: int, given_up_at: int) -> None:
+    def _is_due(self, shard: int, node: str) -> bool:
+        return node in self._state.shards[shard].members and not self._is_filled(shard, node)
+
+    def _is_silent(self, node: str) -> bool:
+        return now_s() > self._silent_s.get(node, math.inf) + SILENT_S
+
+    async def _do_without(self, number: int, node: str) -> None:
+        """The snapshot has all that the node would bring to the merge. It stays a holder, and catches up later."""
+        state, shard = self._state, self._state.shards[number]
+        members = without(shard.members, node)
+        spares = (name for name in state.members if name not in shard.members and state.usable(name))
+        ready = sorted(spares, key=lambda name: -self._silent_s.get(name, math.inf))
+        members += tuple(name for name in ready if not self._is_silent(name))[: max(state.min_disks - len(members), 0)]
+        if len(members) >= state.min_disks:
+            await self._mirror.propose(c.Configure(number, shard.epoch, members[0], members, (), members))
+
+    async def refill(self, number: int, refill: Refill) -> None:
         """Each replica of a shard that was given up is filled by itself, since none can copy to another yet."""
 
         async def fill(node: str) -> None:
             while not self._is_filled(number, node):
                 await self._step(number, node)
 
-        await together(*map(fill, self._state.shards[number].members))
-        await self._mirror.propose(c.Refilled(number, given_up_at))
+        if not refill.is_loaded:
+            await together(*map(fill, self._state.shards[number].members))
+        if self._moved_to(number, refill):
+            if not refill.is_loaded:
+                await self._mirror.propose(c.Refilled(number, refill.position, lacks_moved=True))
+            await self._load_moved(number, refill)
+        await self._mirror.propose(c.Refilled(number, refill.position))
+
+    def _moved_to(self, number: int, refill: Refill) -> list[tuple[bytes, int]]:
+        """The slices, by tenant and shard, whose files in the snapshot may hold records that are now this shard's."""
+        slices = []
+        for key, (starts, owners) in self._state.snapshots.by_id[refill.snapshot].ranges.items():
+            if not (tenant := self._state.tenants[key]).gone:
+                slices += [(key, source) for source in ranges.former_owners(tenant, number, starts, owners)]
+        return slices
+
+    async def _load_moved(self, number: int, refill: Refill) -> None:
+        for tenant, source in self._moved_to(number, refill):
+            if (tenant, source) not in self._taken:
+                async with self._dispatcher.archive.turns[source]:  # or a purge might replace the keys that it reads
+                    fields = self._number, tenant, number, refill.position
+                    await self._dispatcher.send(source, self._env.node, calls.LoadMoved, *fields)
+                self._taken.add((tenant, source))
 
     async def rebuild(self, operation: str) -> None:
         """Goes on after the shards that are done. An error of the archive is left to the caller."""
@@ -106,8 +155,10 @@ class Loader:
         except ArchiveError as failure:
             loaded = calls.Loaded([], start, start, str(failure))
         except Unavailable:
+            self._silent_s.setdefault(node, now_s())
             await asyncio.sleep(PAUSE_S)
             return False
+        self._silent_s.pop(node, None)
         was_replaced = manifests.get(shard) != manifest  # a purge takes away the keys that it replaces
         self._cursors[replica] = loaded.again if loaded.losses and was_replaced else loaded.next
         self._has_losses |= bool(loaded.losses) and not was_replaced

@@ -11,13 +11,15 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, TypeVar
 
 from efface.base.errors import Refused, Unavailable
-from efface.base.items import Item
+from efface.base.items import Item, Kind
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control.follower import StateFollower
-from efface.shard.routing import settle_links
+from efface.engine.slice import steps
+from efface.shard.routing import ask_primary, settle_links
+from efface.shard.spread.taking import TakeMoved, are_summarised
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
 from efface.snapshots.dispatch import WAITING, Waiting
@@ -49,6 +51,7 @@ class SnapshotWorker:
         self._take(calls.ThinSlices, self._thin)
         self._take(calls.ScrubSlices, self._scrub)
         self._take(calls.LoadSlices, self._load)
+        self._take(calls.LoadMoved, self._load_moved)
         self._env.net.handle(calls.IsRunning, lambda call: call.turn in self._running)
         self._env.net.handle(calls.AwaitTasks, self._await_tasks)
 
@@ -192,6 +195,20 @@ class SnapshotWorker:
         except ArchiveError as failure:
             return calls.Loaded([], cursor, cursor, str(failure))
         return calls.Loaded(section.losses, None, cursor, "")
+
+    async def _load_moved(self, call: calls.LoadMoved) -> calls.Answer:
+        section, known = await Section.read(self._site(), call.brief.ticket), self._state.tenants[call.tenant]
+        keys = await section.key_file(call.tenant)
+        files = [file for file, _ in slices.files_in(keys, call.number) if not file.artifacts]
+        watermark = await slices.watermark_in(section.site, files)
+        for file in files:
+            async for items in slices.read(section, call.tenant, keys, file, call.number):
+                records = (item for item in items if item.head.kind is Kind.RECORD)
+                moved = [item for item in records if known.shard_of(item.head.key) == call.target]
+                for step in steps(moved) if moved and not known.gone else ():
+                    fields = call.given_up_at, moved[step], are_summarised(moved[step], watermark)
+                    await ask_primary(self._mirror, call.target, TakeMoved, call.tenant, *fields)
+        return calls.Answer(section.losses)
 
     async def _send(self, brief: calls.Brief, tenant: bytes, items: list[Item]) -> None:
         snapshots, began_s = self._state.snapshots, now_s()

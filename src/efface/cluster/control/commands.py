@@ -192,10 +192,11 @@ class Emptied(Base):
 
 
 class Refilled(Base):
-    """Every replica of a shard that was given up has been loaded from the snapshot."""
+    """Every replica of a shard that was given up has been loaded from the snapshot, or there is none to load."""
 
     shard: int
     given_up_at: int
+    lacks_moved: bool = False  # its primary is yet to take the records that the snapshot has on other shards
 
 
 class NightsDone(Base):

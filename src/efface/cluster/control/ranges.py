@@ -45,5 +45,12 @@ def after_move(tenant: Tenant, move: Move) -> tuple[tuple[int, ...], tuple[int, 
     return tuple(starts), tuple(owners)
 
 
+def former_owners(tenant: Tenant, shard: int, starts: tuple[int, ...], owners: tuple[int, ...]) -> list[int]:
+    """The other shards that had, under these earlier ranges, slots which are this one's now."""
+    own = [(first, end) for first, end, owner in _ranges(tenant) if owner == shard]
+    earlier = zip(starts, (*starts[1:], SLOTS), owners, strict=True)
+    return sorted({owner for first, end, owner in earlier if any(first < e and f < end for f, e in own)} - {shard})
+
+
 def _ranges(tenant: Tenant) -> list[tuple[int, int, int]]:
     return list(zip(tenant.starts, (*tenant.starts[1:], SLOTS), tenant.owners, strict=True))

@@ -1,8 +1,9 @@
 """Shards that are lost, and what giving one up does. Rules of the cluster state.
 
 A shard that is given up begins again on the nodes that are up. Whatever they hold of it passes the door again, and so
-does the newest snapshot. Only then does any take a role, and all are merged. Its former holders stay custodians until
-they are revoked.
+does the newest snapshot. Only then does any take a role, and all are merged. Records that have moved to it since
+the snapshot are in other shards' files, and come last, through its primary. It serves once it has them. Its former
+holders stay custodians until they are revoked.
 """
 
 from collections.abc import Container
@@ -51,5 +52,7 @@ def advance(state: "ClusterState", command: c.Emptied | c.Refilled) -> None:
     if (refill := refills.get(command.shard)) and refill.position == command.given_up_at:
         if isinstance(command, c.Emptied):
             refill.unemptied = without(refill.unemptied, command.node)
-        if not refill.unemptied and (isinstance(command, c.Refilled) or not refill.snapshot):
+        if isinstance(command, c.Refilled) and command.lacks_moved:
+            refill.is_loaded = True
+        elif not refill.unemptied and (isinstance(command, c.Refilled) or not refill.snapshot):
             del refills[command.shard]

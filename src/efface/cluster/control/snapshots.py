@@ -62,6 +62,7 @@ class Refill(Struct):
     position: int
     snapshot: str  # empty if there was none
     unemptied: tuple[str, ...]  # its new members that may still hold an earlier, partial copy
+    is_loaded: bool = False  # and lacks only the records that have moved to it since the snapshot
 
 
 class Snapshots(Struct):
@@ -119,7 +120,7 @@ class Snapshots(Struct):
 
     def is_loading(self, shard: int) -> bool:
         """Whether the shard's replicas are being filled from a snapshot, and so take no role."""
-        return bool(self.restoring) or shard in self.refills
+        return bool(self.restoring) or (shard in self.refills and not self.refills[shard].is_loaded)
 
     def apply(self, command: c.SnapshotCommand) -> None:
         match command:

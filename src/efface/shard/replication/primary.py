@@ -318,7 +318,7 @@ class Primary:
 
     @property
     def is_writable(self) -> bool:
-        return self._is_level and self._has_no_orphans
+        return self._is_level and self._has_no_orphans and self.replica.number not in self.state.snapshots.refills
 
     @property
     def _is_level(self) -> bool:
@@ -332,9 +332,16 @@ class Primary:
             and all(self._links[node][0].reconciled for node in self._others(shard.trusted))
         )
 
-    async def writable(self) -> None:
-        problem = f"shard {self.replica.number} has too few replicas in sync"
-        await self._progress.until(lambda: not self.current or self.is_writable, WRITABLE_S, problem)
+    async def writable(self, refilling: bool = False) -> None:
+        """A shard that was given up is written only by its refill, until that has ended."""
+        number, refills = self.replica.number, self.state.snapshots.refills
+        if not refilling and number in refills:
+            problem = f"shard {number} is being refilled"
+            await self.mirror.changed.until(lambda: number not in refills, WRITABLE_S, problem)
+        problem = f"shard {number} has too few replicas in sync"
+        await self._progress.until(
+            lambda: not self.current or (self._is_level and self._has_no_orphans), WRITABLE_S, problem
+        )
         self.check()
         if self._uncommitted_bytes > UNCOMMITTED_BYTES:
             raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
@@ -342,6 +349,11 @@ class Primary:
     def nearly_full(self) -> list[str]:
         """The members on whose disks a write would come out of the reserve."""
         return sorted(node for node, room in self._rooms().items() if room.spare_bytes <= self._uncommitted_bytes)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether a member's reserve has gone too."""
+        return any(room.is_exhausted for room in self._rooms().values())
 
     def require_room(self) -> None:
         """Before a client's write adds anything. Deletions, purges and catching up do not ask."""

@@ -13,18 +13,18 @@ import math
 from msgspec.structs import replace
 
 from efface.base.duties import keep_up
-from efface.base.errors import Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import Signal, attempt, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
-from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
-from efface.engine.slice import STEP_ITEMS, Slice, steps
+from efface.engine.catalog import WATERMARK_KEY
+from efface.engine.slice import STEP_ITEMS, Slice
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
+from efface.shard.spread import taking
 from efface.shard.spread.describing import as_remote_record
 from efface.shard.store import Store
 
@@ -40,7 +40,8 @@ class Mover:
         self._stirred = Signal()
         store.duties.append(lambda primary: keep_up(store.env, moving=lambda: self._move_ranges(primary)))
         store.mirror.on_command.append(self._on_command)
-        store.as_primary(calls.TakeRecords, take_records)
+        store.as_primary(calls.TakeRecords, taking.take_records)
+        store.as_primary(taking.TakeMoved, taking.take_moved)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Spread | c.BeginMove | c.EndMove):
@@ -50,27 +51,37 @@ class Mover:
         while True:
             if due := self._due(primary):
                 began_s = now_s()
-                done = await attempt(self._move(primary, *due))
+                done = await self._move_one(primary, due)
                 # Half of the time is left to searches, and to reads that must start again when a range moves.
                 await asyncio.sleep(min(now_s() - began_s, RETRY_S) if done else RETRY_S)
             else:
                 await self._stirred.wait(RETRY_S if self._state.spreading else 60)
 
-    def _due(self, primary: Primary) -> tuple[bytes, Move] | None:
+    def _due(self, primary: Primary) -> list[tuple[bytes, Move]]:
         """A range that is frozen already comes first."""
         state, tenants = self._state, self._state.tenants
         moves = [(key, tenants[key].move) for key in state.spreading]
         if not state.snapshots.taking:
             moves += [(key, ranges.next_move(tenants[key])) for key, frozen in moves if frozen is None]
-        return next(((key, move) for key, move in moves if move and move.source == primary.replica.number), None)
+        return [(key, move) for key, move in moves if move and move.source == primary.replica.number]
 
-    async def _move(self, primary: Primary, key: bytes, move: Move) -> bool:
-        tenant, shaped_at = self._state.tenants[key], self._state.tenants[key].shaped_at
+    async def _move_one(self, primary: Primary, due: list[tuple[bytes, Move]]) -> bool:
+        """A target that takes nothing holds up no move to another."""
+        failed = set[int]()
+        for key, move, shaped_at in [(key, move, self._state.tenants[key].shaped_at) for key, move in due]:
+            if move.target not in failed and await attempt(self._move(primary, key, move, shaped_at)):
+                return True
+            failed.add(move.target)
+        return False
+
+    async def _move(self, primary: Primary, key: bytes, move: Move, shaped_at: int) -> bool:
+        tenant = self._state.tenants[key]
         await primary.writable()
         slice_ = primary.slice(key)
         async with slice_.condensing:  # the nightly watermark must stand still while it is compared with numbers
             if tenant.move is None:
-                await ask_primary(self._mirror, move.target, calls.Flush, key)  # or the range would freeze for long
+                # Nothing is frozen until the target has shown that it can take records.
+                await ask_primary(self._mirror, move.target, calls.TakeRecords, key, move, [], [])
                 move = _narrowed(move, tenant, slice_)
                 await self._mirror.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
@@ -103,37 +114,9 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
     while at < len(keys):
         primary.check()
         items, used = primary.replica.peer_view(slice_.tenant).export(keys[at : at + BATCH_KEYS])
-        summarised = [not summarised_through < item.head.number < SUMMARISED for item in items]
+        summarised = taking.are_summarised(items, summarised_through)
         await ask_primary(primary.mirror, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
         at += used
-
-
-async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
-    """At the target. A record keeps its version, and gets this shard's seqno and number."""
-    await primary.writable()
-    if primary.nearly_full():
-        raise Unavailable(f"shard {call.shard} has no room for more records")
-    tenant = primary.state.tenants[call.tenant]
-    for step in steps(call.items):
-        if tenant.move != call.move or tenant.has_flipped:
-            raise Unavailable("this range is no longer being copied")
-        slice_ = primary.slice(call.tenant)
-        fresh, repeated = [], []
-        seqno, numbers = (
-            primary.last_seqno(slice_),
-            [primary.last_number(slice_), slice_.catalog.last_summarised(primary.term)],
-        )
-        for item, summarised in zip(call.items[step], call.summarised[step], strict=True):
-            known = slice_.catalog.heads.get(item.head.key)
-            if known and known.kind is Kind.RECORD and known.version >= item.head.version:
-                repeated.append(known.key)
-            else:
-                seqno += 1
-                numbers[summarised] += 1
-                fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
-        primary.put(slice_, fresh, slice_.copies(repeated))
-        await asyncio.sleep(0)
-    await primary.committed()
 
 
 async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> None:

@@ -1,0 +1,67 @@
+"""A shard's primary takes records that another shard has numbered. Each keeps its version, and is numbered anew."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from efface.base.errors import Unavailable
+from efface.base.items import Item, Kind
+from efface.engine.catalog import SUMMARISED
+from efface.engine.slice import steps
+from efface.shard import calls
+from efface.shard.replication.primary import Primary
+
+
+class TakeMoved(calls.ToPrimary[None]):
+    """For a shard that was given up: records that were still on another shard when its snapshot was taken."""
+
+    given_up_at: int
+    items: list[Item]
+    summarised: list[bool]
+
+
+def are_summarised(items: Sequence[Item], watermark: int) -> list[bool]:
+    """Whether the nightly job has taken each, on the shard that numbered them."""
+    return [not watermark < item.head.number < SUMMARISED for item in items]
+
+
+async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
+    """Room is asked for before the range is frozen. Afterwards it may use the reserve, since its writers wait."""
+    await primary.writable()
+    tenant = primary.state.tenants[call.tenant]
+    if primary.nearly_full() and (tenant.move is None or primary.is_full):
+        raise Unavailable(f"shard {call.shard} has no room for more records")
+    await _take(primary, call, lambda: tenant.move == call.move and not tenant.has_flipped)
+
+
+async def take_moved(primary: Primary, call: TakeMoved) -> None:
+    def is_wanted() -> bool:
+        refill = primary.state.snapshots.refills.get(call.shard)
+        return refill is not None and refill.position == call.given_up_at
+
+    await primary.writable(refilling=True)
+    await _take(primary, call, is_wanted)
+
+
+async def _take(primary: Primary, call: calls.TakeRecords | TakeMoved, is_wanted: Callable[[], bool]) -> None:
+    for step in steps(call.items) if call.items else ():  # none, to ask for room
+        if not is_wanted():
+            raise Unavailable("these records are no longer being copied")
+        slice_ = primary.slice(call.tenant)
+        fresh, repeated = [], []
+        seqno, numbers = (
+            primary.last_seqno(slice_),
+            [primary.last_number(slice_), slice_.catalog.last_summarised(primary.term)],
+        )
+        for item, summarised in zip(call.items[step], call.summarised[step], strict=True):
+            known = slice_.catalog.heads.get(item.head.key)
+            if known and known.kind is Kind.RECORD and known.version >= item.head.version:
+                repeated.append(known.key)
+            else:
+                seqno += 1
+                numbers[summarised] += 1
+                fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
+        primary.put(slice_, fresh, slice_.copies(repeated))
+        await asyncio.sleep(0)
+    await primary.committed()

@@ -1,0 +1,94 @@
+"""A shard that is given up gets back the records that moved to it after the snapshot, from other shards' files."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Refused
+from efface.base.tasks import attempt
+from tests.known_bugs.simulated import reach, simulated, within
+from tests.simulation.archive import words_in_snapshots
+from tests.simulation.plain import record
+
+NAMES = sorted(f"r{n}" for n in range(30))
+SHAPE = {"nodes": 9, "shards": 3, "evict_after_s": 10.0}
+
+
+def held_by(shop, at):
+    key = shop.world.digests.tenant(shop.name)
+    tenant = shop.world.etcd.state.tenants[key]
+    return [n for n in NAMES if tenant.shard_of(shop.world.digests.of(key, "record", n)) == tenant.shards[at]]
+
+
+async def give_up(shop, at):
+    number = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards[at]
+
+    async def ask():
+        with contextlib.suppress(Refused):  # until it counts as lost
+            return await shop.once("give_up_shard", id=str(number))
+
+    await reach("a shard to be given up", ask)
+
+
+async def first_whole_search(shop):
+    async def search():
+        reply = await shop.once("search", s.Search(text="canary", k=100))
+        return None if reply.partial else [sorted(hit.record for hit in reply.hits)]
+
+    return (await reach("a search that is not partial", search, 0.005))[0]
+
+
+@pytest.mark.parametrize(("before", "after"), [(1, 2), (1, 3), (2, 3)])
+@simulated(**SHAPE)
+async def test_no_whole_search_lacks_a_record_that_moved_to_the_shard_after_the_snapshot(shop, before, after):
+    await shop.spread(before)
+    await shop.store(*(record(name, "canary") for name in NAMES))
+    await shop.snapshot()
+    await shop.spread(after)
+    assert held_by(shop, -1)
+    shop.lose(*shop.shards[-1].members)
+    await give_up(shop, -1)
+    assert await first_whole_search(shop) == NAMES
+    await shop.store(record(name := held_by(shop, -1)[0], "later"))
+    assert await shop.found("later") == [name]
+
+
+@simulated(**SHAPE)
+async def test_a_moved_record_comes_back_with_the_subjects_that_it_gained_and_not_if_they_are_erased(shop):
+    await shop.store(*(record(name, f"canary only{name}", who=f"{name}'s") for name in NAMES))
+    await shop.snapshot()
+    await shop.spread(2)
+    own, gained, gains_later, *_ = held_by(shop, 1)
+    await shop.store(record(gained, "canary", who="ann"), record(gains_later, "canary", who="bob"))
+    shop.lose(*shop.shards[1].members)
+    erasures = [await shop.erase(f"{own}'s"), await shop.erase("ann")]
+    await give_up(shop, 1)
+    assert await first_whole_search(shop) == sorted({*NAMES} - {own, gained})
+    for erasure in *erasures, await shop.erase("bob"):
+        await shop.certificate(erasure)
+    assert await shop.found("canary") == sorted({*NAMES} - {own, gained, gains_later})
+    kept = await words_in_snapshots(shop.world, unshown=True)
+    assert kept.isdisjoint(f"only{name}" for name in (own, gained, gains_later))
+
+
+@simulated(**SHAPE)
+async def test_the_moved_records_come_though_every_node_restarts_while_they_are_due(shop):
+    await shop.store(*(record(name, "canary") for name in NAMES))
+    await shop.snapshot()
+    await shop.spread(2)
+    shop.lose(*shop.shards[1].members)
+    asking = shop.world.spawn(give_up(shop, 1))
+
+    def is_loaded():
+        return any(refill.is_loaded for refill in shop.world.etcd.state.snapshots.refills.values())
+
+    await reach("the replicas to be loaded", is_loaded, 0.001)
+    asking.cancel()
+    for machine in [machine for machine in shop.world.machines.values() if machine.running]:
+        machine.kill()
+        machine.start()
+    await asyncio.sleep(1)
+    assert await first_whole_search(shop) == NAMES
+    assert await within(60, lambda: attempt(shop.is_stored(record("r0", "canary"))))
