@@ -97,7 +97,7 @@ def rotate_certs(folder: Path) -> None:
     for config in layout.load_nodes(folder):
         expiry = pki.issue(config.folder.parent, config.me)
         click.echo(f"{config.me.name}: node.key and node.pem renewed until {expiry:%Y-%m-%d}")
-    click.echo("Copy both files to each node's machine, then restart the nodes one at a time.")
+    click.echo("Copy both files to each node's machine. The nodes take them up as they run.")
 
 
 def split_settings(pairs: tuple[str, ...]) -> dict[str, str]:

@@ -102,9 +102,11 @@ async def _listen(context: Context, service: NodeService) -> AsyncIterator[Calla
     siblings = Siblings(service.env.board, context.me.slot, context.inboxes)
     server = await http.serve(service, config.listening_host, config.me.port, tls, console.pages(), siblings=siblings)
 
-    expires = {"efface_tls_expiry_timestamp_seconds": expiry(config.folder).timestamp()}
+    expires: dict[str, float] = {}
 
     def gauges() -> dict[str, float]:
+        with contextlib.suppress(OSError, ValueError):  # while the file is being copied
+            expires["efface_tls_expiry_timestamp_seconds"] = expiry(config.folder).timestamp()
         series = 'efface_http_replies_total{{operation="{}",status="{}"}}'
         return expires | {series.format(*labels): count for labels, count in server.reply_counts().items()}
 

@@ -1,12 +1,13 @@
 """The cluster's own certificate authority, and the TLS contexts made from what it issues."""
 
+import contextlib
 import datetime
 import hashlib
 import ipaddress
 import ssl
 from collections.abc import Mapping
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -120,10 +121,34 @@ def peer_context(folder: Path, *, server: bool) -> ssl.SSLContext:
     return context
 
 
+class _Renewing(ssl.SSLContext):
+    """Shows the folder's present certificate on each new connection, as etcd does.
+
+    A node that went on showing an expired one would shut out the first node to be restarted.
+    """
+
+    folder: Path
+    _loaded = b""
+
+    def renew(self) -> None:
+        files = self.folder / "node.pem", self.folder / "node.key"
+        if (found := hashlib.sha256(b"".join(map(Path.read_bytes, files))).digest()) != self._loaded:
+            # A pair that is half copied would leave this context with no key.
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(*files)
+            self.load_cert_chain(*files)
+            self._loaded = found
+
+    def wrap_bio(self, *given: Any, **named: Any) -> ssl.SSLObject:
+        with contextlib.suppress(OSError):
+            self.renew()
+        return super().wrap_bio(*given, **named)
+
+
 def _context(folder: Path, protocol: int) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
+    context = _Renewing(protocol)
+    context.folder = folder
     try:
-        context.load_cert_chain(folder / "node.pem", folder / "node.key")
+        context.renew()
         context.load_verify_locations(folder / "ca.pem")
     except OSError as error:
         raise ConfigError(f"cannot load node.pem, node.key and ca.pem from {folder}: {error}") from error
