@@ -1,6 +1,10 @@
+import unicodedata
+from itertools import groupby
+
 import pytest
 
-from efface.base.text import caseless
+from efface.base.mentions import addresses_in
+from efface.base.text import MOST_MARKS_IN_A_ROW, caseless, legible
 
 
 @pytest.mark.parametrize(
@@ -30,3 +34,26 @@ def test_every_letter_equals_its_capital() -> None:
     for letter in map(chr, (*range(0xD800), *range(0xE000, 0x20000))):
         if letter.isalpha():
             assert caseless(letter) == caseless(letter.upper()) == caseless(letter.lower()), hex(ord(letter))
+
+
+@pytest.mark.parametrize("gap", ["", "\u200b"])
+@pytest.mark.parametrize("high, low", [("\u0344", "\u0334"), ("\u0f73", "\uff9e"), ("\U0001d185", "\U0001d167")])
+def test_no_long_run_of_marks_is_sorted(high, low, gap, monkeypatch):
+    sorted_runs, normalize = [], unicodedata.normalize
+
+    def watched(form, text):
+        runs = groupby("".join(normalize("NFKD", sign) for sign in text), lambda sign: unicodedata.combining(sign) > 0)
+        sorted_runs.extend(len(list(run)) for is_mark, run in runs if is_mark)
+        return normalize(form, text)
+
+    monkeypatch.setattr(unicodedata, "normalize", watched)
+    text = "a" + (high + gap) * 500 + (low + gap) * 500 + " Ann@x.org"
+    assert caseless(text).endswith(" ann@x.org")
+    assert addresses_in(text) == {"Ann@x.org"}
+    assert max(sorted_runs) <= 2 * MOST_MARKS_IN_A_ROW
+
+
+def test_every_sign_that_normalises_to_marks_counts_as_one():
+    for sign in map(chr, range(0x110000)):
+        if unicodedata.combining(unicodedata.normalize("NFKD", sign)[0]):
+            assert legible("-" + sign * 100) == legible("-" + sign * MOST_MARKS_IN_A_ROW), hex(ord(sign))

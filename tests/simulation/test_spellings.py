@@ -176,14 +176,14 @@ def test_a_list_that_an_earlier_release_stored_as_one_person_is_near_and_can_be_
 @scenario(shards=2)
 async def test_what_holds_the_address_is_named_before_the_erasure_and_after_it(clients):
     plain = Plain(clients)
-    crowd = " ".join(f"p{n}@x.org" for n in range(traces.MOST_MARKS))
+    crowd = ["p@x.org " + "@" * (traces.MOST_MARKS // 2)] * 2
     await plain.store(
         record("own", f"I am {ANN}", who=ANN),
         record("own too", f"I am {ANN}", who="ann's other id"),
         record("quote", "Noted.", "Ann@X.org wrote:", f"> {ANN}"),
         record("cc", "Hello", meta={"cc": [f"Ann\n{ANN}"]}),
-        record("crowd", crowd, ANN),
-        record("crowd without her", crowd, "joann@x.org"),
+        record("crowd", *crowd, ANN),
+        record("crowd without her", *crowd, "joann@x.org"),
         record("longer", f"jo{ANN} {ANN}.uk"),
         record("edited", ANN),
     )

@@ -9,7 +9,7 @@ import re
 from itertools import pairwise
 from urllib.parse import unquote, unquote_plus
 
-from efface.base.text import UNSPACED, visible
+from efface.base.text import UNSPACED, legible
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
 _MOST_CUTS = 8  # on each side, the nearest to the `@`
@@ -25,7 +25,7 @@ _CUT_IN_ID = re.compile(rf"[\W_]|{UNSPACED}(?<!{UNSPACED}.)")
 
 def plain(text: str) -> str:
     """With each `@` that a link or markup has encoded written out."""
-    return _ENCODED_MARK.sub("@", text if text.isascii() else visible(text))
+    return _ENCODED_MARK.sub("@", text if text.isascii() else legible(text))
 
 
 def count_marks(text: str) -> int:

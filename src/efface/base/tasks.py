@@ -120,3 +120,16 @@ async def paced(things: Iterable[T], size: int) -> AsyncIterator[list[T]]:
         yield batch
         if len(batch) == size:
             await asyncio.sleep(0)
+
+
+async def paced_by(things: Iterable[T], most: int, weight_of: Callable[[T], int]) -> AsyncIterator[list[T]]:
+    """The same, where a batch ends once it weighs `most`. Nothing is taken from `things` before its turn."""
+    batch, weight = list[T](), 0
+    for thing in things:
+        batch.append(thing)
+        if (weight := weight + weight_of(thing)) >= most:
+            yield batch
+            batch, weight = [], 0
+            await asyncio.sleep(0)
+    if batch:
+        yield batch

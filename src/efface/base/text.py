@@ -15,10 +15,29 @@ _CASE_MARKS = re.compile("(?<=[ij])\u0307|(?<=i\u0328)\u0307|(?<=[\u0370-\u03ff]
 # Scripts written without spaces (Thai, Lao, Myanmar, Khmer, kana, Han), and Hangul, whose words carry their particles.
 UNSPACED = "[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3005\u3040-\u30ff\u3400-\u9fff\uac00-\ud7af\U00020000-\U000323af]"
 
+MOST_MARKS_IN_A_ROW = 30  # Unicode's limit for stream-safe text. No language comes near it
+
+
+def _marks() -> str:
+    """The characters that normalising sorts, as a class of a pattern."""
+    signs = [chr(code) for code in range(0x300, 0x1F000) if unicodedata.combining(chr(code))]
+    signs += "\u0f73\u0f75\u0f81\uff9e\uff9f"  # these turn into such
+    basic = "".join(sign for sign in signs if sign <= "\uffff")
+    return f"[{basic}\U00010000-\U0001efff](?<=[{''.join(signs)}])"  # a long list of rare signs is slow to rule out
+
+
+_MARK = _marks()
+_TOO_MANY_MARKS = re.compile(f"({_MARK}(?:{_MARK}){{{MOST_MARKS_IN_A_ROW - 1}}})(?:{_MARK})+")
+
 
 def visible(text: str) -> str:
-    """In one normal form (NFKC), and without the characters that have no shape."""
+    """An id in one normal form (NFKC), and without the characters that have no shape."""
     return unicodedata.normalize("NFKC", _INVISIBLE.sub("", text))
+
+
+def legible(text: str) -> str:
+    """As `visible`, for text of any length. Sorting a run of marks takes the square of its length, so runs are cut."""
+    return unicodedata.normalize("NFKC", _TOO_MANY_MARKS.sub(r"\1", _INVISIBLE.sub("", text)))
 
 
 def caseless(text: str) -> str:
@@ -28,5 +47,5 @@ def caseless(text: str) -> str:
     """
     if text.isascii() and text.isprintable():
         return text.lower()
-    folded = unicodedata.normalize("NFD", visible(text).casefold())
+    folded = unicodedata.normalize("NFD", legible(text).casefold())
     return unicodedata.normalize("NFC", _CASE_MARKS.sub("", folded.replace("\N{LATIN SMALL LETTER DOTLESS I}", "i")))

@@ -14,7 +14,8 @@ from efface.base.mentions import addresses_in, count_marks
 from efface.base.spellings import lower_case, near_forms
 from efface.engine.index.tags import tag
 
-MOST_MARKS = 256  # a record with more is not parsed as it is stored, which would hold up the loop, but at each look
+# A record with more `@`, or more readings of its addresses, would hold up the loop. It is parsed at each look instead.
+MOST_MARKS, MOST_READINGS = 1 << 16, 1 << 17
 UNPARSED = tag(b"unparsed", b"")
 
 
@@ -58,10 +59,17 @@ class Traces:
             return []
         detail = record_detail(body.detail)
         tags = [near_tag(form) for subject in detail.subjects for form in near_forms(subject) if form != subject]
-        text = "\n".join(texts_of(body, detail))
-        if marks := count_marks(text):
-            tags += [UNPARSED] if marks > MOST_MARKS else map(mention_tag, self.addresses(text))
-        return tags
+        return tags + self._mention_tags(texts_of(body, detail))
+
+    def _mention_tags(self, texts: list[str]) -> list[bytes]:
+        if (marks := count_marks("\n".join(texts))) > MOST_MARKS:
+            return [UNPARSED]
+        addresses: list[bytes] = []
+        for text in filter(count_marks, texts) if marks else ():
+            addresses += self.addresses(text)
+            if len(addresses) > MOST_READINGS:
+                return [UNPARSED]
+        return list(map(mention_tag, dict.fromkeys(addresses)))
 
     def addresses(self, text: str, *, is_id: bool = False) -> dict[bytes, str]:
         """How the text spells each address, by the digest that it has as a subject: folded, or in an `exact` tenant."""

@@ -10,7 +10,8 @@ from msgspec import UNSET
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
-from efface.base.parts import in_parts
+from efface.base.parts import encoded_size
+from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
@@ -29,6 +30,7 @@ Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
 
 DUE_MS = 24 * 3600 * 1000
 LIST_BYTES = 32 << 20  # a page ends early at this, since an erasure may have any number of references
+ROWS_A_STEP = 64
 _EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
 _LAST = 1 << 62
 _HEADS_A_PAGE = 200
@@ -79,7 +81,7 @@ class StatusQueries:
         self._event_cursors = Cursors("events", self._event_at)
         self._answer(calls.GetStates, self._states)
         self._answer(calls.ListWithRecords, lambda call: set(filter(self._took_records, call.erasures)))
-        self._answer(calls.GetErasure, lambda call: self._describe(self._find(call.erasure, call.tenant)))
+        self._answer(calls.GetErasure, self._get)
         self._answer(calls.GetCertificate, self._certificate)
         self._answer(calls.ListErasures, self._list)
         self._answer(calls.GetEvents, self._events)
@@ -144,7 +146,11 @@ class StatusQueries:
         shards = self._state.tenants[row.tenant].shards
         return was_found(c.TARGET_KINDS[row.kind], row.counts.values(), shards) if row.state == COMPLETE else None
 
-    def _describe(self, row: Row) -> s.Erasure:
+    def _get(self, call: calls.GetErasure) -> s.Erasure:
+        row = self._find(call.erasure, call.tenant)
+        return self._describe(row, self._waiting_on(row))
+
+    def _describe(self, row: Row, waiting_on: list[s.Waiting]) -> s.Erasure:
         times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
         later = self._db.execute("SELECT later_reference FROM repeats WHERE erasure = ? ORDER BY rowid", (row.number,))
         first, is_complete = (row.reference or "").strip(), row.state == COMPLETE
@@ -159,13 +165,15 @@ class StatusQueries:
             due_at=rfc3339(row.blocked_ms + DUE_MS),
             completed_at=None if row.complete_ms is None else rfc3339(row.complete_ms),
             timeline=[s.Step(state, rfc3339(at)) for state, at in zip(STATES, times, strict=True) if at is not None],
-            waiting_on=[] if is_complete else self._waiting_on(row),
+            waiting_on=waiting_on,
             references=[first] * bool(first) + [str(reference) for (reference,) in later],
             found=self._found(row),
             records=(row.records if row.counts["records"] else 0) if is_complete else None,
         )
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:
+        if row.state == COMPLETE:
+            return []
         owed: dict[str, list[int]] = {}
         for name, shard in self._ledger.custodians_of(row.tenant):
             if self._ledger.signed_through(name, shard) < row.position:
@@ -211,7 +219,7 @@ class StatusQueries:
         cosigned = await self._notary.cosigned()
         return certificate.issue(completion, index, self._ledger.book.merkle, self._signer, cosigned)
 
-    def _list(self, call: calls.ListErasures) -> s.Erasures:
+    async def _list(self, call: calls.ListErasures) -> s.Erasures:
         """Newest first. The cursor stands on the last erasure shown."""
         state = None if call.state is None else STATES.index(call.state)
         before = self._erasure_cursors.number_in(call.cursor) or _LAST
@@ -241,9 +249,22 @@ class StatusQueries:
             )
             rows = sorted(rows + [Row(*row) for row in found], key=lambda row: -row.number)
             total += self._db.execute(f"SELECT count(*) FROM {later}", values).get
-        page = next(in_parts(map(self._describe, rows[: call.limit]), LIST_BYTES), [])
+        page = await self._page(rows[: call.limit])
         cursor = self._erasure_cursors.after(rows[len(page) - 1].number) if len(rows) > len(page) else None
         return s.Erasures(page, int(total), cursor)
+
+    async def _page(self, rows: list[Row]) -> list[s.Erasure]:
+        page, size = list[s.Erasure](), 0
+        waiting: dict[int, list[s.Waiting]] = {}  # by batch, for its erasures all wait for the same
+        async for some in paced(rows, ROWS_A_STEP):
+            for row in some:
+                if row.batch not in waiting:
+                    waiting[row.batch] = self._waiting_on(row)
+                erasure = self._describe(row, waiting[row.batch])
+                if (size := size + encoded_size(erasure)) > LIST_BYTES and page:
+                    return page
+                page.append(erasure)
+        return page
 
     def _erasure_at(self, number: int) -> object:
         return self._db.execute(

@@ -17,6 +17,7 @@ from efface.cluster.control.model import Tenant
 from efface.erasure.calls import ListWithRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
 from efface.server.front import Front
+from efface.server.other_subjects import count_other_subjects
 from efface.shard import calls
 from efface.shard.routing import across_moves
 
@@ -59,10 +60,10 @@ class Previewing(Front):
         by_shard = await self._ask_all(at, known, calls.Preview, key, questions, LEFT_LISTED * lists) if known else []
         targets = [question.target for question in questions]
         erased = set(targets) if tenant and tenant.gone else self.tombstones.among(targets, self.state.position)
-        results = []
-        async for some in paced(list(enumerate(targets)), TARGETS_A_STEP):
-            results += [_sum([part.each[n] for part in by_shard], target in erased, lists) for n, target in some]
-        whole = _sum([part.together for part in by_shard], False, False)
+        results, (*others, all_others) = [], await count_other_subjects(by_shard, len(targets))
+        async for some in paced(list(enumerate(targets)), max(1, TARGETS_A_STEP // max(1, len(by_shard)))):
+            results += [_sum([part.each[n] for part in by_shard], others[n], its in erased, lists) for n, its in some]
+        whole = _sum([part.together for part in by_shard], all_others, False, False)
         taken = whole.records, whole.chunks, whole.artifacts, whole.other_subjects
         total = s.ReachTotals(len(set(targets)), *taken, whole.mentions_count, whole.named_artifacts_count)
         return s.Reaches(results, total, unknown_tenant=not (tenant and tenant.shards))
@@ -134,7 +135,7 @@ class Previewing(Front):
         return [answer for answer in answers if answer is not None]
 
 
-def _sum(parts: Sequence[calls.Reached], erased: bool, lists: bool) -> s.Reach:
+def _sum(parts: Sequence[calls.Reached], other_subjects: int, erased: bool, lists: bool) -> s.Reach:
     def listed(ids: Iterable[str]) -> list[str] | None:
         return sorted(ids)[:LEFT_LISTED] if lists else None
 
@@ -143,7 +144,7 @@ def _sum(parts: Sequence[calls.Reached], erased: bool, lists: bool) -> s.Reach:
         records=sum(part.records for part in parts),
         chunks=sum(part.chunks for part in parts),
         artifacts=sum(part.artifacts for part in parts),
-        other_subjects=len(set().union(*(part.subjects for part in parts))),
+        other_subjects=other_subjects,
         erased=erased,
         near=listed(near),
         near_count=len(near),

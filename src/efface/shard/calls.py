@@ -235,7 +235,7 @@ class Reached(Struct, array_like=True):
     records: int = 0
     chunks: int = 0
     artifacts: int = 0
-    subjects: set[bytes] = set()
+    groups: list[int] = []  # the places of those that hold its records' other subjects
     near: list[str] = []
     mentions: list[str] = []
     mentions_count: int = 0
@@ -246,6 +246,7 @@ class Reached(Struct, array_like=True):
 class Previewed(Struct, array_like=True):
     each: list[Reached]
     together: Reached
+    groups: list[bytes] = []  # each of distinct subjects that are not targets. Many targets may share one
 
 
 class Preview(ReadRanges[Previewed]):

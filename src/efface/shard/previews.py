@@ -2,12 +2,12 @@
 
 import asyncio
 import heapq
-from collections.abc import Container, Iterable
+from collections.abc import AsyncIterator, Container, Iterable
 
-from efface.base.digests import unpack
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Kind, record_detail
 from efface.base.spellings import near_forms
-from efface.base.tasks import paced
+from efface.base.tasks import paced, paced_by
 from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag, texts_of
 from efface.engine.view import View
 from efface.shard import calls
@@ -16,6 +16,7 @@ from efface.shard.writes.updates import body_of
 TARGETS_A_STEP = 8
 HEADS_A_STEP = 1024
 READS_A_STEP = 32
+CROWD_BYTES = 32 * DIGEST_BYTES  # a record with more subjects is gone through once, however many targets it has
 
 
 def _own_record(view: View, key: bytes) -> Head | None:
@@ -24,23 +25,36 @@ def _own_record(view: View, key: bytes) -> Head | None:
     return head if head and head.kind is Kind.RECORD and tenant.shard_of(key) == view.shard else None
 
 
-def _reach(view: View, target: bytes) -> tuple[list[Head], list[bytes]]:
-    """The living records and artifacts that a subject's, a record's or an artifact's digest reaches."""
-    catalog = view.catalog
-    heads = [head for head in catalog.covered_by(target) if not catalog.is_dead(head)]
-    if heads and heads[0].kind is Kind.ARTIFACT:
-        reached = list(catalog.descendants(target))
-    else:
-        reached = list(catalog.ancestry.reached([head.number for head in heads])) if heads else []
-    tenant = view.context.state.tenants[view.tenant]
-    records = [head for head in heads if head.kind is Kind.RECORD and tenant.shard_of(head.key) == view.shard]
-    return records, [key for key in reached if not catalog.is_dead(catalog.heads[key])]
+async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], list[bytes]]]:
+    """Step by step, the living records and artifacts that a digest reaches. An artifact may come more than once."""
+    catalog, tenant = view.catalog, view.context.state.tenants[view.tenant]
+    covered = filter(None, map(catalog.heads.get, catalog.heads.covered(target, False)))
+    async for some in paced_by(covered, HEADS_A_STEP, lambda head: 1 + len(head.subjects) // (4 * DIGEST_BYTES)):
+        if not (heads := [head for head in some if not catalog.is_dead(head)]):
+            continue
+        yield [head for head in heads if head.kind is Kind.RECORD and tenant.shard_of(head.key) == view.shard], []
+        is_artifact, numbers = heads[0].kind is Kind.ARTIFACT, [head.number for head in heads]
+        reached = catalog.descendants(target) if is_artifact else catalog.ancestry.reached(numbers)
+        async for keys in paced(list(reached), HEADS_A_STEP):
+            yield [], [key for key in keys if _is_alive(view, key)]
 
 
-def list_reached(view: View, call: calls.ListReached) -> list[tuple[bytes, bool, str]]:
-    records, artifacts = _reach(view, call.target)
-    keys = heapq.nsmallest(call.limit, (key for key in [head.key for head in records] + artifacts if key > call.after))
-    return [(key, key in view.catalog.artifact_keys, view.get_id(key)) for key in keys]
+def _is_alive(view: View, key: bytes) -> bool:
+    return (head := view.catalog.heads.get(key)) is not None and not view.catalog.is_dead(head)
+
+
+async def list_reached(view: View, call: calls.ListReached) -> list[tuple[bytes, bool, str]]:
+    keys, rows, last = list[bytes](), list[tuple[bytes, bool, str]](), call.after
+    async for records, artifacts in _reach(view, call.target):
+        for key in filter(call.after.__lt__, [head.key for head in records] + artifacts):
+            heapq.heappush(keys, key)
+    async for some in paced((heapq.heappop(keys) for _ in range(len(keys))), HEADS_A_STEP):
+        for key in some:
+            if key > last and _is_alive(view, key):  # an erasure may come between two steps
+                rows.append((last := key, key in view.catalog.artifact_keys, view.get_id(key)))
+                if len(rows) == call.limit:
+                    return rows
+    return rows
 
 
 async def matched(view: View, call: calls.Matched) -> list[bool]:
@@ -55,25 +69,53 @@ def nothing_previewed(call: calls.Preview) -> calls.Previewed:
 
 
 async def preview(view: View, call: calls.Preview) -> calls.Previewed:
-    answer, targets = nothing_previewed(call), {question.target for question in call.questions}
-    records: dict[bytes, int] = {}  # the chunks of each
-    artifacts: set[bytes] = set()
+    answer, tally = nothing_previewed(call), _Tally({question.target for question in call.questions})
     async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
-            heads, made = _reach(view, question.target)
-            reached.records, reached.chunks, reached.artifacts = len(heads), sum(h.chunks for h in heads), len(made)
-            reached.subjects = {subject for head in heads for subject in unpack(head.subjects)} - targets
-            records |= {head.key: head.chunks for head in heads}
-            artifacts.update(made)
-            answer.together.subjects |= reached.subjects
-    if (everything := view.context.env.digests.of(view.tenant, "everything")) in targets:
+            await tally.add(view, question.target, reached)
+    if (everything := view.context.env.digests.of(view.tenant, "everything")) in tally.targets:
         whole = _whole(view)
-        each = zip(call.questions, answer.each, strict=True)
-        return calls.Previewed([whole if question.target == everything else its for question, its in each], whole)
-    together = answer.together
-    together.records, together.chunks, together.artifacts = len(records), sum(records.values()), len(artifacts)
-    together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, records)
-    return answer
+        pairs = zip(call.questions, answer.each, strict=True)
+        each = [whole if question.target == everything else its for question, its in pairs]
+        return calls.Previewed(each, whole, tally.groups)
+    groups = list(range(len(tally.groups)))
+    together = calls.Reached(len(tally.records), tally.chunks, len(tally.artifacts), groups)
+    together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, tally.records)
+    return calls.Previewed(answer.each, together, tally.groups)
+
+
+class _Tally:
+    """What all the targets reach together."""
+
+    def __init__(self, targets: set[bytes]) -> None:
+        self.targets = targets
+        self.records, self.chunks, self.artifacts = set[bytes](), 0, set[bytes]()
+        self.groups: list[bytes] = []
+        self._crowds: dict[bytes, int] = {}  # by record, the place of its group
+
+    async def add(self, view: View, target: bytes, reached: calls.Reached) -> None:
+        artifacts, others = set[bytes](), set[bytes]()
+        async for heads, made in _reach(view, target):
+            artifacts.update(made)
+            self.artifacts.update(made)
+            reached.records += len(heads)
+            reached.chunks += sum(head.chunks for head in heads)
+            self.chunks += sum(head.chunks for head in heads if head.key not in self.records)
+            self.records.update(head.key for head in heads)
+            few = b"".join(head.subjects for head in heads if len(head.subjects) <= CROWD_BYTES)
+            if fresh := set(unpack(few)) - others - self.targets:
+                others |= fresh
+                reached.groups.append(self._group(fresh))
+            for head in heads:
+                if len(head.subjects) > CROWD_BYTES:
+                    if head.key not in self._crowds:
+                        self._crowds[head.key] = self._group(set(unpack(head.subjects)) - self.targets)
+                    reached.groups.append(self._crowds[head.key])
+        reached.artifacts = len(artifacts)
+
+    def _group(self, subjects: set[bytes]) -> int:
+        self.groups.append(b"".join(subjects))
+        return len(self.groups) - 1
 
 
 def _whole(view: View) -> calls.Reached:
@@ -90,9 +132,10 @@ async def _add_what_stays(
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
     naming: set[bytes] = set()
+    crowds: dict[bytes, dict[str, list[str]]] = {}
     async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
-            reached.near = await _near(view, question)
+            reached.near = await _near(view, question, crowds)
             if not question.address:
                 continue
             staying = []
@@ -133,24 +176,38 @@ async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list
     return found
 
 
-async def _near(view: View, question: calls.Question) -> list[str]:
+async def _near(view: View, question: calls.Question, crowds: dict[bytes, dict[str, list[str]]]) -> list[str]:
+    """`crowds` keeps, for each record with many subjects, those by their near forms."""
+
     def digest(subject: str) -> bytes:
         return view.context.env.digests.of(view.tenant, "subject", subject)
 
     near, seen = [], {question.target}
     for form in question.forms:
-        if digest(form) not in seen and any(
+        if digest(form) != question.target and any(
             _own_record(view, key) for key in view.catalog.heads.covered(digest(form), False)
         ):
             near.append(form)
-        async for keys in paced(view.tagged(near_tag(form)), 4 * READS_A_STEP):
-            for key in keys:  # a record is read only if it has a subject that no earlier one had
-                if (head := _own_record(view, key)) and not seen.issuperset(unpack(head.subjects)):
+        heads = filter(None, (_own_record(view, key) for key in view.tagged(near_tag(form))))
+        async for some in paced_by(heads, 4 * READS_A_STEP, lambda head: 1 + len(head.subjects) // CROWD_BYTES):
+            for head in some:
+                if len(head.subjects) > CROWD_BYTES:
+                    if head.key not in crowds:
+                        crowds[head.key] = _by_near_form(view, head.key)
+                    near += crowds[head.key].get(form, ())
+                elif not seen.issuperset(unpack(head.subjects)):  # or earlier records had all its subjects
                     seen.update(unpack(head.subjects))
-                    item = view.get(key)
-                    subjects = record_detail(body_of(item).detail).subjects if item else []
-                    near += [name for name in subjects if not near_forms(name).isdisjoint(question.forms)]
-    return [name for name in near if digest(name) != question.target]
+                    by_form = _by_near_form(view, head.key)
+                    near += [name for each in question.forms for name in by_form.get(each, ())]
+    return [name for name in dict.fromkeys(near) if digest(name) != question.target]
+
+
+def _by_near_form(view: View, record: bytes) -> dict[str, list[str]]:
+    found: dict[str, list[str]] = {}
+    for name in record_detail(body_of(item).detail).subjects if (item := view.get(record)) else ():
+        for form in near_forms(name):
+            found.setdefault(form, []).append(name)
+    return found
 
 
 async def _ids(view: View, keys: Iterable[bytes]) -> list[str]:
