@@ -14,7 +14,7 @@ from msgspec import UNSET, Struct, UnsetType
 from efface.api.schemas import State
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.cluster.control import commands as c
-from efface.cluster.control.local_log import move_under_checksums
+from efface.cluster.control.local_log import empty_write_ahead_log
 from efface.cluster.control.model import Tenant
 from efface.erasure.audit import AuditTrail
 from efface.proof.completion import Completion, Custodian, custodians_digest, leaf
@@ -101,7 +101,7 @@ class LedgerStore:
 
     def checkpoint(self, state: bytes, tally: bytes) -> None:
         self.db.execute("REPLACE INTO checkpoint VALUES (1, ?, ?); COMMIT", (state, tally))
-        move_under_checksums(self.db)
+        empty_write_ahead_log(self.db)
         self.db.execute("BEGIN")
 
     @property

@@ -4,13 +4,12 @@ import os
 from pathlib import Path
 
 import apsw
-import apsw.sqlite_extra
+
+from efface.node.page_checks import CHECKSUM_BYTES, PAGE_BYTES, checked_vfs
 
 FORMAT = 1
 FOLDER = "control"
 _CORRUPT = "corrupt"
-_CHECKSUM_BYTES = 8
-_PAGE_BYTES = 4096
 
 
 class Databases:
@@ -18,7 +17,6 @@ class Databases:
         self._folder = data / FOLDER
         self._folder.mkdir(exist_ok=True)
         apsw.config(apsw.SQLITE_CONFIG_LOG, self._on_error)
-        apsw.sqlite_extra.load(apsw.Connection(":memory:"), "cksumvfs")
 
     def _on_error(self, code: int, _: str) -> None:
         """Whichever process meets corruption ends at once, so that nothing is decided from it."""
@@ -31,7 +29,7 @@ class Databases:
 
     def is_condemned(self) -> bool:
         """SQLite fills up a page that has been cut short with zeros, and skips its checksum."""
-        torn = any(path.stat().st_size % _PAGE_BYTES for path in self._folder.glob("*.db"))
+        torn = any(path.stat().st_size % PAGE_BYTES for path in self._folder.glob("*.db"))
         return torn or (self._folder / _CORRUPT).exists()
 
     def discard(self) -> None:
@@ -41,12 +39,12 @@ class Databases:
         (self._folder / _CORRUPT).unlink(missing_ok=True)
 
     def open(self, name: str) -> apsw.Connection:
-        db = apsw.Connection(str(self._folder / f"{name}.db"))
+        db = apsw.Connection(str(self._folder / f"{name}.db"), vfs=checked_vfs().name)
         db.set_busy_timeout(10_000)
         found = db.pragma("user_version")
         if not found:
-            db.pragma("page_size", _PAGE_BYTES)
-            db.reserve_bytes("main", _CHECKSUM_BYTES)
+            db.pragma("page_size", PAGE_BYTES)
+            db.reserve_bytes("main", CHECKSUM_BYTES)
             db.execute("VACUUM")
             db.pragma("journal_mode", "wal")
             db.pragma("user_version", FORMAT)

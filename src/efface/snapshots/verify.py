@@ -92,7 +92,7 @@ async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], livi
     held, (starts, ends) = file.tree.held(), index.frames()
     data = (await fetch(site.content, file.name)).data if file.plain else b""
     frames = ((row, int(starts[row]), int(ends[row])) for row in rows)
-    return sum(start < end and bool(held[row] or data[start:end].strip(b"\0")) for row, start, end in frames)
+    return sum(start < end and bool(held[row] or not content.is_blank(data[start:end])) for row, start, end in frames)
 
 
 def _erased_rows(

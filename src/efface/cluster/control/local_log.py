@@ -105,7 +105,7 @@ class LocalLog:
         """Saves the state, and syncs every entry before it."""
         with self._synced():
             self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
-        move_under_checksums(self._db)
+        empty_write_ahead_log(self._db)
 
     def last_checkpoint(self) -> ClusterState:
         raw = self._db.execute("SELECT state FROM checkpoint").get
@@ -120,9 +120,14 @@ class LocalLog:
             self._db.pragma("synchronous", "normal")
 
 
-def move_under_checksums(db: apsw.Connection) -> None:
-    """SQLite reads a page from its write-ahead log unchecked, and on a quiet cluster it would lie there for weeks."""
-    db.pragma("wal_checkpoint", "passive")
+def empty_write_ahead_log(db: apsw.Connection) -> None:
+    """After a crash SQLite takes that log up to its first damaged frame, and would lay those old pages over newer ones.
+
+    It begins the log again only at a write, which on a quiet cluster may be weeks away.
+    """
+    _, frames, moved = db.pragma("wal_checkpoint", "passive")
+    if frames == moved > 0:
+        db.pragma("user_version", db.pragma("user_version"))
 
 
 class Tombstones:

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import zlib
 from collections.abc import Sequence
 
 import msgspec
@@ -30,7 +31,9 @@ class Program:
     async def find(self, others: Sequence[str]) -> Binary:
         """Called before every start, since a program on disk can be replaced at any time."""
         named = self._config.settings.etcd_bin
-        cluster = (Folder(self._config).has_log() and self._noted()) or await self._ask(others)
+        note = self._read_note() if Folder(self._config).has_log() else ""
+        # Earlier releases' notes have no checksum, so they count only if no member answers.
+        cluster = _checked(note) or await self._ask(others) or _unchecked(note)
         self._binary = await asyncio.to_thread(find_etcd, None if named is None else str(named), cluster)
         return self._binary
 
@@ -39,10 +42,13 @@ class Program:
         if self._binary and self._noted() != self._binary.version:
             cluster = await self._ask([client_url(self._config.me)])
             if cluster and cluster != self._noted():
-                await asyncio.to_thread(write_file, self._note, dotted(cluster).encode())
+                await asyncio.to_thread(write_file, self._note, _as_note(cluster).encode())
 
     def _noted(self) -> Minor | None:
-        return _minor(self._note.read_bytes().decode(errors="replace")) if self._note.exists() else None
+        return _checked(self._read_note())
+
+    def _read_note(self) -> str:
+        return self._note.read_bytes().decode(errors="replace") if self._note.exists() else ""
 
     async def _ask(self, urls: Sequence[str]) -> Minor | None:
         gateway = Gateway(pki.peer_context(self._config.folder, server=False))
@@ -54,6 +60,18 @@ class Program:
         return max(
             (found for one in answers if one and (found := _minor(one.etcdcluster)) and found > (3, 0)), default=None
         )
+
+
+def _as_note(version: Minor) -> str:
+    return f"{dotted(version)} {zlib.crc32(dotted(version).encode()):08x}"
+
+
+def _checked(note: str) -> Minor | None:
+    return version if (version := _minor(note)) and note == _as_note(version) else None
+
+
+def _unchecked(note: str) -> Minor | None:
+    return _minor(note) if re.fullmatch(r"\d\.\d", note) else None
 
 
 def _minor(text: str) -> Minor | None:

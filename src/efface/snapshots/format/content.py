@@ -1,8 +1,9 @@
 """A content file: a frame for each item's body under that row's own key, then all heads, then an index.
 
 Heads and index hold no personal data and share one key. The index is in columns, so that a purge finds its rows
-without decoding any item. With encryption off a frame is the plain body and a checksum, and a purge zeroes it.
-Every row needs the heads and the index, so a spare copy of both ends the file, and damage costs only its own rows.
+without decoding any item. With encryption off a frame is the plain body and a checksum, and a purge zeroes it
+and marks it as erased. Every row needs the heads and the index, so a spare copy of both ends the file, and damage
+costs only its own rows.
 
 An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
 erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
@@ -34,6 +35,7 @@ T = TypeVar("T")
 _FORMAT = b"efface-content-1\n"
 _NONCE = bytes(12)  # a row's key seals one frame, once
 _CHECKSUM_BYTES = 4
+_ERASED = b"gone"  # in place of a zeroed frame's checksum, since damage makes zeros too
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_body = msgspec.msgpack.Decoder(Body).decode
@@ -161,8 +163,14 @@ def zeroed(data: bytes, index: Index, rows: NDArray[np.bool_]) -> bytes:
     """A plain file without the frames of these rows."""
     changed, (starts, ends) = bytearray(data), index.frames()
     for start, end in zip(starts[rows].tolist(), ends[rows].tolist(), strict=True):
-        changed[start:end] = bytes(end - start)
+        if not is_blank(data[start:end]):
+            changed[start:end] = _ERASED.rjust(end - start, b"\0")
     return bytes(changed)
+
+
+def is_blank(frame: bytes) -> bool:
+    """Earlier releases' purges left no mark."""
+    return frame.lstrip(b"\0") in (b"", _ERASED)
 
 
 def inspect(file: ContentFile, data: bytes) -> Inspection:
@@ -233,10 +241,10 @@ def _frame(body: bytes, key: bytes, plain: bool) -> bytes:
 
 
 def _open(frame: bytes, key: bytes, file: ContentFile) -> bytes | None:
-    """None if it is damaged. Empty if it is zeroed, as a crash can leave one whose key the purge had not yet taken."""
+    """None if it is damaged. Empty if it is erased, as a crash can leave one whose key the purge had not yet taken."""
     if file.plain:
         body = frame[:-_CHECKSUM_BYTES]
-        if frame and not frame.strip(b"\0"):
+        if frame.lstrip(b"\0") == _ERASED:
             return b""
         return body if body and frame[-_CHECKSUM_BYTES:] == _checksum(body) else None
     try:

@@ -1,13 +1,11 @@
-"""Damage is believed, or makes a `ready` snapshot impossible to restore."""
+"""Damage to any object of the snapshots or the bundle is not believed. It is mended, or the loss is reported."""
 
-from tests.known_bugs.marks import known_bug
 from tests.known_bugs.simulated import reach, simulated
 from tests.simulation.plain import record
 
 RECORDS = [record(f"r{n}", f"canary {n} " + "words " * 20) for n in range(300)]
 
 
-@known_bug("zeroed_block_erases_records")
 @simulated(encrypt=False)
 async def test_records_in_a_zeroed_block_of_a_snapshot_can_be_written_again(shop):
     await shop.store(*RECORDS)
@@ -17,10 +15,3 @@ async def test_records_in_a_zeroed_block_of_a_snapshot_can_be_written_again(shop
     await shop.restore(taken)
     await reach("the restored cluster", lambda: shop.is_stored(record("new", "text")))
     assert {result.status for result in (await shop.put(*RECORDS)).results} == {"stored"}
-
-
-def overwrite_first_segment(machine, data):
-    """Returns its path."""
-    path = min(path for path in machine.disk.paths() if path.endswith(".seg"))
-    machine.disk.write_file(path, data + machine.disk.read_file(path)[len(data) :])
-    return path

@@ -1,8 +1,8 @@
-"""Damage to a node's own small files is believed."""
+"""Damage to a node's own small files is not believed."""
 
 from efface.cluster.etcd.binary import find_etcd
 from tests.known_bugs.live import once, own_cluster, ticket, within
-from tests.known_bugs.marks import known_bug, need
+from tests.known_bugs.marks import need
 
 PAGE, FRAME_HEADER, WAL_HEADER, INDEX_LEAF = 4096, 24, 32, 10  # of SQLite
 
@@ -21,7 +21,6 @@ def flip(path, at, bit=1):
         file.write(bytes([byte ^ bit]))
 
 
-@known_bug("flipped_bit_in_wal_forgets_tombstone", strict=False)
 def test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back(tmp_path):
     with own_cluster(tmp_path, 3, shards=1) as (nodes, client):
         client.put_records("shop", [ticket("r", "ada")])
@@ -34,7 +33,6 @@ def test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back(tmp_pat
         assert not within(15, lambda: client.put_records("shop", [ticket("late", "ada")])[0].status == "stored", 1)
 
 
-@known_bug("zeroed_block_in_database", strict=False)
 def test_a_node_with_a_zeroed_block_in_its_log_comes_back(tmp_path):
     def last_pages_of_the_state():
         content = path.read_bytes()
@@ -53,7 +51,6 @@ def test_a_node_with_a_zeroed_block_in_its_log_comes_back(tmp_path):
         assert comes_back(nodes, 2)
 
 
-@known_bug("flipped_version_note", strict=False)
 def test_a_node_with_a_flipped_bit_in_its_note_of_etcds_version_comes_back(tmp_path):
     with own_cluster(tmp_path, 3, shards=1, etcd_bin=str(find_etcd(None).path)) as (nodes, _):  # so none is fetched
         need(within(30, (note := nodes.data(2) / "etcd/version").exists), "the note")

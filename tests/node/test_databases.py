@@ -1,0 +1,100 @@
+"""No damaged page of a node's databases is believed, wherever it lies."""
+
+import contextlib
+import shutil
+
+import apsw
+import pytest
+
+from efface.cluster.control.local_log import empty_write_ahead_log
+from efface.node.databases import FOLDER, Databases
+from efface.node.page_checks import PAGE_BYTES
+
+ROWS = [(number, bytes([number + 1]) * 300 * number) for number in range(24)]
+
+
+class Quiet(Databases):
+    def _on_error(self, code, _):
+        """A node's process would end here."""
+
+
+def filled(data):
+    db = Quiet(data).open("log")
+    db.execute("CREATE TABLE rows (number INTEGER PRIMARY KEY, value BLOB)")
+    for row in ROWS:
+        db.execute("INSERT INTO rows VALUES (?, ?)", row)
+    return db
+
+
+def rows(data):
+    """As another process finds them. None if it meets damage."""
+    with contextlib.suppress(apsw.Error), contextlib.closing(Quiet(data).open("log")) as db:
+        return db.execute("SELECT * FROM rows").fetchall()
+
+
+def flipped(content):
+    for at in (20, *range(0, len(content), 509)):
+        yield at, bytes([content[at] ^ 1])
+
+
+def zeroed(content):
+    for size in PAGE_BYTES, 3 * PAGE_BYTES:
+        yield from ((at, bytes(len(content[at : at + size]))) for at in range(0, len(content), PAGE_BYTES))
+
+
+@contextlib.contextmanager
+def overwritten(path, at, data):
+    with path.open("r+b", buffering=0) as file:
+        content = file.read()
+        file.seek(at)
+        file.write(data)
+        yield
+        file.seek(0)
+        file.write(content)
+
+
+@pytest.mark.parametrize("damages", [flipped, zeroed])
+@pytest.mark.parametrize("name", ["log.db", "log.db-wal"])
+def test_a_reader_gets_the_right_rows_or_none(tmp_path, name, damages):
+    with contextlib.closing(filled(tmp_path)) as db:
+        if name == "log.db":
+            db.pragma("wal_checkpoint", "truncate")
+        path, met = tmp_path / FOLDER / name, 0
+        for at, data in damages(path.read_bytes()):
+            with overwritten(path, at, data):
+                found = rows(tmp_path)
+            assert found in (ROWS, None), at
+            met += found is None
+        assert met and rows(tmp_path) == ROWS
+
+
+def test_a_damaged_page_is_not_copied_from_the_write_ahead_log_under_a_new_checksum(tmp_path):
+    with contextlib.closing(filled(tmp_path)) as db:
+        path = tmp_path / FOLDER / "log.db-wal"
+        with overwritten(path, path.stat().st_size - 100, b"\xff"), pytest.raises(apsw.CorruptError):
+            empty_write_ahead_log(db)
+
+
+def test_a_transaction_that_outgrows_the_cache_is_no_damage(tmp_path):
+    with contextlib.closing(filled(tmp_path)) as db:
+        db.pragma("cache_size", 2)
+        for end in "ROLLBACK", "COMMIT":
+            db.execute("BEGIN")
+            for _ in range(3):
+                db.execute("UPDATE rows SET value = randomblob(9000)")
+            db.executemany("REPLACE INTO rows VALUES (?, ?)", ROWS)
+            db.execute(end)
+            assert rows(tmp_path) == ROWS
+
+
+def test_damage_after_a_crash_lays_no_old_page_over_newer_ones(tmp_path):
+    (live := tmp_path / "live").mkdir()
+    with contextlib.closing(filled(live)) as db:
+        empty_write_ahead_log(db)
+        for at, data in list(flipped((live / FOLDER / "log.db-wal").read_bytes()))[::16]:
+            shutil.copytree(live, crashed := tmp_path / "crashed", ignore=shutil.ignore_patterns("*-shm"))
+            with (crashed / FOLDER / "log.db-wal").open("r+b") as file:
+                file.seek(at)
+                file.write(data)
+            assert rows(crashed) == ROWS, at
+            shutil.rmtree(crashed)
