@@ -13,6 +13,7 @@ from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
 from efface.base.disk import Disk
 from efface.base.era import Era
+from efface.base.net.detours import Detours
 from efface.base.net.rpc import Address, Network
 from efface.base.notices import Notices
 from efface.base.pace import Pace
@@ -40,10 +41,12 @@ class Environment:
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 
     notices: Notices = field(init=False)
+    detours: Detours = field(init=False)
 
     def __post_init__(self) -> None:
         self.settings = self.config.settings
         self.notices = Notices(self.net)
+        self.detours = Detours(self.net, self.me.node)
 
     @cached_property
     def node(self) -> str:

@@ -67,7 +67,8 @@ class Scatter:
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
 
-        `done` gets the shares, `own` first, or the failure: no room for them, or a bug that left a shard out.
+        `done` gets the shares, `own` first, or the failure: no room for them, or a bug or an overload that left
+        a shard out.
         """
         self._front, self._tenant, self._query, self._done = front, tenant, query, done
         self._whole_count = 0 if own.shards else len(shards)
@@ -76,7 +77,7 @@ class Scatter:
         self._open: dict[asyncio.Future[Share], tuple[str, list[int]]] = {}
         self._shares: list[Share] = []
         self._timer: asyncio.TimerHandle | None = None
-        self._bug: Internal | None = None
+        self._refusal: Internal | Overloaded | None = None
         self._hold(own)
         self._ask(shards)
 
@@ -92,16 +93,24 @@ class Scatter:
                 node = next((node for node in untried if node in groups), untried[0])
                 untried.remove(node)
                 groups.setdefault(node, []).append(shard)
-        net, position = self._front.env.net, self._front.state.position
+        net, position = self._front.env.detours, self._front.state.position
         for node, group in groups.items():
             call = Gather(position, self._tenant, group, self._query, len(group) == self._whole_count)
             reply = asyncio.ensure_future(net.call(Address(node, "serve", ANY), call, GATHER_S))
             reply.add_done_callback(self._answered)
             self._open[reply] = node, group
         if not self._untried or not self._open:
-            self._finish(self._bug if self._bug and self._untried else self._shares)
+            self._doubt_links()
+            self._finish(self._refusal if self._refusal and self._untried else self._shares)
         elif groups and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._hedge)
+
+    def _doubt_links(self) -> None:
+        """So that the next search may find a way to the shards that this one lacks."""
+        state = self._front.state
+        for shard in self._untried if not self._refusal else ():
+            for node in state.shards[shard].trusted:
+                self._front.env.detours.doubt(Address(node, "serve", ANY), state.members)
 
     def _hedge(self) -> None:
         self._timer = None
@@ -115,8 +124,8 @@ class Scatter:
             return
         node, group = self._open.pop(reply)
         if share is None:
-            if not reply.cancelled() and isinstance(failure := reply.exception(), Internal):
-                self._bug = failure
+            if not reply.cancelled() and isinstance(failure := reply.exception(), Internal | Overloaded):
+                self._refusal = self._refusal if isinstance(self._refusal, Internal) else failure
             self._front.readers.shun(node)
         elif share.flipped_at:
             self._shares.append(share)

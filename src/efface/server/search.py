@@ -5,7 +5,7 @@ A batch passes the gate once for each tenant, and enters the index in one call. 
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any
 
@@ -23,6 +23,7 @@ from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
+from efface.server.gathering import GatherQueue
 from efface.server.hit_meta import search_with_meta
 from efface.server.scatter import NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
@@ -31,6 +32,7 @@ LAG_POLL_S = 0.001
 LAG_POLLS = 25  # then another replica is asked
 GATHER_LAG_POLLS = 250
 MOVE_POLLS = 4000
+OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
 TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the HTTP layer has sent or refused these
 
 _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
@@ -61,11 +63,12 @@ class Searcher:
         self._front, self._index, self._env, self._state = front, index, front.env, front.state
         self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
         self._lagging: list[_Search] = []
-        self._holding = Holding()
+        self._holding, self._gathers = Holding(), GatherQueue[Share](front.env.cpu_s)
+        self._omitting: asyncio.TimerHandle | None = None
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
         self.cache = ResultCache(index.writes, self._loop.time)
         front.mirror.on_command.append(self._on_command)
-        self._env.net.handle(Gather, self._gather)
+        self._env.detours.handle(Gather, self._gather)
         self._env.net.handle(CountSearches, self._count_searches)
         CacheCustodian(front.mirror, self.cache, index)
 
@@ -206,10 +209,19 @@ class Searcher:
             return self._begin(search)
         omitted = len(search.shards) - sum([len(share.shards) for share in shares])
         self._metrics["efface_omitted_shards_total"] += omitted
+        if omitted:
+            self._report_omission()
         if omitted == len(search.shards):
             raise Unavailable("no replica of this tenant may answer now")
         hits = shares[-1].hits or merged([share.found for share in shares if share.found], search.query)
         return (_PARTIAL if omitted else _REPLY) % hits
+
+    def _report_omission(self) -> None:
+        notices = self._env.notices
+        notices.problem("partial_searches", "its searches leave out shards, since none of their replicas answers it")
+        if self._omitting:
+            self._omitting.cancel()
+        self._omitting = self._loop.call_later(OMISSION_S, notices.clear, "partial_searches")
 
     def _share(
         self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
@@ -223,13 +235,13 @@ class Searcher:
             return Share(here, hits=hits) if (hits := self._index.search(view, query)) else Share([])
         return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
 
-    def _gather(self, call: Gather) -> Share | Coroutine[Any, Any, Share]:
+    def _gather(self, call: Gather) -> Share | Awaitable[Share]:
         needed = max(call.position, *map(self._env.board.flipped, call.shards))
         if self._state.position < needed or self._lags(
             carried(call.position), self._state.tenants[call.tenant], call.shards
         ):
             return self._gather_later(call, needed)
-        return self._gather_now(call)
+        return self._gathers.run(call.tenant, partial(self._gather_now, call))
 
     async def _gather_later(self, call: Gather, position: int) -> Share:
         await self._front.mirror.reach(position)
@@ -238,7 +250,8 @@ class Searcher:
                 break
             self._metrics["efface_gate_waits_total"] += not polls
             await asyncio.sleep(LAG_POLL_S)
-        return self._gather_now(call)
+        share = self._gathers.run(call.tenant, partial(self._gather_now, call))
+        return share if isinstance(share, Share) else await share
 
     def _gather_now(self, call: Gather) -> Share:
         tenant = self._state.tenants[call.tenant]

@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 PRIMARY_S = 12.0
 NEW_PRIMARY_S = 5.0
+LATE_S = 1.0
 HEDGE_S = 0.15
 SHUN_S = 3.0
 PROBE_S = 1.0
@@ -56,15 +57,19 @@ async def ask_primary(
     while True:
         known = state.shards[shard]
         call = kind(shard, state.position, known.term, *fields)
-        reply = asyncio.ensure_future(env.net.call(env.store_of(known.primary, shard), call, PRIMARY_S))
+        primary, late_s = env.store_of(known.primary, shard), now_s() + LATE_S
+        reply = asyncio.ensure_future(env.detours.call(primary, call, PRIMARY_S))
         try:
             while not reply.done() and state.shards[shard].term == known.term:
                 await asyncio.wait([reply], timeout=0.1)
+                if now_s() > late_s:
+                    env.detours.doubt(primary, state.members)
             if reply.done():
                 return reply.result()
         except (Overloaded, Internal):
             raise
         except Unavailable as failure:
+            env.detours.doubt(primary, state.members)
             await mirror.changed.until(
                 lambda term=known.term: state.shards[shard].term != term,  # type: ignore[misc]
                 deadline_s - now_s(),
@@ -183,4 +188,9 @@ class Readers:
         self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0
     ) -> T:
         env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
-        return await self.ask(shard, lambda node: env.net.call(env.store_of(node, shard), call, timeout_s))
+        try:
+            return await self.ask(shard, lambda node: env.detours.call(env.store_of(node, shard), call, timeout_s))
+        except Unavailable:
+            for node in self._state.shards[shard].trusted:
+                env.detours.doubt(env.store_of(node, shard), self._state.members)
+            raise

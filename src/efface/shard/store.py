@@ -211,7 +211,7 @@ class Store:
         async def handle(call: ToPrimary) -> Any:
             return await handler(await self.primary(call.shard, call.term, call.position), call)
 
-        self.env.net.handle(kind, handle)
+        self.env.detours.handle(kind, handle)
 
     def as_reader(self, kind: type[Read], read: Callable[[View, Read], Any], empty: Callable[[Read], Any]) -> None:
         """A read that need not wait is answered at once, so the network sees its bytes before it takes the next."""
@@ -234,4 +234,4 @@ class Store:
         def at_once(call: Read) -> Any:
             return later(call) if self.state.position < call.position else finish(call, begin(call))
 
-        self.env.net.handle(kind, later if inspect.iscoroutinefunction(read) else at_once)
+        self.env.detours.handle(kind, later if inspect.iscoroutinefunction(read) else at_once)

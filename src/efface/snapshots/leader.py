@@ -63,6 +63,7 @@ class SnapshotLeader:
         self._progress_s = now_s()
         self._failed: tuple[str, object] = "", None  # why its own use of the stores fails, and in which situation
         self._failing_s = 0.0
+        self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
         self._reported_s = self._searched_s = float("-inf")
 
     async def run(self) -> None:
@@ -85,7 +86,7 @@ class SnapshotLeader:
             self._founded_ms = c.decode(first[0]).at_ms
         self._outlook.update(self._founded_ms)
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
-        due = schedule.due(snapshots, env.settings, since_s, env.wall_ms())
+        due = schedule.due(snapshots, env.settings, since_s, env.wall_ms(), self._founded_ms)
         if env.node not in self._state.usable_voters or not (due or self._has_duties or snapshots.abandoned):
             election.leads = False
             return
@@ -131,6 +132,9 @@ class SnapshotLeader:
         if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
             self._failing_s = self._failing_s if self._failure else now_s()
             self._failed = str(failure), self._mover.situation()
+            work = self._snapshots.taking, self._snapshots.rebuilding, self._snapshots.moving, self._mover.situation()
+            if self._first_failed[0] != work:
+                self._first_failed = work, now_s()
 
     async def _report(self) -> None:
         """Puts the reason where every node can show it to whoever waits. Changing reasons do not flood the log."""
@@ -143,7 +147,7 @@ class SnapshotLeader:
                 await leadership.archive.require_current()
             self._reported_s = now_s()
             await self._mirror.propose(c.ArchiveTrouble(trouble))
-        if self._failure and now_s() > self._failing_s + GIVE_UP_S:
+        if self._failure and now_s() > self._first_failed[1] + GIVE_UP_S:
             await self._give_up(self._failure)
 
     async def _give_up(self, reason: str) -> None:
@@ -211,7 +215,7 @@ class SnapshotLeader:
                 await self._mirror.propose()
                 if archive:
                     await archive.beat(self._snapshots.marker)
-                self._failed, self._progress_s = ("", None), now_s()
+                self._failed, self._first_failed, self._progress_s = ("", None), (None, 0.0), now_s()
             except TakenOver:
                 raise
             except Unavailable as failure:

@@ -6,16 +6,16 @@ from efface.base.config.settings import Settings
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import Snapshots
 
-EARLY_S = (60.0, 3600.0)  # before a new cluster's first two, so that its first day is not left without any
+FIRST_S, SECOND_S = 60.0, 3600.0  # before a new cluster's first two, so that its first day is not left without any
 RETRY_S = 5.0  # four times as long after each further one that is not whole
 RETRY_MAX_S = 3600.0
 FAILURES_KEPT = 7
 
 
-def due(snapshots: Snapshots, settings: Settings, since_last_s: float, now_ms: int) -> list[c.Command]:
+def due(snapshots: Snapshots, settings: Settings, since_last_s: float, now_ms: int, founded_ms: int) -> list[c.Command]:
     """`since_last_s` counts from the last automatic snapshot, or from the founding."""
     commands: list[c.Command] = [c.DeleteSnapshot(name, None) for name in _outlived(snapshots, settings.snapshot_keep)]
-    if since_last_s >= _wait_s(snapshots, settings) and not (snapshots.taking or snapshots.restoring):
+    if since_last_s >= _wait_s(snapshots, settings, founded_ms) and not (snapshots.taking or snapshots.restoring):
         commands.append(c.TakeSnapshot(f"auto-{snapshots.taken + 1}", now_ms, None))
     return commands
 
@@ -26,15 +26,15 @@ def needs_repair(snapshots: Snapshots) -> bool:
     return bool(ready) and not ready[-1].is_whole
 
 
-def _wait_s(snapshots: Snapshots, settings: Settings) -> float:
+def _wait_s(snapshots: Snapshots, settings: Settings, founded_ms: int) -> float:
     """Damage is repaired by a new snapshot, even where none is scheduled."""
     wait_s = settings.snapshot_interval_s or float("inf")
     unsound = list(takewhile(lambda snapshot: not snapshot.is_whole, reversed(snapshots.by_id.values())))
     tries = sum(snapshot.scheduled for snapshot in unsound)
     if needs_repair(snapshots) or (tries and settings.snapshot_interval_s):
         return min(wait_s, RETRY_S * 4.0 ** min(max(tries - 1, 0), FAILURES_KEPT), RETRY_MAX_S)
-    if settings.snapshot_interval_s and snapshots.taken < len(EARLY_S):
-        return min(wait_s, EARLY_S[snapshots.taken])
+    if settings.snapshot_interval_s and snapshots.last_scheduled_ms < founded_ms + 1000 * SECOND_S:
+        return min(wait_s, SECOND_S if snapshots.last_scheduled_ms else FIRST_S)
     return wait_s
 
 

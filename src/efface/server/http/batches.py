@@ -25,7 +25,7 @@ from efface.server.http.capacity import Capacity
 from efface.server.http.router import SEARCH, Match
 
 _WIDEST_SLICE = 64
-_TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
+TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
 
 
 class Clocks(NamedTuple):
@@ -106,7 +106,7 @@ class Batches:
                 self._serve_slice()
         finally:
             if self._cleared:
-                turns = turns_to_wait - 1 if turns_to_wait else _TURNS_BETWEEN_SLICES
+                turns = turns_to_wait - 1 if turns_to_wait else TURNS_BETWEEN_SLICES
                 asyncio.get_running_loop().call_soon(self._serve, turns)
             else:
                 self._is_serving, self._late_since_s = False, None
@@ -118,7 +118,7 @@ class Batches:
         place = -1 if now_s < self._cutting_until_s else 0
         while self._cleared and now_s < ends_s:
             batch = self._cleared[place]
-            if batch.searches:
+            if not batch.singles:  # which keep their place before the rest of the batch
                 width = max(1, int(slice_s / max(self._cost_s, slice_s / _WIDEST_SLICE)))
                 width = len(batch.searches) // -(-len(batch.searches) // width)  # no small remainder
                 searches, batch.searches = batch.searches[:width], batch.searches[width:]

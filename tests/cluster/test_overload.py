@@ -1,4 +1,4 @@
-"""One tenant sends more searches than can be served, and another pays."""
+"""One tenant sends more searches than can be served, and no other pays."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,6 @@ import random
 import resource
 
 from tests.known_bugs.live import once, own_cluster, ticket
-from tests.known_bugs.marks import known_bug
 
 WORDS = [f"w{n}" for n in range(300)]
 
@@ -48,7 +47,6 @@ async def statuses_under_load(nodes, entrances, connections, call, bodies):
         await asyncio.gather(*flood, return_exceptions=True)
 
 
-@known_bug("overload_via_other_node", strict=False)
 async def test_too_many_searches_through_nodes_with_no_replica_fail_no_erasure(tmp_path):
     with own_cluster(tmp_path, 5) as (nodes, client):
         load(client)
@@ -57,7 +55,6 @@ async def test_too_many_searches_through_nodes_with_no_replica_fail_no_erasure(t
         assert set(await statuses_under_load(nodes, entrances, 1500, "erasures", erasures)) == {200}
 
 
-@known_bug("quiet_tenant_refused", strict=False)
 async def test_a_quiet_tenants_filtered_searches_are_not_refused_first(tmp_path):
     with own_cluster(tmp_path) as (nodes, client):
         load(client)

@@ -1,15 +1,13 @@
-"""Trouble with the snapshots' places has no end, or no cure."""
+"""A snapshot that cannot be taken fails, and a new cluster gets its first automatic ones."""
 
 import asyncio
 
-from tests.known_bugs.marks import known_bug
 from tests.known_bugs.simulated import simulated, within
 from tests.simulation.plain import record
 
 RECORDS = [record("a", "text", who="ada"), record("b", "text")]
 
 
-@known_bug("snapshot_never_fails")
 @simulated(nodes=9)
 async def test_a_snapshot_fails_if_none_of_nine_voters_can_use_its_place(shop):
     shop.archive.trouble = 1.0
@@ -18,7 +16,6 @@ async def test_a_snapshot_fails_if_none_of_nine_voters_can_use_its_place(shop):
     assert (await shop.ask("get_snapshot", id=taken.id)).state == "failed"
 
 
-@known_bug("first_snapshots_skipped")
 @simulated(nodes=1)
 async def test_snapshots_that_were_deleted_do_not_use_up_the_first_automatic_ones(shop):
     await shop.ask("put_settings", {"snapshot_interval_s": 86400})
