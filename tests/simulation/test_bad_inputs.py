@@ -1,6 +1,7 @@
 """Jobs that fail, workers that fail, and leases."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -273,3 +274,21 @@ async def test_a_bad_input_is_set_aside_in_a_quiet_tenant_by_a_worker_that_canno
         await asyncio.sleep(0.2)
     assert await plain.set_aside() == {"bad"}
     await plain.erase("of bad")
+
+
+@scenario(nodes=1, builtin_workers=False)
+async def test_a_worker_whose_model_fails_every_second_call_gets_no_sound_input_set_aside(clients):
+    plain, calls = Plain(clients), itertools.count()
+    await plain.store(record("first", "good", embedded=False))
+    await plain.complete(*await plain.lease(worker="flaky"))
+    await plain.store(record("sound", "good", embedded=False))
+    has_failed = 0
+    for _ in range(400):
+        for job in await plain.lease(lease_s=1, worker="flaky"):
+            if has_failed < 2 or next(calls) % 2:
+                has_failed += 1
+                await plain.ask("fail_jobs", s.FailJobs([job.token]))
+            else:
+                await plain.complete(job)
+        await asyncio.sleep(0.2)
+    assert not await plain.set_aside()

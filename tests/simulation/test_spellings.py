@@ -49,7 +49,7 @@ async def test_capitals_that_may_be_of_an_address_with_a_dotless_i_are_not_erase
     await plain.store(record("hers", "ticket", who=hers), record("his", "ticket", who="ian@gmail.com"))
     for sent in capitals, f"Yildiz <{capitals}>":
         assert await refusal(plain.ask("erase", s.Erase(subjects("IAN@GMAIL.COM", sent)))) == (400, "bad_address")
-    delay(clients, 10, lambda _, __, call: is_a(call, "Matched"))
+    delay(clients, 10, lambda _, __, call: is_a(call, "ListNear"))
     with pytest.raises(Unavailable, match="lower case"):
         await clients.world.ask("erase", TENANT, s.Erase(subjects(capitals)))
     clients.world.wires.taps.clear()
@@ -229,3 +229,13 @@ def test_a_preview_reads_only_what_it_names(monkeypatch):
         assert len(reads) <= 2
 
     script()
+
+
+@scenario(nodes=1)
+async def test_capitals_are_doubted_however_many_of_their_letters_are_an_i(clients):
+    plain, hers = Plain(clients), "ibrahim.ismail.y\u0131ld\u0131r\u0131m@x.org"
+    await plain.store(record("hers", "text", who=hers), record("his", "text", who="ibrahim.ismail.yildirim@x.org"))
+    with pytest.raises(Refused, match="dotless i"):
+        await plain.ask("erase", s.Erase(subjects(hers.upper())))
+    await plain.erase("IBRAHIM.ISMAIL.YiLDIRIM@X.ORG")
+    assert (await plain.text("hers"), await plain.text("his")) == ("text", None)

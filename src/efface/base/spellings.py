@@ -6,7 +6,6 @@ What `fold` returns goes into tombstones, which never expire, so its result for 
 import re
 import unicodedata
 from collections.abc import Iterator
-from itertools import product
 from typing import Literal
 
 from efface.base.text import caseless, visible
@@ -15,7 +14,6 @@ SubjectMatch = Literal["email", "exact"]
 
 SEVERAL = "may name several people; give each person as an id of their own"
 
-_MOST_DOTLESS = 5  # letters of one address are read both ways
 _LOCAL = r"""[^\s@<>()\[\]\\,;:"]"""
 _LABEL = r"[^\s!-,./:-@\[-`{-~]+"  # of ASCII, only letters, digits and the hyphen
 _ADDRESS = rf"{_LOCAL}+@(?:{_LABEL}\.)+(?![0-9]){_LABEL}"
@@ -47,14 +45,12 @@ def address_of(subject: str) -> str | None:
     return address if text.count("@") == 1 or set(_addresses(text)) == {address} else None
 
 
-def dotless_readings(subject: str) -> list[str]:
-    """The other addresses of which this one is the capitals. `fold` takes each `I` for a dotted i."""
-    if "I" not in subject or not address_of(subject):
-        return []
-    mailbox = _MAILBOX.fullmatch(visible(subject).strip())
-    first, *rest = (mailbox[1] or mailbox[2]).split("I", _MOST_DOTLESS) if mailbox else [""]
-    choices = product("i\N{LATIN SMALL LETTER DOTLESS I}", repeat=len(rest))
-    return [first + "".join(map(str.__add__, letters, rest)) for letters in choices][1:]
+def may_be_capitals_of(subject: str, address: str) -> bool:
+    """Whether the id gives this folded address if some of its `I`s are read as dotless. `fold` takes all as dotted."""
+    if address == address_of(subject) or not (mailbox := _MAILBOX.fullmatch(visible(subject).strip())):
+        return False
+    parts = (re.escape(lower_case(part)) for part in (mailbox[1] or mailbox[2]).split("I"))
+    return bool(re.fullmatch("[i\N{LATIN SMALL LETTER DOTLESS I}]".join(parts), address))
 
 
 def names_several(subject: str) -> bool:

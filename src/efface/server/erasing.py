@@ -1,6 +1,7 @@
 """Asking for erasures, and asking after them."""
 
 import asyncio
+from collections.abc import Awaitable
 from typing import Any
 
 import msgspec
@@ -9,16 +10,18 @@ from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.spellings import dotless_readings, names_several
-from efface.base.tasks import attempt, paced
+from efface.base.spellings import address_of, may_be_capitals_of, names_several, near_forms
+from efface.base.tasks import attempt, attempt_all, paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
+from efface.gate.gate import carried
 from efface.proof.report import render
 from efface.server.front import not_found
 from efface.server.naming import DEFAULT_MATCH, several_people
 from efface.server.noting import Noting
 from efface.server.previewing import TARGETS_A_STEP, Previewing
-from efface.shard.calls import Question
+from efface.shard.calls import ListNear, Question
+from efface.shard.routing import across_moves
 
 # How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
 MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
@@ -83,27 +86,32 @@ class Erasing(Previewing, Noting):
 
     async def _check_capitals(self, key: bytes, request: s.Erase) -> None:
         """`I` is folded to `i`, but is the capital of the dotless i too. Erasing either could take the wrong person."""
-        if self.names.match(key) == "exact" or not any("I" in (target.subject or "") for target in request.targets):
+        known = self.living(key)
+        if not known or self.names.match(key) == "exact" or not any("I" in (t.subject or "") for t in request.targets):
             return
-        asked, others = await self._digests_of(key, request), dict[bytes, int]()
-        async for some in paced(enumerate(request.targets), TARGETS_A_STEP // 8):
-            readings = {
-                self.names.digest(key, "subject", reading): at
-                for at, target in some
-                for reading in dotless_readings(target.subject or "")
+        asked, questions = await self._digests_of(key, request), dict[int, Question]()
+        async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
+            doubtful = {at: target.name for at, target in some if "I" in (target.subject or "")}
+            erased = self.tombstones.among([asked[at] for at in doubtful], self.state.position)
+            questions |= {
+                at: Question(asked[at], sorted(near_forms(subject)))
+                for at, subject in doubtful.items()
+                if asked[at] not in erased and address_of(subject)
             }
-            erased = self.tombstones.among([*readings, *(asked[at] for at, _ in some)], self.state.position)
-            others |= {
-                digest: at for digest, at in readings.items() if digest not in erased and asked[at] not in erased
-            }
-        for digest in asked:
-            others.pop(digest, None)
-        for at, found in zip(others.values(), await self.matched(key, list(others)) if others else (), strict=True):
-            problem = f"`targets[{at}].subject` may be the capitals of a stored address with a dotless i"
-            if found:
-                raise Refused(400, "bad_address", f"{problem}; give it in lower case")
-            if found is None and self.living(key):
-                raise Unavailable(f"{problem}, and a shard cannot say now; in lower case it needs no answer")
+        problem, named = "may be the capitals of a stored address with a dotless i", set(asked)
+
+        def ask() -> Awaitable[list[list[list[str]] | None]]:
+            at, some = carried(self.state.position), list(questions.values())
+            return attempt_all(self.readers.read(at, shard, ListNear, key, some) for shard in known.shards)
+
+        for answer in await across_moves(self.mirror, known, ask) if questions else ():
+            if answer is None:
+                place = f"`targets[{min(questions)}].subject`"
+                raise Unavailable(f"{place} {problem}, and a shard cannot say now; in lower case it needs no answer")
+            for at, stored in ((at, name) for at, near in zip(questions, answer, strict=True) for name in near):
+                is_named = self.names.digest(key, "subject", stored) in named
+                if not is_named and may_be_capitals_of(request.targets[at].name, stored):
+                    raise Refused(400, "bad_address", f"`targets[{at}].subject` {problem}; give it in lower case")
 
     async def _earlier(self, digests: list[bytes], position: int) -> dict[bytes, tuple[s.State, bool | None]]:
         earlier: list[bytes] = []

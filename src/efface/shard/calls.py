@@ -262,6 +262,12 @@ class Matched(ReadRanges[list[bool]]):
     targets: list[bytes]
 
 
+class ListNear(ReadRanges[list[list[str]]]):
+    """For each question, the stored subjects that are near its target."""
+
+    questions: list[Question]
+
+
 class ListReached(ReadRanges[list[tuple[bytes, bool, str]]]):
     """The key, whether it is an artifact, and the id of what a target reaches, in order of key."""
 

@@ -64,6 +64,13 @@ async def matched(view: View, call: calls.Matched) -> list[bool]:
     return found
 
 
+async def list_near(view: View, call: calls.ListNear) -> list[list[str]]:
+    near, crowds = list[list[str]](), dict[bytes, dict[str, list[str]]]()
+    async for some in paced(call.questions, 8 * TARGETS_A_STEP):
+        near += [await _near(view, question, crowds) for question in some]
+    return near
+
+
 def nothing_previewed(call: calls.Preview) -> calls.Previewed:
     return calls.Previewed([calls.Reached() for _ in call.questions], calls.Reached())
 

@@ -94,6 +94,7 @@ class Store:
         self.as_reader(calls.GetMetas, reads.get_metas, lambda call: [None] * len(call.keys))
         self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
         self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
+        self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
         await together(*map(self._live, replicas), *map(vouching.vouch_if_alone, replicas))

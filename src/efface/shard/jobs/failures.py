@@ -3,9 +3,9 @@
 A failure counts against a job only if that very worker had just shown itself sound with that tenant and recipe, and
 some worker has succeeded since the job last failed. If no other job gives them the chance, a probe does: a job with a
 harmless text of ours. So an outage, however long, counts as one failure at most, and so does a broken worker beside a
-sound one. A worker may live for one lease, so a new one starts with the standing of all that share its token. Those
-that give no name look like one, so for them, and for new ones, each strike takes a longer run of successes than the
-last, which no fixed order of turns between them gives.
+sound one. A worker may live for one lease, so a new one starts with the standing of all that share its token. Each
+strike takes a longer run of successes than the last, which no fixed order of good and bad turns gives. Only a named
+worker that cannot do probes needs just one, since a quiet tenant may never give it more.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
@@ -104,7 +104,7 @@ class Failures:
     def is_fair_trial(self, job: JobId, worker: Standing) -> bool:
         """Whether it would count if this worker were given the job now, and failed."""
         trouble = self._troubles.get(job) or _Trouble()
-        run = 1 if worker.is_named and worker.has_succeeded else trouble.strikes + 1
+        run = 1 if worker.is_named and worker.has_succeeded and not worker.does_probes else trouble.strikes + 1
         return worker.successes >= run and worker.everyones_results != trouble.results
 
     def failed(self, job: JobId, worker: Standing, attempt: Attempt, was_alone: bool, counts: bool) -> float:
