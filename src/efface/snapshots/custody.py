@@ -98,10 +98,10 @@ class ArchiveCustodian:
     async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
         site, shard = self._archive.site, debt.shard
         manifest = await verify.committed(site, self._archive.secret, shard)
-        if manifest is None and not site.plain:  # whatever files there are have no keys
+        if manifest is None and not site.holds_plain:  # whatever files there are have no keys
             await site.require_no_history()
             return verdict(debt, {})
-        if site.plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
+        if site.holds_plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
             await self._archive.beat(self._state.snapshots.marker)
         found = 0
         for part in self._parts(debt, await self._still_gone(debt, mark)):
@@ -120,7 +120,7 @@ class ArchiveCustodian:
         return kept
 
     def _may_hold(self, shard: int) -> bool:
-        return shard in self._archive.catalog.manifests or self._archive.site.plain
+        return shard in self._archive.catalog.manifests or self._archive.site.holds_plain
 
     async def _targets(self, debt: Debt) -> Targets:
         async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:

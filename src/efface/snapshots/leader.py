@@ -54,7 +54,7 @@ class SnapshotLeader:
         open_store: Callable[[str], ObjectStore],
     ) -> None:
         self._mirror, self._env, self._state, self._vault = mirror, mirror.env, mirror.state, vault
-        self._snapshots, self._sites = mirror.state.snapshots, Sites(mirror.env, open_store)
+        self._snapshots, self._sites = mirror.state.snapshots, Sites(mirror, open_store)
         self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._sites)
         self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
         SnapshotWorker(mirror, self._sites)

@@ -102,7 +102,7 @@ class ArchiveMover:
     async def _sealed_files(self, archive: Archive | None) -> tuple[set[str], bool]:
         """The content that is known to be sealed, and whether there may be other. A restore can turn `encrypt` on."""
         if archive is None or archive.site.plain:
-            return set(), self._sites.at().plain
+            return set(), self._sites.at().holds_plain
         site, catalog = archive.site, archive.catalog
         names = set(await own_names(site.content, catalog.archive))
         if not self._snapshots.restored_at:
@@ -118,7 +118,7 @@ class ArchiveMover:
                     (plain if file.plain else sealed).add(file.name)
 
         await for_each(list(catalog.manifests), note)
-        return sealed, bool(plain)
+        return sealed, bool(plain) or site.inherits_plain
 
     async def _require_vacant(self, target: Site, archive: Archive | None) -> None:
         """It may hold an old copy of this bundle, or one that has moved away, and nothing else."""

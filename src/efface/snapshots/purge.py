@@ -46,7 +46,7 @@ async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0)
     views = [_only(view, files) for view in before.views]
     if (after := KeyFile(list(files.values()), views)) != before:
         await section.stage(tenant, before, after)
-    if section.site.plain:
+    if section.site.holds_plain:
         await section.drop_strays(tenant, before.objects)
     return search.removed
 

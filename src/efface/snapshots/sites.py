@@ -10,8 +10,8 @@ from typing import Protocol, TypeVar
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS
-from efface.base.environment import Environment
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.cluster.control.follower import StateFollower
 from efface.snapshots.bundle import HEAD, Head, last_part
 
 PARALLEL_SLICES = 8
@@ -39,6 +39,12 @@ class Site:
     operator_key: bytes  # public
     plain: bool
     offload: Offload
+    inherits_plain: bool = False
+
+    @property
+    def holds_plain(self) -> bool:
+        """`plain` says how files are written now. A restore can turn `encrypt` on, and keeps the earlier files."""
+        return self.plain or self.inherits_plain
 
     @property
     def stores(self) -> tuple[ObjectStore, ObjectStore]:
@@ -59,7 +65,7 @@ class Site:
     async def require_no_history(self, folder: str = CONTENT) -> None:
         """An old head holds erased keys, and an old plain file erased text. Old sealed files open with neither."""
         await self.bundle.require_no_history(HEAD)
-        if self.plain:
+        if self.holds_plain:
             await self.content.require_no_history(folder)
 
     def new_marker(self) -> str:
@@ -94,8 +100,8 @@ def _disowning(marker: str) -> str:
 class Sites:
     """Follows the cluster's settings."""
 
-    def __init__(self, env: Environment, open_store: Callable[[str], ObjectStore]) -> None:
-        self._env, self._open_store = env, cache(open_store)
+    def __init__(self, mirror: StateFollower, open_store: Callable[[str], ObjectStore]) -> None:
+        self._env, self._state, self._open_store = mirror.env, mirror.state, cache(open_store)
 
     def at(self, others: Mapping[str, str] | None = None) -> Site:
         """The places that are in force, or with `others` in the stead of some, by the setting's name."""
@@ -110,6 +116,7 @@ class Sites:
             config.recovery_public_key,
             not settings.encrypt,
             self._env.disk.run,
+            self._state.snapshots.inherits_plain,
         )
 
 

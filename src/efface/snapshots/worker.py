@@ -147,7 +147,7 @@ class SnapshotWorker:
 
         async def reach(tenant: bytes) -> None:
             # A writer that crashed may have left plain files.
-            if (targets := call.targets[tenant]) and (tenant in section.slices or section.site.plain):
+            if (targets := call.targets[tenant]) and (tenant in section.slices or section.site.holds_plain):
                 erased[tenant] = await self._reach.of(section.site, call.brief, tenant, targets)
 
         async def purge_slice(tenant: bytes) -> None:

@@ -74,6 +74,7 @@ class Snapshots(Struct):
     rebuilds: dict[str, Rebuild] = {}
     restored_at: int = 0  # the position of the latest restore
     is_drill: bool = False  # it was restored beside a living cluster, and is an export of that one's data
+    inherits_plain: bool = False  # it was restored from a cluster that did not encrypt, or is not known to have
     restoring: str = ""  # the snapshot that a restored cluster is loading
     archive: str = ""  # the folder of its content
     version: tuple[int, int] = (0, 0)  # that the bundle's head is known to have reached

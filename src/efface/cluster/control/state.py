@@ -199,6 +199,7 @@ class ClusterState(Keyring, Struct):
             for old, nodes in zip(self.shards, first_placement(command.members, len(self.shards)), strict=True)
         ]
         self.snapshots.restore(command, self.position)
+        self.snapshots.inherits_plain |= not self.settings.values.get("encrypt")
         self.settings.restore(self.position)
         # Each slice is loaded into the shard that it was saved from, so the ranges go back to where they were then.
         restored = self.snapshots.by_id.get(command.snapshot)
