@@ -29,6 +29,7 @@ a tenant must be cut. `base/parts.py` cuts by encoded bytes. The sizes below com
 | `Follow`, `Forward` | The log | Pages of 1 MiB and one entry |
 | `GetState` | Tenants | Parts of 16 MiB. **It had none**, and no process could have started |
 | `Replicate`, `Fetch`, `Export`, `TakeRecords`, `Load` | Items | Batches of 1 MiB and one item, which is at most 70 MiB |
+| `WriteRecords` | A batch | Parts of 4 MiB and one id's writes, which are at most 112 MiB. **It had none** |
 | `States`, `ListSeqnos`, `ListGoneArtifacts` | A slice's keys | Ranges of buckets with 100,000 to 200,000 keys |
 | `Fingerprints`, `Weigh`, `CountSearches`, `Report` | Tenants of one process | Under 50 bytes each, so millions |
 | `Discharge`, `PrepareFor`, `LogReached` | Open erasures | 20 receipts a pass: 31 MB |
@@ -41,6 +42,6 @@ a tenant must be cut. `base/parts.py` cuts by encoded bytes. The sizes below com
 
 ## Not cut
 
-`WriteRecords`, `Preview` and `Gather` grow with one request. Where they pass a frame, that request fails, and nothing waits
-for it. `Gather` does so from about 1,000 candidates of 64 KiB in a search by both vector and text. Its parts would leave hits
+`Preview` and `Gather` grow with one request. Where they pass a frame, that request fails, and nothing waits
+for it. `Preview` does so only by its lists of ids, from about 3 million. `Gather` does so from about 1,000 candidates of 64 KiB in a search by both vector and text. Its parts would leave hits
 in a serving process between two calls, where an erasure would have to reach them.

@@ -1,16 +1,10 @@
-# A write of long ids stopped every search (partly fixed)
+# A write with many long ids held a serving process
 
-**Found by.** A tester (a model), with the script `long_ids_stall`.
-
-**How it showed.** One write of 100 records with 1,000 long ids each held a serving process for minutes, and then the next
-node's.
-
-**Cause.** The search for addresses in an id began again at each character, so it was quadratic. A step also takes 128
-records, however many ids they have.
-
-**Fix.** A run of characters that begins no address is passed over whole, which finds the same addresses. The script now
-holds. The step is still not bounded by its ids, so the test in `tests/known_bugs` stays.
-
-**Test.** `test_a_long_run_with_no_address_is_read_once` in `tests/base/test_spellings.py`.
-
-**Cost.** Nothing that was measured.
+- **Found by** a tester (a model). Script: `long_ids_stall`.
+- **How it showed.** After 100 records with 1,000 long ids each, no node answered a search or an erasure for 80 s.
+- **Cause.** The pattern for addresses was quadratic, which the fix of display names had already ended. But 128 records, and
+  so up to 128,000 ids, were still checked and folded in one step.
+- **Fix.** Steps are cut by subjects, phrases, keys and text, and a record's ids are taken 128 at a time. The script's ids
+  also fall under the [limit on growth](one_record_stalls_all_replicas.md).
+- **Tests.** `test_no_step_checks_all_the_subjects_of_a_batch` in `tests/simulation/test_heavy_writes.py`, and
+  `tests/cluster/test_heavy_batches.py`.

@@ -18,6 +18,7 @@ LABEL_BYTES = 128  # an artifact's kind, a recipe
 REFERENCE_BYTES = 256
 TEXT_BYTES = 64 * KIB
 RECORD_TEXT_BYTES = 4 * MIB  # all its chunks; a replica indexes a record in one step
+SPARE_CHARS = 2048  # normalising may make an item half as long again, and add so many characters
 PHRASE_BYTES = 1 * KIB
 META_BYTES = 64 * KIB
 META_DEPTH = 16
@@ -26,6 +27,7 @@ VERSION = 2**63 - 1
 
 # Writes
 BATCH = 1000  # records, artifacts, jobs or job results a call
+WRITTEN_BYTES = 112 * MIB  # a batch of records as it is stored, with each number in `meta` written out
 CHUNKS = 4096
 SUBJECTS = 1000
 SUBJECTS_IN_ALL = 50_000  # that a record gathers over all its writes

@@ -3,8 +3,8 @@
 import asyncio
 from itertools import islice
 
-from efface.base.tasks import paced
-from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
+from efface.base.tasks import paced_by
+from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.segment_store import SegmentStore
 
 
@@ -46,10 +46,16 @@ def needs_compaction(slice_: Slice) -> bool:
 
 async def compact(slice_: Slice) -> None:
     """A purge that first moves what lives out of files that are mostly dead."""
+    is_known = slice_.catalog.heads.__contains__
+
+    def weight_of(key: bytes) -> int:
+        return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
+
     with slice_.closing_on_failure():
         while not slice_.closed and (sparse := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
-            async for keys in paced(sparse, STEP_ITEMS):
-                slice_.admit(slice_.copies([key for key in keys if key in slice_.catalog.heads]))
+            async for keys in paced_by(filter(is_known, sparse), STEP_BYTES, weight_of):
+                async with slice_.parsing(keys):
+                    slice_.admit(slice_.copies(list(filter(is_known, keys))))
             await asyncio.sleep(0)
     await purge(slice_)
 

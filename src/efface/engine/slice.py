@@ -2,9 +2,9 @@
 
 import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, islice
 from typing import TypeVar
 
 import numpy as np
@@ -13,12 +13,13 @@ from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.items import Item, Kind, record_detail
-from efface.base.tasks import paced
+from efface.base.tasks import paced, paced_by
 from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
+from efface.engine.effort import STEP_US, parsing_us
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
 from efface.engine.phrases import Phrases
@@ -47,14 +48,19 @@ def size_of(item: Item) -> int:
     return size
 
 
+def effort_us(item: Item) -> int:
+    """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing."""
+    return max(STEP_US // STEP_ITEMS, size_of(item) * STEP_US // STEP_BYTES + parsing_us(item))
+
+
 def steps(items: Sequence[Item]) -> Iterator[slice]:
     """Cuts the items into parts that are each one step's work. There is always one."""
-    first = size = 0
+    first = effort = 0
     for at, item in enumerate(items):
-        if at - first == STEP_ITEMS or size >= STEP_BYTES:
+        if effort >= STEP_US:
             yield slice(first, at)
-            first, size = at, 0
-        size += size_of(item)
+            first, effort = at, 0
+        effort += effort_us(item)
     yield slice(first, len(items))
 
 
@@ -71,6 +77,10 @@ class EngineContext:
     on_change: Callable[["Slice"], None]
     on_failure: Callable[["Slice", bool], None]  # with whether something that was synced may be lost
     _manifests: dict[int, Manifest] = field(default_factory=dict, init=False)
+
+    def parsing(self, items: Iterable[Item]) -> AbstractAsyncContextManager[None]:
+        """Around the step that shows these items, which is then short however long their text is."""
+        return self.heap.parser.ahead(items)
 
     def manifest(self, shard: int) -> Manifest:
         if shard not in self._manifests:
@@ -106,6 +116,7 @@ class Slice:
         self.writing = asyncio.Lock()
         self.publishing = asyncio.Semaphore(PUBLISHERS)
         self.condensing = asyncio.Lock()
+        self._confirming = asyncio.Lock()
         self.closed = self._failed = False
 
     @property
@@ -125,7 +136,7 @@ class Slice:
     async def load(self) -> None:
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
         unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
-        async for stored in paced(self.segment_store.load(), 4 * STEP_ITEMS):
+        async for stored in paced_by(self.segment_store.load(), 4 * STEP_US, lambda entry: effort_us(entry[0])):
             if self.closed:
                 break
             items = [item for item, _ in stored]
@@ -183,12 +194,23 @@ class Slice:
 
     async def confirm(self, through: Put) -> None:
         """Shows the new records that are committed."""
-        with self.closing_on_failure():
-            while not self.closed and not self._failed and (due := self.unconfirmed.release(through, STEP_ITEMS)):
-                self.index.add(due)
-                self.context.on_change(self)
+        async with self._confirming:
+            while due := self._due(through):
+                async with self.context.parsing(item for item, _ in due):
+                    if due := self._due(through):  # an erasure or an update may have come meanwhile
+                        self._show(due)
                 if self.unconfirmed:
                     await asyncio.sleep(0)
+
+    def _due(self, through: Put) -> list[Stored]:
+        due = [] if self.closed or self._failed else list(islice(self.unconfirmed.due(through), STEP_ITEMS))
+        return due[next(steps([item for item, _ in due]))]
+
+    def _show(self, due: list[Stored]) -> None:
+        with self.closing_on_failure():
+            self.unconfirmed.discard([item.head.key for item, _ in due])
+            self.index.add(due)
+            self.context.on_change(self)
 
     def _require_open(self) -> None:
         if self.closed or self._failed:
@@ -340,6 +362,11 @@ class Slice:
     def stored_bytes(self, key: bytes) -> int:
         self._require_open()
         return self.segment_store.stored_bytes(key)
+
+    def parsing(self, keys: Iterable[bytes]) -> AbstractAsyncContextManager[None]:
+        """Around the step that stores these items again with the text that they have."""
+        long = (key for key in keys if self.catalog.readable(key) and self.stored_bytes(key) >= STEP_BYTES)
+        return self.context.parsing(map(self.stored, long))
 
     @property
     def nbytes(self) -> int:

@@ -4,8 +4,8 @@ If it were shown and then lost, its id could be written again without its subjec
 then descend from a record that their erasure does not reach.
 """
 
-from collections.abc import Mapping, Sequence
-from itertools import islice, takewhile
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import takewhile
 
 from efface.base.items import Item
 
@@ -38,7 +38,5 @@ class Unconfirmed:
         for key in keys if self._held else ():
             self._held.pop(key, None)
 
-    def release(self, through: Put, most: int) -> list[Stored]:
-        due = [stored for _, stored in takewhile(lambda held: held[0] <= through, islice(self._held.values(), most))]
-        self.discard([item.head.key for item, _ in due])
-        return due
+    def due(self, through: Put) -> Iterator[Stored]:
+        return (stored for _, stored in takewhile(lambda held: held[0] <= through, self._held.values()))

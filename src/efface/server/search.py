@@ -30,7 +30,7 @@ from efface.server.vectors import unit
 
 LAG_POLL_S = 0.001
 LAG_POLLS = 25  # then another replica is asked
-GATHER_LAG_POLLS = 250
+GATHER_LAG_POLLS = 1200  # longer than a store's longest step, in which all replicas may be at once
 MOVE_POLLS = 4000
 OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
 TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the HTTP layer has sent or refused these

@@ -7,24 +7,28 @@ import msgspec
 from msgspec import UNSET
 
 from efface.api import schemas as s
-from efface.api.limits import JOB_INPUT_BYTES
+from efface.api.limits import JOB_INPUT_BYTES, WRITTEN_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.net.rpc import Call
+from efface.base.parts import encoded_size
 from efface.base.spellings import names_several
-from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced
+from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
+from efface.server.growth import check_growth
 from efface.server.naming import several_people
 from efface.server.vectors import dimensions, units
 from efface.shard import calls
 from efface.shard.jobs.calls import Condense
 from efface.shard.routing import MOVED_S, ask_primary
 
-DRAFTS_A_STEP = 128
+STEP_WEIGHT = 1 << 20  # in characters of text
+NAMES_A_STEP = 128
+CALL_BYTES = 4 << 20  # of records, and the rest of the last one's writes
 SEEN_S = (
     60.0  # a primary can tell what became of a try only if the item has had few writes since its `seen`, or that is 0
 )
@@ -103,17 +107,21 @@ class Writing(Erasing):
         seen = self._seen_by(tenant, request.seen)
         if not records:
             return s.WriteResults([], request.seen or "")
-        async for places in paced(range(len(records)), DRAFTS_A_STEP):
-            for at in places:
-                if any(map(names_several, records[at].subjects)):
-                    raise several_people(f"a subject of `records[{at}]`")
+        async for some in paced_by(enumerate(records), STEP_WEIGHT, lambda pair: _weight(pair[1])):
+            for at, record in some:
+                await _check_record(record, f"`records[{at}]`")
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, vectors = await self._prepare(tenant, given, request.check)
         drafts: list[Item] = []
-        terms, mark = list[calls.Terms](), self._marker(request.seen)
-        async for some in paced(records, DRAFTS_A_STEP):
-            drafts += [self._draft(key, record, vectors) for record in some]
-            terms += [calls.Terms(record.if_version, record.merge, mark(record)) for record in some]
+        terms, sizes, mark = list[calls.Terms](), list[int](), self._marker(request.seen)
+        async for next_records in paced_by(records, STEP_WEIGHT, _weight):
+            for record in next_records:
+                drafts.append(await self._draft(key, record, vectors))
+                terms.append(calls.Terms(record.if_version, record.merge, mark(record)))
+                sizes.append(encoded_size(drafts[-1]))
+        if sum(sizes) > WRITTEN_BYTES:
+            problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"
+            raise Refused(413, "too_large", f"{problem}; send smaller batches")
         if request.check:
             return _checked(given, request.seen)
         known = self.state.tenants[key]
@@ -129,6 +137,7 @@ class Writing(Erasing):
             [draft.head.key for draft in drafts],
             drafts,
             terms,
+            sizes=sizes,
         )
         results = list(map(_result, (record.id for record in records), outcomes))
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
@@ -155,10 +164,12 @@ class Writing(Erasing):
         shard_of: Callable[[int], int | None],
         keys: list[bytes],
         *columns: Sequence[Any],
+        sizes: Sequence[int] = (),
     ) -> list[Outcome]:
         """Gives each item to its shard's primary, and brings `seen` up to date. A column has a value for each item.
 
         A client that sends `seen` must do its own retries: this request may be one that it has long given up.
+        Items with `sizes` do not depend on each other, and go in parts.
         """
         known = self.state.tenants[key]
         outcomes: list[Outcome] = [UNANSWERED] * len(keys)
@@ -168,18 +179,31 @@ class Writing(Erasing):
         sent = seen if retries_fenced else dict(seen)
 
         async def write(shard: int, places: list[int]) -> None:
-            fields = [key, sent.get(shard, 0), *([column[at] for at in places] for column in columns)]
-            fields += [dict(sent)] * (kind is calls.WriteRecords)  # only records move between shards
+            before, count = dict(sent), len(places)  # one `seen` for every part, as if they were one call
+            if sizes:
+                places = [places[n] for run in group([keys[at] for at in places]).values() for n in run]
+            while places:
+                part = _first_part(places, keys, sizes) if sizes else places
+                try:
+                    places = places[await write_part(shard, part, before) :]
+                except Unavailable as failure:
+                    failures.append(failure)
+                    return
+                except Refused:
+                    if len(places) == count:
+                        raise
+                    return  # a refusal would say that nothing has changed
+
+        async def write_part(shard: int, places: list[int], before: Seqnos) -> int:
+            """Returns how many the primary has taken on."""
+            fields = [key, before.get(shard, 0), *([column[at] for at in places] for column in columns)]
+            fields += [before] * (kind is calls.WriteRecords)  # only records move between shards
             retried: list[None] = []
-            try:
-                reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.append(None))
-            except Unavailable as failure:
-                failures.append(failure)
-                return
+            reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
             unsettled: dict[bytes, Outcome | None] = {}  # an id's later writes must go again too, to stay later
             replaced = set(reply.replaced)
-            for at, answer in zip(places, reply.outcomes, strict=True):
+            for at, answer in zip(places, reply.outcomes, strict=False):
                 given = REPLACED if keys[at] in replaced and answer == calls.FENCED else answer
                 may_be_own_doing = retried and (given is None or given[0] in ("replaced", "conflict"))
                 outcome = unsettled.get(keys[at], UNANSWERED if may_be_own_doing else given)
@@ -191,12 +215,15 @@ class Writing(Erasing):
                     fenced.append(at)
                 else:
                     outcomes[at] = outcome
+            return len(reply.outcomes)
 
         left, deadline_s = list(range(len(outcomes))), now_s() + MOVED_S
         while left and now_s() < deadline_s:
             shaped_at, by_shard = known.shaped_at, group(list(map(shard_of, left)))
             moving[:], fenced[:] = [left[n] for n in by_shard.pop(None, ())], ()
             await attempt_all(write(shard, [left[n] for n in some]) for shard, some in by_shard.items())
+            if len(moving) + len(fenced) < len(left):  # a long batch may have taken all the time
+                deadline_s = now_s() + MOVED_S
             left = sorted(moving + fenced)
             while left and not fenced and known.shaped_at == shaped_at and not known.gone and now_s() < deadline_s:
                 await self.mirror.changed.wait(0.1)
@@ -207,15 +234,17 @@ class Writing(Erasing):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
         return outcomes
 
-    def _draft(self, tenant: bytes, record: s.Record, vectors: Iterator[bytes]) -> Item:
-        digest = self.names.digest
-        names = list({self.names.spelling(tenant, subject): None for subject in record.subjects})
+    async def _draft(self, tenant: bytes, record: s.Record, vectors: Iterator[bytes]) -> Item:
+        digest, subjects = self.names.digest, dict[str, bytes]()
+        async for some in paced(record.subjects, NAMES_A_STEP):
+            for name in (self.names.spelling(tenant, subject) for subject in some):
+                subjects[name] = digest(tenant, "subject", name)
         chunks = [Chunk(chunk.text, None if chunk.vector is None else next(vectors)) for chunk in record.chunks]
-        detail = RecordDetail(names, record.suggest, _encode_meta(record.meta))
+        detail = RecordDetail(list(subjects), record.suggest, _encode_meta(record.meta))
         head = Head(
             digest(tenant, "record", record.id),
             Kind.RECORD,
-            subjects=b"".join([digest(tenant, "subject", name) for name in names]),
+            subjects=b"".join(subjects.values()),
             chunks=len(chunks),
             job=EMBED if any(chunk.vector is None for chunk in chunks) else "",
         )
@@ -227,6 +256,9 @@ class Writing(Erasing):
         if not artifacts:
             return s.WriteResults([], request.seen or "")
         self._check_job_sizes(tenant, artifacts)
+        async for some in paced_by(enumerate(artifacts), STEP_WEIGHT, lambda pair: len(pair[1].text or "")):
+            for at, artifact in some:
+                await check_growth([artifact.text or ""], f"`artifacts[{at}]`")
         given, mark = [each.vector for each in artifacts if each.vector is not None], self._marker(request.seen)
         key, vectors = await self._prepare(tenant, given, request.check)
         if request.check:
@@ -281,6 +313,29 @@ class Writing(Erasing):
         if None in counts:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
         return s.Queued(sum(filter(None, counts)))
+
+
+def _weight(record: s.Record) -> int:
+    """A step takes 128 plain records, or fewer with many subjects, phrases or keys, or much text."""
+    pieces = 128 * len(record.subjects) + 8 * (len(record.suggest) + len(record.meta) + len(record.chunks))
+    return max(STEP_WEIGHT // 128, 8 * pieces + sum([len(chunk.text) for chunk in record.chunks]))
+
+
+async def _check_record(record: s.Record, place: str) -> None:
+    await check_growth([*record.subjects, *record.suggest, *(chunk.text for chunk in record.chunks)], place)
+    async for some in paced(record.subjects, NAMES_A_STEP):
+        if any(map(names_several, some)):
+            raise several_people(f"a subject of {place}")
+
+
+def _first_part(places: list[int], keys: list[bytes], sizes: Sequence[int]) -> list[int]:
+    """The writes of one id follow each other. They stay in one call, or the first would fence the next."""
+    size = 0
+    for n, at in enumerate(places):
+        if size >= CALL_BYTES and keys[at] != keys[places[n - 1]]:
+            return places[:n]
+        size += sizes[at]
+    return places
 
 
 def _checked(vectors: Sequence[s.Vector], token: str | None) -> s.WriteResults:

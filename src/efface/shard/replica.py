@@ -282,16 +282,18 @@ class Replica:
         for at, (change, step) in enumerate((each, step) for each in call.changes for step in steps(each.items)):
             if touched:
                 await asyncio.sleep(0)
-            self._check_link(call)
-            if order < self._seen:
-                raise Unavailable("a later batch has come")
-            if not self.state.tenants[change.tenant].gone:
-                slice_ = self.slice(change.tenant)
-                if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
-                    new = dict.fromkeys(change.new, (call.term, change.ticket))
-                    self._overwrite(slice_, change.items[step], [] if step.start else change.drops, new)
-                    self._stored = (*order, at)
-                touched[slice_] = touched.get(slice_, False) or bool(change.drops)
+            new = dict.fromkeys(change.new, (call.term, change.ticket))
+            items = change.items[step] if (*order, at) > self._stored else []
+            async with self.context.parsing(item for item in items if item.head.key not in new):
+                self._check_link(call)
+                if order < self._seen:
+                    raise Unavailable("a later batch has come")
+                if not self.state.tenants[change.tenant].gone:
+                    slice_ = self.slice(change.tenant)
+                    if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
+                        self._overwrite(slice_, items, [] if step.start else change.drops, new)
+                        self._stored = (*order, at)
+                    touched[slice_] = touched.get(slice_, False) or bool(change.drops)
         await self.sync(touched)
         self._check_link(call)
 

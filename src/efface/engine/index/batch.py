@@ -1,6 +1,6 @@
 """Flattens items into the arrays that the kernel takes, so that a whole batch costs a few calls."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -39,7 +39,9 @@ class Batch:
         *("rowless", "rows", "tag_counts", "tags", "vector_count", "vectors", "words"),
     )
 
-    def __init__(self, entries: Iterator[Entry], dim: int, resident: bool, more_tags: MoreTags) -> None:
+    def __init__(
+        self, entries: Iterator[Entry], dim: int, resident: bool, more_tags: MoreTags, parsed: Mapping[str, bytes]
+    ) -> None:
         keys, kinds, chunk_counts, tags, tag_counts, texts, vectors = [], [], [], [], [], [], []
         hits: list[ChunkHit | ArtifactHit] = []
         self.locators: list[int] = []
@@ -88,5 +90,5 @@ class Batch:
         self.has_vector = bytes(map(bool, vectors)) if 0 in sizes else b"\1" * self.rows
         self.vector_count, self.vectors = self.has_vector.count(1), b"".join(vectors)
         self.chunk_counts, self.tags, self.tag_counts = chunk_counts, b"".join(tags), tag_counts
-        self.words, self.hits = batch_words(texts), encode_hit_lines(hits)
+        self.words, self.hits = batch_words(texts, parsed), encode_hit_lines(hits)
         self.most_postings = self.words.count(0) + len(self.tags) // DIGEST_BYTES

@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Mapping
 
 from efface.base.text import UNSPACED, caseless
 
@@ -36,17 +37,18 @@ _END = bytes(8)  # the kernel reads eight bytes at a time
 
 def query_words(text: str) -> bytes:
     """Words in lower case, each followed by a zero."""
-    return (text.encode() if text.isascii() else _delimited(text)).translate(_FOLD) + _END
+    return (text.encode() if text.isascii() else delimited(text)).translate(_FOLD) + _END
 
 
-def batch_words(texts: list[str]) -> bytes:
-    """The same, with the byte 0xFF after each text."""
+def batch_words(texts: list[str], parsed: Mapping[str, bytes] | None = None) -> bytes:
+    """The same, with the byte 0xFF after each text. `parsed` has what `delimited` gave for some of them."""
     if all(map(str.isascii, texts)):
         return "\0\xff".join([*texts, "\0" * len(_END)]).encode("latin-1").translate(_FOLD)
-    return b"\0\xff".join([*map(_delimited, texts), _END]).translate(_FOLD)
+    each = [(parsed and parsed.get(text)) or delimited(text) for text in texts]
+    return b"\0\xff".join([*each, _END]).translate(_FOLD)
 
 
-def _delimited(text: str) -> bytes:
+def delimited(text: str) -> bytes:
     """Text in which every word is delimited by ASCII."""
     if not text.isascii():
         folded = caseless(text.translate(_SIGNS)).translate(_SEPARATORS)

@@ -18,6 +18,7 @@ from efface.engine.index.batch import Batch, Entry, MoreTags
 from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
 from efface.engine.index.inspection import Findings, Inspection
 from efface.engine.index.kernel import ffi, lib
+from efface.engine.index.parser import Parser
 from efface.engine.index.part import STEP_ROWS, OnThread, Part
 from efface.engine.index.rows import MOST_ROWS, NO_ROW, Sweep
 from efface.engine.index.runs import Scratch, mark_tagged
@@ -36,6 +37,7 @@ class IndexHeap:
     def __init__(self, arena_fd: int, slot: int, run: OnThread) -> None:
         self.arena = Arena(arena_fd)
         self.heap, self.slot, self.run, self.scratch = Heap(self.arena, slot), slot, run, Scratch()
+        self.parser = Parser()
         self.generations = count(slot << 48 | 1)
         self._open: dict[tuple[int, bytes], SliceIndex] = {}
         self._closed: dict[int, dict[SliceIndex, bytes]] = {}  # by shard, with their tenants, until they hold nothing
@@ -138,7 +140,7 @@ class SliceIndex:
             self._rowless.remove([item.head.key for item, _ in entries])
         left, is_full = iter(latest.values() if latest else entries), bool(entries)
         while is_full:
-            batch = Batch(left, self._dim, self._arena.spare_bytes > 0, self._more_tags)
+            batch = Batch(left, self._dim, self._arena.spare_bytes > 0, self._more_tags, self._writer.parser.parsed)
             is_full = batch.is_full
             if batch.rows:
                 self._add(batch)

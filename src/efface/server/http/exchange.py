@@ -6,6 +6,7 @@ goes wrong, the exchange ends with a response, which is a 500 for a bug of ours 
 
 import asyncio
 import contextlib
+import inspect
 from collections import Counter
 from collections.abc import Callable
 from types import CoroutineType
@@ -20,6 +21,7 @@ from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
 from efface.server.http.batches import Batches, Clocks
 from efface.server.http.capacity import Allowance, Capacity
+from efface.server.http.piecemeal import decode_batch, is_long_batch
 from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
 
@@ -171,7 +173,10 @@ class Exchange(msgspec.Struct, eq=False):
                 response = _NEW_TOKEN
             else:
                 body, self.body = self.body, b""
-                answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body), at))
+                if is_long_batch(match, body):
+                    answer: Any = _act_on_batch(service, grant, match, body, at)
+                else:
+                    answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body), at))
                 if type(answer) is CoroutineType:
                     answer = asyncio.create_task(answer)
                     self._write = answer if route.overwrites else None
@@ -223,6 +228,14 @@ class Exchange(msgspec.Struct, eq=False):
             self.release()
         desk.replies[match.route.name if type(match) is Match else "other", response.status] += 1
         self.done()
+
+
+async def _act_on_batch(
+    service: Service, grant: Grant, match: Match, body: bytes | bytearray, at: ReadIndex | None
+) -> Any:
+    answer = match.route.act(service, Call(grant, match.tenant, match.id, await decode_batch(match, body), at))
+    del body
+    return await answer if inspect.isawaitable(answer) else answer
 
 
 def _success(answer: Any, media: str) -> Response:

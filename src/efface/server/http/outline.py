@@ -37,7 +37,7 @@ def _check(part: Raw, kind: inspect.Type, path: str) -> None:
         for each in kind.types:
             _check(part, each, path)
     elif isinstance(kind, inspect.ListType) and kind.max_length and opening == b"[":
-        items = _pieces(part, _list_cutter(kind.max_length))
+        items = _pieces(part, list_cutter(kind.max_length))
         if len(items[-1]):
             raise ValidationError(f"Expected `array` of length <= {kind.max_length} - at `{path}`")
         for number, item in enumerate(items):
@@ -70,7 +70,7 @@ def _object_cutter(names: tuple[str, ...]) -> msgspec.json.Decoder[Any]:
 
 
 @cache
-def _list_cutter(most: int) -> msgspec.json.Decoder[Any]:
+def list_cutter(most: int) -> msgspec.json.Decoder[Any]:
     """It keeps one item more than is allowed, and skips the rest."""
     places = [(f"item{number}", Raw, _ABSENT) for number in range(most + 1)]
     return msgspec.json.Decoder(msgspec.defstruct("Items", places, array_like=True))

@@ -115,11 +115,15 @@ def _check_keys(body: bytes | bytearray) -> None:
         raise Refused(400, "repeated_key", f"the key `{key[:_MESSAGE_CHARS]}` is given twice in one object")
 
 
-def _check_density(body: bytes | bytearray, kind: Any) -> None:
-    commas, brackets = values_in(body)
+def check_counts(commas: int, brackets: int) -> None:
     if commas > limits.BODY_COMMAS or brackets > limits.BODY_BRACKETS:
         excess = f"more than {limits.BODY_COMMAS} commas or {limits.BODY_BRACKETS} opening brackets"
         raise Refused(413, "too_large", f"the body has {excess}; send smaller batches")
+
+
+def _check_density(body: bytes | bytearray, kind: Any) -> None:
+    commas, brackets = values_in(body)
+    check_counts(commas, brackets)
     if commas > _FEW_NUMBERS or brackets + body.count(b":") > _FEW_OBJECTS:
         check_outline(body, kind)
 

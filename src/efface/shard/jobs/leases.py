@@ -475,7 +475,11 @@ class Jobs:
         remote = RemoteParents(primary, ticket.tenant)
         if lease.draft and not lease.outcome and not just_leased:
             await remote.describe(lease.draft.records)
-        slice_ = primary.slice(ticket.tenant)
+        async with primary.slice(ticket.tenant).parsing([] if lease.draft or lease.outcome else [lease.job[1]]):
+            return self._conclude(ticket, lease, remote, outputs)
+
+    def _conclude(self, ticket: Ticket, lease: Lease, remote: RemoteParents, outputs: list[Chunk]) -> JobStatus:
+        slice_ = self.primary.slice(ticket.tenant)
         if lease.outcome:
             return _repeated(slice_, ticket.key, lease.version) if lease.outcome == "stored" else lease.outcome
         if remote.unreachable:

@@ -16,6 +16,7 @@ from efface.base.net.rpc import Call
 from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import BUCKETS, is_given_up, seqno_in
+from efface.engine.effort import parsing_us
 from efface.engine.slice import size_of
 from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
@@ -28,6 +29,7 @@ T = TypeVar("T")
 TICK_S = 0.25
 HEARTBEAT_S = 0.4
 SILENT_S = 2.0
+PARSING_S = 4.0  # the most that a member is given on top of that, for a batch that takes long to parse
 REPLICATE_S = 10.0
 COMPARE_S = 30.0
 LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
@@ -83,6 +85,7 @@ class Follower:
                 changes.append(change)
                 size, ticket = size + more, max(ticket, its_ticket)
             batch += 1
+            self._ticks_unanswered -= int(_parsing_s(changes) / TICK_S)
             patience_s = SILENT_S / 2
             while True:
                 began_s = now_s()
@@ -209,6 +212,11 @@ class Follower:
             self._recount_s = now_s() + RECOUNT_S
         if self._crowd > 1:
             await asyncio.sleep(min(busy_s, LONGEST_TURN_S) * (self._crowd - 1))
+
+
+def _parsing_s(changes: list[calls.Change]) -> float:
+    """On a crowded machine."""
+    return min(3 * sum(parsing_us(item) for change in changes for item in change.items) / 1e6, PARSING_S)
 
 
 def _rank(state: int) -> tuple[int, int]:

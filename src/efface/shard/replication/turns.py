@@ -23,8 +23,9 @@ class Turns:
         self._waiting_bytes = self._working_bytes = self._begun = 0
 
     @asynccontextmanager
-    async def turn(self, tenant: bytes, size_bytes: int) -> AsyncIterator[None]:
-        step_bytes = min(size_bytes, STEP_BYTES)
+    async def turn(self, tenant: bytes, size_bytes: int, is_heavy: bool = False) -> AsyncIterator[None]:
+        """A heavy call leaves every replica much to parse, so only two are at work at once."""
+        step_bytes = WORKING_BYTES // 2 if is_heavy else min(size_bytes, STEP_BYTES)
         if self._waiting_bytes > WAITING_BYTES and tenant in self._waiting:
             raise Overloaded("too many of this tenant's writes wait for their shard")
         granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()

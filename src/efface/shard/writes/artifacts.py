@@ -16,6 +16,7 @@ from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.engine.catalog import Catalog
+from efface.engine.effort import STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, decode, encode, union
 from efface.engine.slice import Slice
 from efface.shard import calls
@@ -24,6 +25,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.fence import Fence
+from efface.shard.writes.stint import Stint
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
@@ -59,6 +61,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
     unpaused, fenced = 0, set[bytes]()
+    stint = Stint(primary, call.tenant, [draft.key for draft in call.drafts])
     for draft in call.drafts:
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
@@ -71,7 +74,11 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.mark))
         else:
             outcomes.append(_publish(primary, slice_, draft, remote, fence))
+        stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
+        if await stint.ends_before(len(outcomes), may_end=not fenced):
+            break
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
+        unpaused += parsing * STEP_PARENTS // STEP_US
         if unpaused >= STEP_PARENTS:
             unpaused = 0
             await asyncio.sleep(0)

@@ -8,17 +8,29 @@ from msgspec.structs import replace
 from efface.api.limits import SUBJECTS_IN_ALL
 from efface.base.digests import DIGEST_BYTES, united, unpack
 from efface.base.errors import Overloaded, Unavailable
-from efface.base.items import Head, Item, Kind
+from efface.base.items import Head, Item, Kind, record_detail
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
 from efface.engine.coverage import covers
-from efface.engine.slice import Slice, size_of, steps
+from efface.engine.effort import HEAVY_US, parsing_us
+from efface.engine.slice import Slice, size_of
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
+from efface.shard.writes.stint import Stint
 from efface.shard.writes.subjects import adding, bundle_subjects, outlived, retract_subjects
-from efface.shard.writes.updates import begun_by, over, repeats, with_subjects_of, with_writes, writes_of
+from efface.shard.writes.updates import (
+    begun_by,
+    body_of,
+    narrowed,
+    over,
+    repeats,
+    unnarrowed,
+    with_subjects_of,
+    with_writes,
+    writes_of,
+)
 
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 _REFUSALS = ("has_erased_subject", "conflict", "too_many_subjects")  # which leave a living record as it was
@@ -36,7 +48,8 @@ class _Learnt:
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
-    async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts))):
+    is_heavy = sum(map(parsing_us, call.drafts)) >= HEAVY_US
+    async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts)), is_heavy):
         await primary.writable()
         primary.require_room()
         fence = Fence(primary, call.tenant, call.seen, (draft.head.key for draft in call.drafts), call.seen_by_shard)
@@ -58,44 +71,69 @@ async def _write(
     state = primary.state
     outcomes: list[calls.Outcome | None] = []
     linked: dict[int, calls.Outcome | None] = {}
-    for step in steps(call.drafts):
+    stint = Stint(primary, call.tenant, [draft.head.key for draft in call.drafts])
+    for step in stint.steps(call.drafts):
         if step.start:
             await asyncio.sleep(0)
         if state.tenants[call.tenant].gone:
             return [("erased", None)] * len(call.drafts), {}
         drafts = list(zip(call.drafts[step], call.terms[step], strict=True))
         learnt = _Learnt(await outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts]))
-        with adding(primary) as logs:
-            while True:
-                async with primary.slice(call.tenant).writing:
-                    await primary.subjects_committed()
-                    plan, began_at = _Plan(primary, call.tenant, drafts, fence, learnt), state.position
-                    while not plan.unbundled and (links := plan.unlinked(began_at)):
-                        places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
-                        linked |= {step.start + at: plan.outcomes[at] for at in places}
-                        await _link(primary, call.tenant, links)
-                        plan = _Plan(primary, call.tenant, drafts, fence, learnt)
-                    if not plan.unbundled and (widened := plan.widened()):
-                        primary.put_subjects(plan.slice, widened)
-                        fence.passed(widened)
-                        learnt.begun |= plan.outcomes_of(widened)
-                        await primary.subjects_committed()
-                        plan = _Plan(primary, call.tenant, drafts, fence, learnt)
-                        if not plan.unbundled and plan.widened():
-                            continue
-                    if not plan.unbundled:
-                        primary.put(plan.slice, list(plan.changed.values()))
-                        fence.passed(plan.changed.values())
-                        break
-                logs |= {key: united(logs.get(key, b""), every) for key, every in plan.unbundled.items()}
-                try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
-                    await bundle_subjects(primary, call.tenant, plan.unbundled, plan.unstored())
-                    learnt.bundled |= plan.unbundled
-                except Unavailable:
-                    learnt.withheld.update(plan.unbundled)
+        async with primary.replica.context.parsing(_updates(primary, call.tenant, call.drafts[step])):
+            plan = await _put(primary, call.tenant, drafts, fence, learnt, linked, step.start)
         heads = [draft.head for draft, _ in drafts]
         outcomes += await _once_retracted(primary, call.tenant, fence, heads, plan.outcomes)
+        stint.spend(sum(map(parsing_us, plan.changed.values())))
+        if await stint.ends_before(step.stop):
+            break
     return outcomes, linked
+
+
+def _updates(primary: Primary, tenant: bytes, drafts: list[Item]) -> list[Item]:
+    """These are shown as they are put. A new record is shown once it is committed."""
+    heads = primary.slice(tenant).catalog.heads
+    return list({draft.head.key: draft for draft in drafts if draft.head.key in heads}.values())
+
+
+async def _put(
+    primary: Primary,
+    tenant: bytes,
+    drafts: list[tuple[Item, calls.Terms]],
+    fence: Fence,
+    learnt: _Learnt,
+    linked: dict[int, calls.Outcome | None],
+    first: int,
+) -> "_Plan":
+    """One step's drafts, from this place in the call."""
+    state = primary.state
+    with adding(primary) as logs:
+        while True:
+            async with primary.slice(tenant).writing:
+                await primary.subjects_committed()
+                plan, began_at = _Plan(primary, tenant, drafts, fence, learnt), state.position
+                while not plan.unbundled and (links := plan.unlinked(began_at)):
+                    places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
+                    linked |= {first + at: plan.outcomes[at] for at in places}
+                    await _link(primary, tenant, links)
+                    plan = _Plan(primary, tenant, drafts, fence, learnt)
+                if not plan.unbundled and (widened := plan.widened()):
+                    primary.put_subjects(plan.slice, widened)
+                    fence.passed(widened)
+                    learnt.begun |= plan.outcomes_of(widened)
+                    await primary.subjects_committed()
+                    plan = _Plan(primary, tenant, drafts, fence, learnt)
+                    if not plan.unbundled and plan.widened():
+                        continue
+                if not plan.unbundled:
+                    primary.put(plan.slice, list(plan.changed.values()))
+                    fence.passed(plan.changed.values())
+                    return plan
+            logs |= {key: united(logs.get(key, b""), every) for key, every in plan.unbundled.items()}
+            try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
+                await bundle_subjects(primary, tenant, plan.unbundled, plan.unstored())
+                learnt.bundled |= plan.unbundled
+            except Unavailable:
+                learnt.withheld.update(plan.unbundled)
 
 
 async def _once_retracted(
@@ -167,7 +205,18 @@ class _Plan:
         self._keys = [head.key for head in heads]
         self._marks = {(draft.head.key, terms.mark) for draft, terms in drafts if terms.mark}
         self._first_marks: dict[bytes, bytes] = {}  # by record, of its first draft that is to be stored
+        self._drafts: dict[bytes, list[Item]] = {}
+        for draft, _ in drafts:
+            self._drafts.setdefault(draft.head.key, []).append(draft)
+        self._narrowed: dict[bytes, tuple[Item, Item]] = {}  # stored records, whole and with the subjects in play
+        self._relisted: dict[bytes, None] = {}
         self.outcomes = [self._decide(draft, terms) for draft, terms in drafts]
+        for key, (whole, narrow) in self._narrowed.items():
+            if whole is not narrow and key in self.changed:
+                self.changed[key] = unnarrowed(whole, self.changed[key])
+        for key in self._relisted:
+            if not set(unpack(every := self.changed[key].head.subjects)).issubset(unpack(learnt.bundled.get(key, b""))):
+                self.unbundled[key] = every
         for at, planned in learnt.begun.items():  # it has had an effect, so it can no longer be refused
             if not _is_stored(self.outcomes[at]):
                 self.outcomes[at] = self._erased_since(self._keys[at], planned) or ("unavailable", None)
@@ -225,7 +274,7 @@ class _Plan:
             return "merged" if terms.merge and is_covered else "erased", None
         if head.key in self._learnt.withheld:
             return "unavailable", None
-        old = self.changed.get(head.key) or (known and self.slice.stored(head.key))
+        old = self.changed.get(head.key) or (known and self._stored(head.key))
         if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft):
             return self._fence.refusal(head.key, writes_of(old), terms.mark)
         if is_covered:
@@ -241,7 +290,7 @@ class _Plan:
             may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.slice.shard
             draft = over(old, draft, version, may_have_descendants)
             head, version, number = draft.head, draft.head.version, old.head.number
-            if len(head.subjects) > SUBJECTS_IN_ALL * DIGEST_BYTES:
+            if len(head.subjects) + self._unlisted_bytes(head.key) > SUBJECTS_IN_ALL * DIGEST_BYTES:
                 return "too_many_subjects", None
             if head.subjects != old.head.subjects:
                 self.gained[head.key] = self.gained.get(head.key, b"") + head.subjects[len(old.head.subjects) :]
@@ -249,8 +298,8 @@ class _Plan:
             number = self._number = self._number + 1
             if head.key in self._learnt.outlived:
                 self.gained[head.key] = head.subjects
-        if listed != head.subjects or (old and listed != old.head.subjects):
-            self._note_subjects(head, listed, old.head.subjects if old else listed)
+        if self._unlisted_bytes(head.key) or _differ(listed, head.subjects, old.head.subjects if old else listed):
+            self._relisted[head.key] = None
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
         head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
         if not old or version != old.head.version:
@@ -263,11 +312,27 @@ class _Plan:
         """Whether it is a repeat, or the last write to the record is the first half of this call's."""
         key = draft.head.key
         is_repeat = self._fence.admits_repeat(key) and repeats(old, draft)
-        return is_repeat or (key, begun_by(self.slice.stored(key))) in self._marks
+        return is_repeat or (key, begun_by(self._stored(key))) in self._marks
 
-    def _note_subjects(self, head: Head, listed: bytes, before: bytes) -> None:
-        every = set(unpack(head.subjects))
-        differs = not set(unpack(listed)) == set(unpack(before)) == every
-        bundled = self._learnt.bundled.get(head.key, b"")
-        if differs and not every.issubset(unpack(bundled)):
-            self.unbundled[head.key] = head.subjects
+    def _stored(self, key: bytes) -> Item:
+        """Without the subjects that no draft lists. They come back once all drafts are decided."""
+        if key not in self._narrowed:
+            whole, drafts = self.slice.stored(key), self._drafts[key]
+            listed = b"".join(draft.head.subjects for draft in drafts) + self._forgotten.get(key, b"")
+            if listed == whole.head.subjects:
+                self._narrowed[key] = whole, whole
+            else:
+                names = {name for draft in drafts for name in record_detail(body_of(draft).detail).subjects}
+                self._narrowed[key] = whole, narrowed(whole, set(unpack(listed)), names)
+        return self._narrowed[key][1]
+
+    def _unlisted_bytes(self, key: bytes) -> int:
+        if key not in self._narrowed:
+            return 0
+        whole, narrow = self._narrowed[key]
+        return len(whole.head.subjects) - len(narrow.head.subjects)
+
+
+def _differ(first: bytes, *others: bytes) -> bool:
+    """As sets of subjects."""
+    return any(other != first and set(unpack(other)) != set(unpack(first)) for other in others)

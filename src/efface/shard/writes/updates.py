@@ -1,10 +1,10 @@
 """What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
-from efface.base.digests import united
+from efface.base.digests import united, unpack
 from efface.base.items import (
     EMBED,
     SET_ASIDE,
@@ -62,6 +62,27 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
     version = old.head.version if is_same else next_version
     head = replace(old.head, version=version, subjects=united(old.head.subjects, draft.head.subjects))
     return revised(Item(head, after), chunks, detail)
+
+
+def narrowed(record: Item, subjects: Container[bytes], names: Container[str]) -> Item:
+    """With only these of its subjects, so that each of many updates costs its own size and not the record's."""
+    kept = b"".join(filter(subjects.__contains__, unpack(record.head.subjects)))
+    if kept == record.head.subjects:
+        return record
+    detail = record_detail(body_of(record).detail)
+    return _with_subjects(record, kept, detail, list(filter(names.__contains__, detail.subjects)))
+
+
+def unnarrowed(record: Item, planned: Item) -> Item:
+    """What has been made of the narrowed record, with all that the whole one had."""
+    detail, before = record_detail(body_of(planned).detail), record_detail(body_of(record).detail)
+    subjects = united(record.head.subjects, planned.head.subjects)
+    return _with_subjects(planned, subjects, detail, list(dict.fromkeys(before.subjects + detail.subjects)))
+
+
+def _with_subjects(record: Item, subjects: bytes, detail: RecordDetail, names: list[str]) -> Item:
+    body = replace(body_of(record), detail=encode_detail(replace(detail, subjects=names)))
+    return Item(replace(record.head, subjects=subjects), body)
 
 
 def repeats(old: Item, draft: Item) -> bool:

@@ -1,0 +1,22 @@
+# One batch within the limits caused failovers
+
+- **Found by** a tester (a model). Script: `heavy_batch`.
+- **How it showed.** 57 MB of Chinese text, a million phrases, or six million `meta` keys got 503 at every try. There were up
+  to 13 failovers, and other tenants waited 67 s.
+- **Cause.** Work was cut by items and bytes, but a byte of Chinese or of `meta` costs a hundred times one of a vector. A
+  record of 4 MiB took 1.5 s, and up to 64 were indexed in one step when they were confirmed, loaded or compacted. The whole
+  batch was also one call, with 12 s for a minute's work, and its body was decoded in one step of 4 s.
+- **Fix.**
+  - `engine/effort.py` estimates an item's parsing, and steps are cut by that.
+  - `engine/index/parser.py` finds a long record's words chunk by chunk, before the step that shows it.
+  - A primary ends a call after half a second's parsing, and the serving process sends the rest again
+    (`shard/writes/stint.py`). The writes of one id stay in one call. Only two heavy calls are at work at once.
+  - A member gets up to 4 s more to answer a batch that is long to parse, before it counts as silent.
+  - `server/http/piecemeal.py` decodes a long batch in parts.
+- **Weighed.** Parts by effort at the serving process alone: it cannot know that a small update stands for a large record.
+  A faster parser would have moved the bound and not made one.
+- **Tests.** `tests/simulation/test_heavy_writes.py`, `tests/http/test_piecemeal.py`, and `tests/cluster/test_heavy_batches.py`.
+- **Cost.** A heavy batch waits for a commit after each half second of parsing. A dead member is dropped up to 4 s later
+  during one. An update of text that is not ASCII, or with much `meta`, shares its step with fewer others.
+- **Left.** A record's words are still sorted in one step, 0.5 s for 4 MiB of Chinese, and a neighbour's write waited 2.4 s
+  on a crowded machine. A load, a merge and a move parse such a record in one step of 1.5 s.

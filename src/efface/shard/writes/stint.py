@@ -1,0 +1,54 @@
+"""How much of a client's call a primary takes on at once. Its reply then has fewer outcomes, and the rest comes again.
+
+Every replica parses what is stored, in order. So one long call would pass its time, and hold up the commits of others.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from efface.base.digests import DIGEST_BYTES
+from efface.base.items import Item
+from efface.engine.effort import HEAVY_US, STEP_US
+from efface.engine.slice import effort_us
+from efface.shard.replication.primary import Primary
+
+RUN_PIECES = 2048  # subjects and chunks of one record's drafts in a step
+_READ_BYTES_A_US = 200
+_A_SUBJECT_US = 4
+
+
+class Stint:
+    def __init__(self, primary: Primary, tenant: bytes, keys: Sequence[bytes]) -> None:
+        self._primary, self._tenant, self._keys = primary, tenant, keys
+        self._spent_us = 0
+
+    def spend(self, effort_us: int) -> None:
+        self._spent_us += effort_us
+
+    async def ends_before(self, place: int, may_end: bool = True) -> bool:
+        """The writes of one id stay in one call, or the first would fence the next."""
+        if self._spent_us < HEAVY_US:
+            return False
+        await self._primary.committed()
+        self._spent_us = 0
+        return may_end and set(self._keys[:place]).isdisjoint(self._keys[place:])
+
+    def steps(self, drafts: Sequence[Item]) -> Iterator[slice]:
+        """A small draft may stand for a large record. Of a run of one record's drafts, only the last is stored."""
+        first = effort = pieces = 0
+        for at, draft in enumerate(drafts):
+            is_run = at > 0 and draft.head.key == drafts[at - 1].head.key
+            if pieces >= RUN_PIECES if is_run else effort >= STEP_US:
+                yield slice(first, at)
+                first, effort = at, 0
+            if at == first or not is_run:
+                self.spend(stored_us := self._stored_us(draft.head.key))
+                effort, pieces = effort + stored_us, 0
+            effort += effort_us(draft)
+            pieces += len(draft.head.subjects) // DIGEST_BYTES + draft.head.chunks
+        yield slice(first, len(drafts))
+
+    def _stored_us(self, key: bytes) -> int:
+        slice_ = self._primary.replica.find(self._tenant)
+        if slice_ is None or (head := slice_.catalog.readable(key)) is None:
+            return 0
+        return slice_.stored_bytes(key) // _READ_BYTES_A_US + len(head.subjects) // DIGEST_BYTES * _A_SUBJECT_US

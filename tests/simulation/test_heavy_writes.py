@@ -1,0 +1,244 @@
+"""A write within every limit is stored at the first try, in short steps, or is refused before anything changes."""
+
+import asyncio
+import random
+from collections import Counter
+
+import pytest
+
+from efface.api import limits
+from efface.api import schemas as s
+from efface.base import spellings
+from efface.base.digests import unpack
+from efface.base.net import wire
+from efface.engine.index import terms
+from efface.engine.purge import compact
+from efface.server import writing
+from efface.shard.replica import Replica
+from efface.shard.writes import stint
+from tests.simulation.plain import Plain, record, result_of, summary
+from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
+from tests.simulation.steps import calls_by_step
+from tests.simulation.test_spellings import refusal
+
+SIX_LETTERS = "\N{SQUARE KIROMEETORU}"  # once it is normalised
+CHINESE = list(map(chr, range(0x4E00, 0x5E00)))
+
+
+def chinese(seed, chunks=8):
+    return ["".join(random.Random(f"{seed} {n}").choices(CHINESE, k=21_000)) for n in range(chunks)]
+
+
+def watch_calls(clients, name):
+    calls = []
+    clients.world.wires.taps.append(lambda _, __, call: calls.append(call) if is_a(call, name) else None)
+    return calls
+
+
+async def write_once(plain, *records, seen=None):
+    return await plain.world.ask("write_records", plain.tenant, s.WriteRecords(list(records), seen))
+
+
+def count_parses(monkeypatch, loop):
+    """The letters that are parsed in each step."""
+    by_step, caseless = Counter(), terms.caseless
+    monkeypatch.setattr(terms, "caseless", lambda text: by_step.update({loop.steps: len(text)}) or caseless(text))
+    return by_step
+
+
+def test_no_step_parses_more_than_one_chunk_of_a_long_record(monkeypatch):
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, parses = Plain(clients), count_parses(monkeypatch, clients.world.loop)
+        for texts in chinese("new"), chinese("updated"):
+            await plain.store(record("long", *texts, embedded=False))
+            assert [hit.text for hit in (await plain.ask("search", s.Search(text=texts[5][:9], k=1))).hits] == [
+                texts[5]
+            ]
+        while jobs := (await plain.ask("lease_jobs", s.Lease(["embed"]))).jobs:
+            await plain.ask("complete_jobs", s.CompleteJobs(list(map(result_of, jobs))))
+        assert await plain.embedded() == set(texts)
+        assert sum(parses.values()) >= 3 * 3 * 8 * 21_000
+        assert max(parses.values()) == 21_000
+
+    script()
+
+
+def test_a_load_and_a_compaction_take_long_records_one_by_one(monkeypatch):
+    @scenario(nodes=1, builtin_workers=False)
+    async def script(clients):
+        plain, machine, slices = Plain(clients), clients.world.machines["n1"], []
+        await plain.store(*(record(f"r{n}", *chinese(n, 5)) for n in range(4)))
+        parses, apply = count_parses(monkeypatch, clients.world.loop), Replica.apply
+        machine.kill(power=False)
+        machine.start()
+        monkeypatch.setattr(
+            Replica, "apply", lambda self, *more, **named: slices.extend(self.slices()) or apply(self, *more, **named)
+        )
+        await plain.store(record("short", "text"))
+        assert (sum(parses.values()), max(parses.values())) == (4 * 5 * 21_000, 5 * 21_000)
+
+        [slice_] = {each for each in slices if each.tenant == clients.world.digests.tenant(TENANT)}
+        sparse = [list(slice_.catalog.heads)]
+        monkeypatch.setattr(slice_.segment_store, "sparse_keys", lambda _: sparse.pop() if sparse else [])
+        parses.clear()
+        await compact(slice_)
+        assert (sum(parses.values()), max(parses.values())) == (4 * 5 * 21_000, 21_000)
+
+    script()
+
+
+@pytest.mark.parametrize("seen", [None, ""])
+def test_a_heavy_batch_goes_in_short_calls_and_keeps_each_ids_order(seen, monkeypatch):
+    monkeypatch.setattr(stint, "HEAVY_US", 100_000)
+
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, calls = Plain(clients), watch_calls(clients, "WriteRecords")
+        names = ["a", "b", "c", "a", "d", "b", "a"]
+        records = [record(name, *chinese(n, 5)) for n, name in enumerate(names)]
+        results = (await write_once(plain, *records, seen=seen)).results
+        assert [(result.id, result.status) for result in results] == [(name, "stored") for name in names]
+        assert [call.drafts[0].body.id for call in calls] == ["a", "b", "c", "d"]
+        for name, last in {each.id: each for each in records}.items():
+            assert await plain.text(name) == "\n".join(chunk.text for chunk in last.chunks)
+
+    script()
+
+
+def test_a_heavy_batch_of_artifacts_goes_in_short_calls(monkeypatch):
+    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
+
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, calls, texts = Plain(clients), watch_calls(clients, "WriteArtifacts"), chinese(0, 7)
+        await plain.store(record("r", "text"))
+        await plain.store(*(summary(name, ["r"], text) for name, text in zip("abcadef", texts, strict=True)))
+        assert [call.drafts[0].id for call in calls] == ["a", "d", "f"]
+        assert [await plain.text(name) for name in "bcadef"] == texts[1:]
+
+    script()
+
+
+@scenario(builtin_workers=False)
+async def test_a_large_batch_goes_in_parts_and_a_lost_part_is_in_doubt(clients):
+    plain, calls = Plain(clients), watch_calls(clients, "WriteRecords")
+    records = [s.Record(f"r{n}", ["ada"], [s.Chunk("x" * limits.TEXT_BYTES)] * 8) for n in range(24)]
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "WriteRecords") and call.drafts[0].body.id == "r16")
+    results = (await write_once(plain, *records, seen="")).results
+    assert [(each.status, each.doubt == "unanswered") for each in results] == [("stored", False)] * 16 + [
+        ("unavailable", True)
+    ] * 8
+    assert max(len(wire.encode(call)) for call in calls) < writing.CALL_BYTES + limits.MIB
+
+
+def test_a_batch_that_grows_past_a_frame_is_refused_whole(monkeypatch):
+    monkeypatch.setattr(writing, "WRITTEN_BYTES", 1 << 20)
+
+    @scenario(nodes=1)
+    async def script(clients):
+        plain = Plain(clients)
+        records = [s.Record(f"r{n}", ["ada"], meta={"a": {"b": [1e15] * 7000}}) for n in range(10)]
+        assert await refusal(write_once(plain, *records)) == (413, "too_large")
+        assert await plain.text("r0") is None
+        await plain.store(*records[:5])
+
+    script()
+
+
+@scenario(nodes=1)
+async def test_what_normalising_makes_far_longer_is_refused(clients):
+    plain, long = Plain(clients), SIX_LETTERS * 160
+    for bad in (
+        record("r", 10 * long),
+        record("r", suggest=[long] * 10),
+        s.Record("r", [f"{n}{long}" for n in range(10)]),
+    ):
+        assert await refusal(write_once(plain, record("first", "text"), bad)) == (400, "text_grows")
+    assert await plain.text("first") is None
+    ordinary = [
+        "\u0e04\u0e33\u0e2a\u0e31\u0e48\u0e07 " * 3000,
+        "\u7b49\u4e00\u4e0b\u5427\u8bf7\u7a0d\u7b49\u7247\u523b\u2026\u2026" * 1900,
+    ]
+    await plain.store(record("r", *ordinary, long))
+    assert await refusal(plain.put(summary("a", ["r"], 10 * long))) == (400, "text_grows")
+
+
+@scenario(nodes=1)
+async def test_no_step_checks_all_the_subjects_of_a_batch(clients):
+    records = [s.Record(f"r{n}", [f"Ann <{n}.{i}@x.org>" for i in range(1000)]) for n in range(5)]
+    request = s.WriteRecords(records, check=True)
+    folds = await calls_by_step(
+        clients.world,
+        Plain(clients).ask("write_records", request),
+        lambda frame: frame.f_code is spellings.address_of.__code__,
+    )
+    assert sum(folds) >= 5000
+    assert max(folds) < 1000
+
+
+@scenario(builtin_workers=False)
+async def test_many_updates_of_records_with_many_subjects_cost_little_more_than_one(clients):
+    plain, members = Plain(clients), [f"member{n}" for n in range(3000)]
+    for first in range(0, 3000, 1000):
+        await plain.store(*(s.Record(name, members[first : first + 1000]) for name in "ab"))
+
+    async def unpacked(count):
+        updates = [record(name, f"{count} {n}", who=f"{count} {n % 3}") for n in range(count) for name in "ab"]
+        is_unpacking = lambda frame: frame.f_code.co_qualname.startswith(unpack.__qualname__)  # noqa: E731
+        return sum(await calls_by_step(plain.world, plain.store(*updates), is_unpacking))
+
+    one, many = await unpacked(1), await unpacked(200)
+    assert many < 2 * one, (one, many)
+    for name in "ab":
+        assert (await plain.ask("get_record", id=name)).subjects == [*members, "1 0", "200 0", "200 1", "200 2"]
+        assert await plain.text(name) == "200 199"
+    await plain.erase("member1500")
+    assert [await plain.text(name) for name in "ab"] == [None, None]
+
+
+def test_subjects_that_an_update_does_not_list_count_towards_the_limit(monkeypatch):
+    monkeypatch.setattr("efface.shard.writes.records.SUBJECTS_IN_ALL", 4)
+
+    @scenario(nodes=1)
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(s.Record("r", ["a", "b", "c"]))
+        results = (await plain.put(*(s.Record("r", [who]) for who in "dea"))).results
+        assert [result.status for result in results] == ["stored", "too_many_subjects", "stored"]
+        assert (await plain.ask("get_record", id="r")).subjects == list("abcd")
+
+    script()
+
+
+def test_a_member_that_takes_long_over_a_long_record_is_not_dropped(monkeypatch):
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, replicate = Plain(clients), Replica.replicate
+        await plain.store(record("short", "text"))
+        epoch, ready_s = plain.shards[0].epoch, clients.world.loop.time() + 3
+
+        async def slowly(replica, call):
+            await replicate(replica, call)
+            if any(item.head.chunks > 1 for change in call.changes for item in change.items):
+                await asyncio.sleep(ready_s - clients.world.loop.time())
+
+        monkeypatch.setattr(Replica, "replicate", slowly)
+        await plain.store(record("long", *chinese(0, 36)))
+        assert plain.shards[0].epoch == epoch
+
+    script()
+
+
+@scenario()
+async def test_a_search_outwaits_a_long_step_of_every_store(clients):
+    plain, world = Plain(clients), clients.world
+    await plain.store(record("hers", "ticket", who="ada"), record("his", "ticket"))
+    for machine in world.machines.values():
+        for address, end in machine.ends.items():
+            if address.role == "store":
+                end.process.pauses += 1
+                world.loop.call_later(1.0, world.loop.resume, end.process)
+    await plain.erase("ada")
+    found = await world.ask("search", plain.tenant, s.Search(text="ticket"))
+    assert ([hit.record for hit in found.hits], found.partial) == (["his"], False)
