@@ -238,6 +238,13 @@ class Clients:
             most = sum(who in record.perhaps_subjects for record in self.history.records.values())
             if found.records is None or found.records > most:
                 raise Violation(f"count: {who} had at most {most} records, and the erasure says {found.records}")
+            least = sum(
+                bool(record.acknowledged) and [*record.perhaps_subjects] == [who]
+                for name, record in self.history.records.items()
+                if self.history.erasures.keys().isdisjoint([name, record.tenant])
+            )
+            if found.records < least and not found.at_least:
+                raise Violation(f"count: {who} had at least {least} records, and the erasure says {found.records}")
 
     async def wait_complete(self, erasure: Erasure, node: str = "") -> None:
         while (await self.follow(erasure, node)).state != "complete":

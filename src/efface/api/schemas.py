@@ -671,7 +671,9 @@ class Erasure(Reply):
     """`reference` is that of the first request, and `references` those of all.
 
     Once it is complete, `found` says whether it removed anything, and `records` how many distinct records. Earlier
-    releases counted only copies, so `records` is null for what they removed."""
+    releases counted only copies, so `records` is null for what they removed.
+
+    With `at_least` it may have removed more. If nothing at all could be counted, `found` is then null."""
 
     id: str
     state: State
@@ -687,6 +689,7 @@ class Erasure(Reply):
     references: list[str] = []
     found: bool | None = None
     records: int | None = None
+    at_least: bool = False
 
 
 class Remains(Reply, omit_defaults=True):

@@ -180,7 +180,7 @@ def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> N
     except TimeoutError as error:
         raise Stop(Exit.NOT_YET, str(error), "`efface erasure show ID` says what one waits for.") from error
     for item, erasure in zip(items, erasures, strict=True):
-        item.state, item.found = erasure.state, erasure.found
+        item.state, item.found = erasure.state, item.found if erasure.found is None else erasure.found
     if any(item.found for item in items):
         remark("Complete: every copy of those records is gone. `efface erasure certificate ID` gives the proof.")
 

@@ -137,8 +137,8 @@ def _write(text: str, output: Path) -> None:
 
 def _removed(found: Erasure) -> str | None:
     if found.found:
-        return counted(found.records, "record") if found.records else "data"
-    return None if found.found is None else "nothing found"
+        return "at least " * found.at_least + counted(found.records, "record") if found.records else "data"
+    return "unknown" if found.at_least else None if found.found is None else "nothing found"
 
 
 def _references(found: Erasure) -> str | None:

@@ -68,10 +68,12 @@ def _summary(certificate: Certificate) -> list[str]:
         f"custodians: {custodians or 'none, as the tenant never had data'}",
         f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
     ]
-    if not certificate.found:
+    if certificate.found is None:
+        lines.append("how much it removed is unknown")
+    elif not certificate.found:
         lines.append("it found nothing to remove")
     elif certificate.records:
-        lines.append(f"it removed {counted(certificate.records, 'record')}")
+        lines.append(f"it removed {'at least ' * bool(certificate.at_least)}{counted(certificate.records, 'record')}")
     if signers := [head.node for head in (certificate.log.head, *(certificate.log.cosigned or ())) if head.node]:
         lines.append(f"signed by {' and '.join(signers)}")
     if abandoned := [custodian.name for custodian in certificate.custodians if custodian.outcome == "abandoned"]:

@@ -47,8 +47,8 @@ class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
     erasures: list[bytes]
 
 
-class ListWithRecords(ToLedger[set[bytes]]):
-    """Those of the erasures that are complete, and removed a record."""
+class TookRecords(ToLedger[dict[bytes, bool | None]]):
+    """Whether each of the erasures is complete and removed a record. None if nobody could count."""
 
     erasures: list[bytes]
 

@@ -1,43 +1,53 @@
-"""Counts what each erasure reaches in a store process's replicas, before rebuilds replace it.
+"""Counts what each erasure takes from a store process's replicas.
 
-A record counts in the shard that owned it when the erasure was logged, wherever it or its stub has been copied.
+A record counts in the shard that owned it at the erasure's first entry, wherever it or its stub has been copied since.
+The ledger keeps those ranges, so every replica goes by the same ones, and no record counts in two shards.
+
+A replica that is in sync at that entry is a *witness*: it counts then, and its count is exact. Any other counts what
+is left when it purges. That may be less, since records move, and a start destroys an erased tenant's files unread.
 """
 
 import asyncio
 from collections import deque
-from copy import copy
+from collections.abc import Iterator
 from typing import NamedTuple, NoReturn
 
-from efface.base.digests import unpack
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Kind
 from efface.base.tasks import Signal, paced
 from efface.cluster.control import commands as c
+from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
-from efface.cluster.control.model import Move, Tenant
 from efface.engine.slice import Slice
-from efface.erasure.driver import Removed
-from efface.proof.custody import Debt
+from efface.erasure.driver import Records, Removed
+from efface.proof.custody import Asked, Debt
 from efface.shard.replica import Replica
 from efface.shard.store import Store
+
+TARGETS_A_STEP = 256
+HEADS_A_STEP = 1024
+_RECORD = c.TARGET_KINDS.index("record")
 
 
 class _Due(NamedTuple):
     slice: Slice
     target: bytes
-    debt: Debt
-    ranges: Tenant  # as it was then
+    position: int
+    steps: Iterator[list[int] | None]
+
+
+class _Count(NamedTuple):
+    position: int
+    copies: list[int]  # in the order of REMOVED. Empty for a record that had been purged before it was asked for
 
 
 class Census:
     def __init__(self, store: Store) -> None:
-        self._store, self._state = store, store.state
+        self._store, self._state, self._me = store, store.state, store.env.node
         self._uncounted: deque[_Due] = deque()
         self._stirred = Signal()
-        self._counted: dict[int, dict[bytes, tuple[int, list[int]]]] = {number: {} for number in store.replicas}
-        self._last_moves: dict[bytes, Move] = {}  # the state forgets that of a tenant who is erased
-        self._before_arrivals: dict[tuple[int, bytes], Tenant] = {}  # by shard and tenant
-        for key in self._state.spreading:
-            self._note_move(key)
+        self._counted: dict[int, dict[bytes, _Count]] = {number: {} for number in store.replicas}
+        self._witness_after = dict.fromkeys(store.replicas, self._state.position)  # by shard
         store.mirror.on_command.append(self._on_command)
 
     async def run(self) -> NoReturn:
@@ -47,80 +57,130 @@ class Census:
             self._count_some()
             await asyncio.sleep(0)
 
-    async def reached(self, replica: Replica, debt: Debt) -> Removed:
-        """What was counted is kept until a later debt shows that it has been signed for."""
-        while self._uncounted and self._uncounted[0].debt.position <= debt.position:
+    async def copies(self, replica: Replica, debt: Debt) -> Removed:
+        """Before the purge. What was counted is kept until a later debt shows that it has been signed for."""
+        while self._uncounted and self._uncounted[0].position <= debt.position:
             self._count_some()
             await asyncio.sleep(0)
-        counted, removed = self._counted[debt.shard], Removed()
-        for key, targets in debt.erasures.items():
-            async for some in paced(unpack(targets), 256):
-                slice_ = replica.find(key)
-                # An erasure that found no slice here must not count the stubs that have moved in since.
-                ranges = self._before_arrivals.get((debt.shard, key), self._state.tenants[key])
-                for target in some:
-                    if target in counted:
-                        counts = counted[target][1]
-                    else:
-                        counts = self._count(_Due(slice_, target, debt, ranges)) if slice_ else []
-                    if any(counts):
-                        removed[target] = counts
-        for target in [t for t, (position, _) in counted.items() if position <= debt.position and t not in removed]:
+        counted, removed, owed = self._counted[debt.shard], Removed(), set[bytes]()
+        async for some in paced(_erasures(debt), TARGETS_A_STEP):
+            for tenant, target, asked in some:
+                owed.add(target)
+                if self._kept(debt.shard, target, asked) is None and (slice_ := replica.find(tenant)):
+                    due = _Due(slice_, target, asked.position, _count(slice_, target, debt, asked, stubs=False))
+                    while not self._advance(due):
+                        await asyncio.sleep(0)
+                if any(counts := self._kept(debt.shard, target, asked) or ()):
+                    removed[target] = list(counts)
+        for target in [t for t, count in counted.items() if count.position <= debt.position and t not in owed]:
             del counted[target]
         return removed
 
+    async def records(self, replica: Replica, debt: Debt) -> Records:
+        """After the purge. Stubs count too: a write that met the tombstone on its way here left only that."""
+        found: dict[bytes, int] = {}
+        async for some in paced(_erasures(debt), TARGETS_A_STEP):
+            for tenant, target, asked in some:
+                copies, slice_ = self._kept(debt.shard, target, asked), replica.find(tenant)
+                keys, count, stubs = _covered(slice_, debt, target) if slice_ else [], copies[0] if copies else 0, 0
+                if keys == [target] and (copies == [] or asked.position <= self._witness_after[debt.shard]):
+                    keys = []  # the stub does not say which erasure made it
+                async for part in paced(keys if len(keys) > count else (), HEADS_A_STEP):
+                    stubs += sum(ranges.holds(asked.owned, key) for key in part)
+                if count or stubs:
+                    found[target] = max(count, stubs)
+        return Records(found, self._witness_after[debt.shard])
+
+    def _kept(self, shard: int, target: bytes, asked: Asked) -> list[int] | None:
+        """Not the count of a repeat, which went by the ranges of its own time."""
+        count = self._counted[shard].get(target)
+        return count.copies if count and count.position == asked.position else None
+
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Erase):
-            ranges = copy(self._state.tenants[command.tenant])
-            for replica in filter(None, map(self._store.replicas.get, ranges.shards)):
-                if slice_ := replica.find(command.tenant, departed=True):
-                    debt = debt_of(self._state, replica.number, entry.position, {command.tenant: command.digests})
-                    self._uncounted += (_Due(slice_, target, debt, ranges) for target in unpack(command.digests))
-                    self._stirred.notify()
-        elif isinstance(command, c.BeginMove):
-            self._note_move(command.tenant)
+        if isinstance(command, c.Erase) and command.by != c.BY_PROBE:
+            for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
+                if not (replica.open and replica.is_vouched and self._me in replica.shard.trusted):
+                    self._witness_after[replica.number] = entry.position
+                elif slice_ := replica.find(command.tenant, departed=True):
+                    self._witness(slice_, command, entry.position)
         elif isinstance(command, c.FlipMove):  # the source is about to give the records up
             for due in self._uncounted:
                 if (due.slice.shard, due.slice.tenant) == (command.move.source, command.tenant):
-                    self._keep_count(due)
+                    while not self._advance(due):
+                        pass
+        elif isinstance(command, c.Suspect) and command.node == self._me and command.shard in self._counted:
+            # It must sign again, and must not count again what its last receipt did.
+            self._uncounted = deque(due for due in self._uncounted if due.slice.shard != command.shard)
+            self._counted[command.shard].clear()
+            self._witness_after[command.shard] = entry.position
 
-    def _note_move(self, key: bytes) -> None:
-        tenant = self._state.tenants[key]
-        if move := tenant.move:
-            self._last_moves[key] = move
-            if move.target in self._counted and self._store.env.node in self._state.shards[move.target].holders:
-                self._before_arrivals.setdefault((move.target, key), copy(tenant))
+    def _witness(self, slice_: Slice, command: c.Erase, position: int) -> None:
+        tenant = self._state.tenants[command.tenant]
+        debt = debt_of(self._state, slice_.shard, position, {command.tenant: command.digests})
+        asked = Asked(position, len(command.kinds), ranges.edges_of(slice_.shard, tenant.starts, tenant.owners))
+        for target, kind in zip(unpack(command.digests), command.kinds, strict=True):
+            if kind == _RECORD and (head := slice_.catalog.heads.get(target)) and head.purged:
+                self._counted[slice_.shard].setdefault(target, _Count(position, []))
+            else:
+                self._uncounted.append(_Due(slice_, target, position, _count(slice_, target, debt, asked, stubs=True)))
+        self._stirred.notify()
 
     def _count_some(self) -> None:
         for _ in range(min(8, len(self._uncounted))):
-            self._keep_count(self._uncounted.popleft())
+            if not self._advance(self._uncounted[0]):
+                break
+            self._uncounted.popleft()
 
-    def _keep_count(self, due: _Due) -> None:
-        if due.target not in (counted := self._counted[due.slice.shard]):
-            counted[due.target] = due.debt.position, self._count(due)
+    def _advance(self, due: _Due) -> bool:
+        """Does one step, and says whether none is left."""
+        counted = self._counted[due.slice.shard]
+        if due.target in counted and counted[due.target].position <= due.position:
+            return True
+        if copies := next(due.steps, []):
+            counted[due.target] = _Count(due.position, copies)
+        return copies is not None
 
-    def _count(self, due: _Due) -> list[int]:
-        """In the order of REMOVED."""
-        slice_, target, debt, ranges = due
-        catalog = slice_.catalog
-        if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
-            move = self._last_moves.get(slice_.tenant)
-            moved = filter(None, map(catalog.readable, catalog.records_in(move) if move else ()))
-            guests = [head.chunks for head in moved if ranges.shard_of(head.key) != slice_.shard]
-            own = catalog.records - len(guests), catalog.chunks - sum(guests)
-            return [*own, sum(slice_.phrases.counts.values()), len(catalog.waiting), catalog.artifacts, 0, 0]
-        taken = unpack(debt.taken_by(target))
-        heads = list({head.key: head for digest in taken for head in catalog.covered_by(digest)}.values())
-        records = [head for head in heads if head.kind is Kind.RECORD and ranges.shard_of(head.key) == slice_.shard]
-        lost = [slice_.lost_with.get(head.key, (0, 0)) for head in records]
-        reached = catalog.ancestry.reached([head.number for head in heads]) if heads else ()
-        built = [key for key in reached if catalog.heads[key].version]
-        return [
-            len(records),
-            sum(head.chunks for head in records),
-            sum(phrases for phrases, _ in lost),
-            sum(jobs for _, jobs in lost),
-            len(built),
-            sum(key in catalog.recipes for key in built),
-            0,
-        ]
+
+def _erasures(debt: Debt) -> Iterator[tuple[bytes, bytes, Asked]]:
+    """Each with its tenant first."""
+    for tenant, requests in debt.asked.items():
+        digests, at = debt.erasures[tenant], 0
+        for asked in requests:
+            end = at + asked.count * DIGEST_BYTES
+            yield from ((tenant, target, asked) for target in unpack(digests[at:end]))
+            at = end
+
+
+def _covered(slice_: Slice, debt: Debt, target: bytes) -> list[bytes]:
+    """The keys of records and remote records, dead ones too."""
+    keys = slice_.catalog.heads.covered(debt.taken_by(target), True)
+    return list(dict.fromkeys(keys)) if target in debt.struck else keys
+
+
+def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) -> Iterator[list[int] | None]:
+    """None after each step, and last the counts. With `stubs`, what is purged had content at the erasure's entry."""
+    catalog = slice_.catalog
+    if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
+        others = (key for span in ranges.outside(asked.owned) for key in catalog.heads.records_between(*span))
+        guests = [head.chunks for head in map(catalog.readable, others) if head]
+        own = catalog.records - len(guests), catalog.chunks - sum(guests)
+        yield [*own, sum(slice_.phrases.counts.values()), len(catalog.waiting), catalog.artifacts, 0, 0]
+        return
+    keys, numbers = _covered(slice_, debt, target), list[int]()
+    records = chunks = phrases = jobs = 0
+    for at in range(0, len(keys), HEADS_A_STEP):
+        if at:
+            yield None
+        for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
+            if head and (stubs or not head.purged):
+                numbers.append(head.number)
+                if head.kind is Kind.RECORD and ranges.holds(asked.owned, head.key):
+                    lost = slice_.lost_with.get(head.key, (0, 0))
+                    records, chunks, phrases, jobs = (
+                        records + 1,
+                        chunks + head.chunks,
+                        phrases + lost[0],
+                        jobs + lost[1],
+                    )
+    built = [key for key in catalog.ancestry.reached(numbers) if catalog.heads[key].version] if numbers else []
+    yield [records, chunks, phrases, jobs, len(built), sum(key in catalog.recipes for key in built), 0]

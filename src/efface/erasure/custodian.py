@@ -20,6 +20,7 @@ from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Debt
 from efface.proof.receipt import Receipt, Signer
+from efface.shard.calls import REMOVED
 
 QUIET_S = 0.5
 TICK_S = 0.1
@@ -136,14 +137,16 @@ class NodeCustodian:
     async def _sign(self, shares: Shares, discharged: list[Discharged]) -> None:
         """One verification serves for all the receipts."""
         removed = summed(each.removed for each in discharged)
-        records: dict[bytes, dict[int, int]] = {erasure: {} for erasure in removed}
-        for each in discharged:
-            for erasure, (count, *_) in each.removed.items():
-                if count:
-                    records[erasure][each.clean.shard] = count
+        by_shard = {each.clean.shard: each.records for each in discharged if each.records}
+        exact_after = {shard: found.exact_after for shard, found in by_shard.items()}
+        records: dict[bytes, dict[int, int]] = {}
+        for shard, found in by_shard.items():
+            for erasure, count in found.counts.items():
+                records.setdefault(erasure, {})[shard] = count
+                removed.setdefault(erasure, [0] * len(REMOVED))
         for position, share in shares.items():
             counts = {erasure: removed[erasure] for erasure in share if erasure in removed}
-            await hand_in(self._mirror, self._receipt(discharged, position), counts, records)
+            await hand_in(self._mirror, self._receipt(discharged, position), counts, records, exact_after=exact_after)
 
     async def _release_former_replicas(self) -> None:
         """Deletes replicas that are no longer wanted here, once enough others are whole."""

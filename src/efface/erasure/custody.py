@@ -58,7 +58,9 @@ class ReplicaCustodian:
     async def _discharge(self, call: calls.DischargeReplica) -> Discharged:
         await self._store.mirror.reach(call.position)
         await self._begin("purging", call.debt.position)
-        return await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
+        done = await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
+        done.records = await self._census.records(self._store.replicas[call.debt.shard], call.debt)
+        return done
 
     async def _begin(self, stage: Literal["purging", "verifying"], position: int) -> None:
         if position > self._stages.get(stage, 0):
@@ -87,7 +89,7 @@ class ReplicaCustodian:
 
     async def purge(self, debt: Debt) -> Removed:
         replica = self._replica(debt.shard)
-        removed = await self._census.reached(replica, debt)
+        removed = await self._census.copies(replica, debt)
         for tenant in debt.erasures:
             if slice_ := replica.find(tenant, departed=True):
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))

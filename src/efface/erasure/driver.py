@@ -40,9 +40,17 @@ class Custodian(Protocol[Mark]):
         """Looks for all of the debt in what is stored, and ends with `verdict`."""
 
 
+class Records(Struct, array_like=True):
+    """How many of its shard's records a replica knows each erasure to have taken, whoever held the copies."""
+
+    counts: dict[bytes, int]
+    exact_after: int  # a position. An erasure up to there may have taken more
+
+
 class Discharged(Struct, array_like=True):
     clean: Clean
     removed: Removed
+    records: Records | None = None
 
 
 async def discharge(
@@ -82,6 +90,7 @@ async def hand_in(
     removed: Removed,
     records: Mapping[bytes, dict[int, int]],
     *beside: c.Command,
+    exact_after: Mapping[int, int] = {},
 ) -> None:
     """Logs a receipt with any number of counts. `records` are by erasure and shard. `beside` share its entry."""
     rows = ((erasure, counts, records.get(erasure, {})) for erasure, counts in removed.items())
@@ -92,7 +101,7 @@ async def hand_in(
     *ahead, last = parts or [({}, [])]
     for part in ahead:
         await mirror.propose(c.Counted(receipt.signature, receipt.position, *part))
-    await mirror.propose(*beside, c.Receipted(receipt, mirror.env.boot, *last))
+    await mirror.propose(*beside, c.Receipted(receipt, mirror.env.boot, *last, dict(exact_after)))
 
 
 def summed(parts: Iterable[Removed]) -> Removed:

@@ -9,6 +9,7 @@ Where the nodes share a recovery bundle, each step is decided at its entry and s
 bundle holds that entry. A restored cluster therefore repeats every step that anybody has seen, leaf for leaf.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from typing import Literal
 
@@ -16,14 +17,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
+from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.model import owner_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Step, advance
 from efface.proof.completion import Custodian
-from efface.proof.custody import Debt
+from efface.proof.custody import Asked, Debt
 from efface.proof.receipt import Receipt
+
+_EVERYTHING = c.TARGET_KINDS.index("everything")
+_NO_SHARD = -1  # which no receipt is for
 
 
 class Departure(Struct):
@@ -52,6 +57,14 @@ class Proven(Struct):
     custodians: list[Custodian]
 
 
+class Ranges(Struct, array_like=True):
+    """A tenant's, as they were at the entries of its batches from this one on."""
+
+    batch: int
+    starts: tuple[int, ...]
+    owners: tuple[int, ...]
+
+
 class Tally(Struct):
     """What the ledger must remember of the erasures that are not complete."""
 
@@ -66,6 +79,7 @@ class Tally(Struct):
     abandoned: list[Custodian] = []  # what they held may be anybody's, so every later certificate lists them
     steps: list[tuple[int, Step]] = []  # those that wait for the recovery bundle, each with its position
     counted: dict[bytes, dict[bytes, c.Counted]] = {}  # ahead of their receipts: by its signature, and first erasure
+    ranges: dict[bytes, list[Ranges]] = {}  # by tenant with open erasures, oldest first
 
 
 class Ledger:
@@ -94,9 +108,21 @@ class Ledger:
     def debt(self, shard: int, position: int, batches: Iterable[Batch]) -> Debt:
         """`batches` are all of the shard's open ones through the position that the custodian has not signed for."""
         parts: dict[bytes, list[bytes]] = {}
+        asked: dict[bytes, list[Asked]] = {}
         for batch in batches:
             parts.setdefault(batch.tenant, []).append(batch.digests)
-        return debt_of(self.state, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
+            asked.setdefault(batch.tenant, []).append(
+                Asked(batch.position, len(batch.kinds), self._owned(shard, batch))
+            )
+        debt = debt_of(self.state, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
+        return replace(debt, asked=asked)
+
+    def _owned(self, shard: int, batch: Batch) -> ranges.Edges:
+        """At the batch's entry. An earlier release's checkpoint does not say, and then it is the present ranges."""
+        known = self.tally.ranges.get(batch.tenant, [])
+        at = bisect_right(known, batch.id, key=lambda each: each.batch)
+        then = known[at - 1] if at else self.state.tenants[batch.tenant]
+        return ranges.edges_of(shard, then.starts, then.owners)
 
     def custodians_of(self, tenant: bytes) -> Iterator[tuple[str, int]]:
         """Each custodian that must sign for the tenant's erasures, with the shard that it must sign for."""
@@ -117,7 +143,7 @@ class Ledger:
         match command:
             case c.Erase():
                 if batch := self.book.add(entry, command):
-                    tally.open.setdefault(command.tenant, []).append(batch)
+                    self._open(entry, batch)
                     self._complete(entry, [command.tenant])
                 return
             case c.Progress():
@@ -171,6 +197,15 @@ class Ledger:
             if all(part.position < oldest for part in parts.values()):  # its receipt never came, or came first
                 del tally.counted[signature]
 
+    def _open(self, entry: c.Entry, batch: Batch) -> None:
+        tenant, known = self.state.tenants[batch.tenant], self.tally.ranges.setdefault(batch.tenant, [])
+        self.tally.open.setdefault(batch.tenant, []).append(batch)
+        if not known or (known[-1].starts, known[-1].owners) != (tenant.starts, tenant.owners):
+            known.append(Ranges(batch.id, tenant.starts, tenant.owners))
+        if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
+            is_beyond_telling = tenant.gone and _EVERYTHING not in batch.kinds
+            batch.uncounted = (_NO_SHARD,) if is_beyond_telling else tuple(dict.fromkeys(tenant.owners))
+
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):
             self.tally.stages[command.stage] = command.position
@@ -193,6 +228,13 @@ class Ledger:
             for part in ahead.values():
                 self._count(part)
             self._count(command)
+            self._note_exact(command.exact_after, receipt.position)
+
+    def _note_exact(self, exact_after: dict[int, int], through: int) -> None:
+        for batches in self.tally.open.values() if exact_after else ():
+            for batch in batches:
+                if batch.uncounted and (at := batch.position) <= through:
+                    batch.uncounted = tuple(shard for shard in batch.uncounted if exact_after.get(shard, at) >= at)
 
     def _count(self, command: c.Receipted | c.Counted) -> None:
         for erasure, counts in command.removed.items():
@@ -236,6 +278,7 @@ class Ledger:
                 groups.setdefault((self.state.tenants[tenant].shards, departed), []).append(batches.pop(0))
             if not batches:
                 del tally.open[tenant]
+                tally.ranges.pop(tenant, None)
         for (shards, _), batches in groups.items():
             tally.proven.append(Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
         self._show(0 if self.state.snapshots.marker or self.state.bundle.shared else entry.position)

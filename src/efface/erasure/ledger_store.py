@@ -62,6 +62,7 @@ class Batch(Struct, array_like=True):
     blocked_ms: int
     state: int = 0
     latest_ms: int = 0  # clocks differ, and a later step must not be shown before an earlier one
+    uncounted: tuple[int, ...] = ()  # the shards that had records at its entry, and have given no exact count
 
 
 class Step(Struct, array_like=True):
@@ -90,8 +91,9 @@ class LedgerStore:
     def __init__(self, db: apsw.Connection, cluster_id: str) -> None:
         self.db, self.cluster_id = db, cluster_id
         db.execute(_SCHEMA)
-        if not db.execute("SELECT 1 FROM pragma_table_info('erasures') WHERE name = 'records'").get:
-            db.execute("ALTER TABLE erasures ADD COLUMN records INTEGER")  # distinct ones; `removed` counts copies
+        for column in "records", "at_least":  # the first counts distinct ones, where `removed` counts copies
+            if not db.execute("SELECT 1 FROM pragma_table_info('erasures') WHERE name = ?", (column,)).get:
+                db.execute(f"ALTER TABLE erasures ADD COLUMN {column} INTEGER")
         self.merkle, self.audit = MerkleLog(db), AuditTrail(db)
         db.execute("BEGIN")
 
@@ -173,17 +175,18 @@ class LedgerStore:
         first_leaf = self.merkle.size
         for batch in batches:
             placed.append((proof, first_leaf + len(leaves), batch.id))
+            at_least = bool(batch.uncounted)
             for at, kind in enumerate(batch.kinds):
                 digest = batch.digests[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]
                 counts, distinct = removed.pop(digest, []), sum(records.pop(digest, {}).values())
                 completion = Completion(
                     self.cluster_id, digest, c.TARGET_KINDS[kind], batch.position, batch.blocked_ms, batch.latest_ms,
                     batch.reference, shards, counts_by_kind(counts), custodians,
-                    distinct or UNSET, folding(tenants[batch.tenant]),
+                    distinct or UNSET, folding(tenants[batch.tenant]), at_least or UNSET,
                 )  # fmt: skip
                 leaves.append(leaf(completion, listed))
-                if counts:
-                    counted.append((msgspec.msgpack.encode(counts), distinct or None, batch.id + at))
+                if counts or at_least:
+                    counted.append((msgspec.msgpack.encode(counts), distinct or None, at_least, batch.id + at))
         self.merkle.append(leaves)
         self.db.executemany("UPDATE batches SET proof = ?, first_leaf = ? WHERE id = ?", placed)
-        self.db.executemany("UPDATE erasures SET removed = ?, records = ? WHERE number = ?", counted)
+        self.db.executemany("UPDATE erasures SET removed = ?, records = ?, at_least = ? WHERE number = ?", counted)

@@ -42,6 +42,7 @@ class Row(NamedTuple):
     kind: int
     removed: bytes | None
     records: int | None
+    at_least: int | None
     batch: int
     position: int
     tenant: bytes
@@ -80,7 +81,7 @@ class StatusQueries:
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
         self._answer(calls.GetStates, self._states)
-        self._answer(calls.ListWithRecords, lambda call: set(filter(self._took_records, call.erasures)))
+        self._answer(calls.TookRecords, lambda call: {each: self._took_records(each) for each in call.erasures})
         self._answer(calls.GetErasure, self._get)
         self._answer(calls.GetCertificate, self._certificate)
         self._answer(calls.ListErasures, self._list)
@@ -130,9 +131,10 @@ class StatusQueries:
             raise Refused(404, "unknown_erasure", "there is no erasure with this id")
         return Row(*found)
 
-    def _took_records(self, erasure: bytes) -> bool:
+    def _took_records(self, erasure: bytes) -> bool | None:
         with suppress(Refused):  # a canary's has no status
-            return self._find(erasure, None).counts["records"] > 0
+            row = self._find(erasure, None)
+            return bool(row.records or row.counts["records"]) or (None if row.at_least else False)
         return False
 
     def _tenant_name(self, tenant: bytes) -> str:
@@ -143,8 +145,9 @@ class StatusQueries:
         return [(STATES[row.state], self._found(row)) for row in rows]
 
     def _found(self, row: Row) -> bool | None:
-        shards = self._state.tenants[row.tenant].shards
-        return was_found(c.TARGET_KINDS[row.kind], row.counts.values(), shards) if row.state == COMPLETE else None
+        shards, counts = self._state.tenants[row.tenant].shards, [*row.counts.values(), row.records or 0]
+        found = was_found(c.TARGET_KINDS[row.kind], counts, shards, bool(row.at_least))
+        return found if row.state == COMPLETE else None
 
     def _get(self, call: calls.GetErasure) -> s.Erasure:
         row = self._find(call.erasure, call.tenant)
@@ -168,7 +171,8 @@ class StatusQueries:
             waiting_on=waiting_on,
             references=[first] * bool(first) + [str(reference) for (reference,) in later],
             found=self._found(row),
-            records=(row.records if row.counts["records"] else 0) if is_complete else None,
+            records=row.records or (0 if is_complete and not row.counts["records"] else None),
+            at_least=bool(row.at_least),
         )
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:
@@ -213,7 +217,7 @@ class StatusQueries:
         completion = Completion(
             self._env.config.cluster_id, row.digest, c.TARGET_KINDS[row.kind], row.position, row.blocked_ms,
             row.complete_ms, row.reference, shards, row.counts, custodians,
-            row.records or UNSET, folding(self._state.tenants[row.tenant]),
+            row.records or UNSET, folding(self._state.tenants[row.tenant]), bool(row.at_least) or UNSET,
         )  # fmt: skip
         index = row.first_leaf + row.number - row.batch
         cosigned = await self._notary.cosigned()

@@ -32,6 +32,7 @@ def issue(
         removed=completion.removed,
         records=completion.records,
         subject_match=completion.subject_match,
+        at_least=completion.at_least,
         custodians=[custodian.document() for custodian in completion.custodians],
         log=Inclusion(index=index, path=path, head=head, cosigned=list(cosigned)),
     )

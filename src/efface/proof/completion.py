@@ -44,9 +44,10 @@ class Completion(Struct):
     shards: list[int]
     removed: dict[str, int]
     custodians: list[Custodian]
-    # Neither has a value in the log of an earlier release, whose leaves so keep their hashes.
+    # None of these has a value in the log of an earlier release, whose leaves so keep their hashes.
     records: int | UnsetType = UNSET
     subject_match: Literal["email"] | UnsetType = UNSET
+    at_least: bool | UnsetType = UNSET
 
 
 class Entry(Struct, gc=False):
@@ -64,6 +65,7 @@ class Entry(Struct, gc=False):
     custodians: str  # the SHA-256 of their canonical form, which a batch of erasures shares
     records: int | UnsetType
     subject_match: str | UnsetType
+    at_least: bool | UnsetType
     format: str = "efface-entry-1"
 
 
@@ -80,7 +82,7 @@ def leaf(completion: Completion, custodians_digest: bytes) -> bytes:
     blocked_at, completed_at = rfc3339(c.blocked_at_ms), rfc3339(c.completed_at_ms)
     entry = Entry(
         c.cluster, c.erasure.hex(), c.target, c.position, blocked_at, completed_at,
-        c.reference, c.shards, c.removed, custodians_digest.hex(), c.records, c.subject_match,
+        c.reference, c.shards, c.removed, custodians_digest.hex(), c.records, c.subject_match, c.at_least,
     )  # fmt: skip
     return leaf_hash(_canonical_entry(entry))
 
@@ -90,7 +92,7 @@ def claimed_leaf(certificate: Certificate) -> bytes:
     c = certificate
     entry = Entry(
         c.cluster, c.erasure, c.target, c.position, c.blocked_at, c.completed_at,
-        c.reference, c.shards, c.removed, _digest(c.custodians).hex(), c.records, c.subject_match,
+        c.reference, c.shards, c.removed, _digest(c.custodians).hex(), c.records, c.subject_match, c.at_least,
     )  # fmt: skip
     return leaf_hash(canonical(entry))
 

@@ -7,6 +7,14 @@ from msgspec import Struct
 from efface.base.digests import unpack
 
 
+class Asked(Struct, frozen=True, array_like=True):
+    """Some erasures of one tenant that were first asked for together."""
+
+    position: int
+    count: int
+    owned: tuple[int, ...]  # the first slot and the end of each range of keys that the shard had then
+
+
 class Debt(Struct, frozen=True, array_like=True):
     """The erasures through a position of the log that one shard's holder has yet to sign for. The ledger makes it."""
 
@@ -15,6 +23,7 @@ class Debt(Struct, frozen=True, array_like=True):
     erasures: dict[bytes, bytes] = {}  # by tenant: concatenated digests
     struck: dict[bytes, bytes] = {}  # by erasure: the records that it took while they were gaining its subject
     whole: bool = False  # the holder gives the shard up, so nothing of it may be left
+    asked: dict[bytes, list[Asked]] = {}  # by tenant, in the order of its erasures. Only for counting
 
     def taken_by(self, erasure: bytes) -> bytes:
         return erasure + self.struck.get(erasure, b"")

@@ -94,10 +94,11 @@ class Certificate(Signed, frozen=True, kw_only=True):
     log: Inclusion
     records: Count | UnsetType = UNSET  # distinct ones, where `removed` counts copies. Left out if none were counted
     subject_match: Literal["email"] | UnsetType = UNSET  # left out for a tenant that compares ids exactly
+    at_least: bool | UnsetType = UNSET  # it may have taken more than `records`. Left out if that is exact
 
     @property
-    def found(self) -> bool:
-        return was_found(self.target, self.removed.values(), self.shards)
+    def found(self) -> bool | None:
+        return was_found(self.target, [*self.removed.values(), self.records or 0], self.shards, bool(self.at_least))
 
 
 class Consistency(Document, frozen=True, kw_only=True):
@@ -106,9 +107,12 @@ class Consistency(Document, frozen=True, kw_only=True):
     path: list[Hex32]
 
 
-def was_found(target: str, removed: Iterable[int], shards: Sequence[int]) -> bool:
-    """Whether an erasure matched anything. A tenant that has shards was there, whatever was left to count of it."""
-    return any(removed) or (target == "everything" and bool(shards))
+def was_found(target: str, counts: Iterable[int], shards: Sequence[int], at_least: bool) -> bool | None:
+    """Whether an erasure matched anything, or None if nobody can tell.
+
+    A tenant that has shards was there, whatever was left to count of it.
+    """
+    return any(counts) or (target == "everything" and bool(shards)) or (None if at_least else False)
 
 
 def canonical(document: object) -> bytes:

@@ -14,7 +14,7 @@ from efface.base.read_index import ReadIndex
 from efface.base.spellings import address_of, near_forms
 from efface.base.tasks import attempt, attempt_all_for_client, paced
 from efface.cluster.control.model import Tenant
-from efface.erasure.calls import ListWithRecords
+from efface.erasure.calls import TookRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
 from efface.server.front import Front
 from efface.server.other_subjects import count_other_subjects
@@ -93,8 +93,8 @@ class Previewing(Front):
         # Stubs forget a person once her erasure is complete, and the ledger then knows what it took.
         unmatched = [target for target, each in zip(targets, found, strict=True) if each is False]
         if erased := self.tombstones.among(unmatched, before):
-            took = await attempt(self.ask_steward(ListWithRecords(self.state.position, None, sorted(erased))))
-            known = {target: None if took is None else target in took for target in erased}
+            took = await attempt(self.ask_steward(TookRecords(self.state.position, None, sorted(erased))))
+            known = {target: None if took is None else took[target] for target in erased}
             return [known.get(target, each) for target, each in zip(targets, found, strict=True)]
         return found
 

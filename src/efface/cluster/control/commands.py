@@ -124,6 +124,7 @@ class Receipted(Base):
     boot: int  # of the node that verified; its disk may be another after a restart
     removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
     records: list[dict[int, int]] = []  # of each erasure in `removed`, by shard, so that replicas count once
+    exact_after: dict[int, int] = {}  # by shard: a position. `records` is exact for the erasures after it
 
 
 class Counted(Base):

@@ -3,7 +3,9 @@
 from bisect import bisect_right
 from collections import Counter
 
-from efface.cluster.control.model import SLOTS, Move, Tenant
+from efface.cluster.control.model import SLOTS, Move, Tenant, slot_of
+
+Edges = tuple[int, ...]  # the first slot and the end of each of one shard's ranges, in order
 
 
 def even_starts(count: int) -> tuple[int, ...]:
@@ -50,6 +52,20 @@ def former_owners(tenant: Tenant, shard: int, starts: tuple[int, ...], owners: t
     own = [(first, end) for first, end, owner in _ranges(tenant) if owner == shard]
     earlier = zip(starts, (*starts[1:], SLOTS), owners, strict=True)
     return sorted({owner for first, end, owner in earlier if any(first < e and f < end for f, e in own)} - {shard})
+
+
+def edges_of(shard: int, starts: tuple[int, ...], owners: tuple[int, ...]) -> Edges:
+    bounds = (*starts, SLOTS)
+    return tuple(edge for at, owner in enumerate(owners) if owner == shard for edge in bounds[at : at + 2])
+
+
+def holds(edges: Edges, record: bytes) -> bool:
+    return bisect_right(edges, slot_of(record)) % 2 == 1
+
+
+def outside(edges: Edges) -> list[tuple[int, int]]:
+    """The other shards' ranges."""
+    return list(zip((0, *edges[1::2]), (*edges[::2], SLOTS), strict=True))
 
 
 def _ranges(tenant: Tenant) -> list[tuple[int, int, int]]:

@@ -17,10 +17,10 @@ export const spelledOut = (id) =>
     character === " " ? "␣" : `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}]`,
   );
 
-export const outcome = ({ found, records }) => {
-  if (found === null) return "–";
+export const outcome = ({ found, records, at_least: atLeast }) => {
+  if (found === null) return atLeast ? "unknown" : "–";
   if (!found) return "nothing found";
-  return records ? count(records, "record") : "data removed";
+  return records ? `${atLeast ? "at least " : ""}${count(records, "record")}` : "data removed";
 };
 
 export const number = (value) => value.toLocaleString("en");

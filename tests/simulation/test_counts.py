@@ -1,0 +1,177 @@
+"""What a status and a certificate count is exact, or says that it is a lower bound."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from unittest import mock
+
+import pytest
+
+from efface.api import schemas as s
+from efface.cluster.control import commands as c
+from efface.erasure import census
+from efface.erasure.custodian import NodeCustodian
+from tests.known_bugs.simulated import SlowLog, Tenant, reach, simulated
+from tests.simulation.plain import record
+
+ADAS = [record(f"r{n}", "text", who="ada") for n in range(40)]
+TARGETS = {"person": ({"subject": "ada"}, 40), "record": ({"record": "r0"}, 1), "tenant": ({"everything": True}, 40)}
+
+
+async def told(shop: Tenant, erasure: str) -> tuple[bool | None, int, bool]:
+    """Whether it found anything, how many records, and whether that is a lower bound."""
+    certificate, status = await shop.certificate(erasure), await shop.ask("get_erasure", id=erasure)
+    assert (certificate.get("records", 0), certificate.get("at_least", False)) == (status.records, status.at_least)
+    page = await shop.ask("report", id=erasure)
+    assert ("Nothing was found" in page) == (status.found is False)
+    assert ("At least" in page) == bool(status.records and status.at_least)
+    return status.found, status.records, status.at_least
+
+
+@contextmanager
+def no_purge() -> Iterator[None]:
+    with mock.patch.object(NodeCustodian, "_due", lambda _: False):
+        yield
+
+
+def restart_all(shop: Tenant) -> None:
+    for machine in shop.world.machines.values():
+        machine.kill()
+        machine.start()
+
+
+@pytest.mark.parametrize("kind", TARGETS)
+@simulated(shards=8)
+async def test_a_node_that_missed_an_erasure_and_a_spread_counts_no_record_twice(shop, kind):
+    target, count = TARGETS[kind]
+    await shop.store(*ADAS)
+    shop.world.machines["n3"].kill()
+    await shop.spread(2)
+    erasure = await shop.erase(**target)
+    await asyncio.sleep(10)
+    if kind != "tenant":
+        await shop.spread(8)
+    shop.world.machines["n3"].start()
+    assert await told(shop, erasure) == (True, count, False)
+
+
+@simulated(shards=4, purge_interval_s=120.0)
+async def test_an_erasure_that_is_repeated_after_a_spread_counts_no_record_twice(shop):
+    await shop.store(*ADAS)
+    async with shop.purges_held():
+        erasure = await shop.erase("ada")
+        await shop.spread(4)
+        await shop.erase("ada")
+    assert await told(shop, erasure) == (True, 40, False)
+    assert (await shop.certificate(erasure))["removed"]["records"] == 120
+
+
+@simulated(shards=4)
+async def test_a_node_that_slept_through_a_spread_counts_no_record_of_a_tenant_twice(shop):
+    await shop.store(*ADAS)
+    shop = shop.through("n1")
+    shop.world.machines["n3"].freeze()
+    await shop.spread(4)
+    erasure = await shop.erase(everything=True)
+    shop.world.machines["n3"].thaw()
+    assert await told(shop, erasure) == (True, 40, False)
+
+
+@pytest.mark.parametrize("spread_first", [False, True])
+@simulated(shards=4)
+async def test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice(shop, spread_first):
+    await shop.store(*ADAS)
+    with no_purge():
+        erasure = await shop.erase("ada")
+        if spread_first:
+            await shop.spread(4)
+        restart_all(shop)
+        await shop.spread(4)
+    assert await told(shop, erasure) == (True, 40, True)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@simulated()
+async def test_erasing_a_record_that_is_gone_counts_nothing(shop, restarts):
+    await shop.store(*ADAS)
+    await shop.certificate(await shop.erase("ada"))
+    with no_purge():
+        erasure = await shop.erase(record="r0")
+        if restarts:
+            restart_all(shop)
+    assert await told(shop, erasure) == ((None, 0, True) if restarts else (False, 0, False))
+    assert not any((await shop.certificate(erasure))["removed"].values())
+
+
+@simulated()
+async def test_a_write_that_is_refused_after_an_erasure_is_not_counted(shop):
+    await shop.store(*ADAS)
+    with no_purge():
+        erasures = await shop.erase("ada"), await shop.erase(record="late")
+        assert not await shop.is_stored(record("new", "text", who="ada"), record("late", "text"))
+    assert [await told(shop, erasure) for erasure in erasures] == [(True, 40, False), (False, 0, False)]
+
+
+@simulated()
+async def test_a_replica_that_signs_again_counts_no_copy_twice(shop):
+    await shop.store(*ADAS)
+    shop = shop.through("n1")
+    shop.world.machines["n3"].kill()
+    erasure = await shop.erase("ada")
+
+    async def waits_for_n3_alone() -> bool:
+        return [each.name for each in (await shop.once("get_erasure", id=erasure)).waiting_on] == ["n3"]
+
+    await reach("two receipts", waits_for_n3_alone)
+    [(_, service), *_] = shop.world.machines["n1"].services.values()
+    await service.mirror.propose(c.Suspect(0, "n2"))
+    shop.world.machines["n3"].start()
+    assert await told(shop, erasure) == (True, 40, False)
+    assert 80 <= (await shop.certificate(erasure))["removed"]["records"] <= 120
+
+
+@simulated()
+async def test_a_person_is_counted_in_steps(shop):
+    await shop.store(*ADAS)
+    with mock.patch.object(census, "HEADS_A_STEP", 3):
+        assert await told(shop, erasure := await shop.erase("ada")) == (True, 40, False)
+    assert (await shop.certificate(erasure))["removed"]["chunks"] == 120
+
+
+@simulated()
+async def test_a_restore_does_not_certify_that_an_erasure_found_nothing(shop):
+    await shop.store(*ADAS, record("other", "text"))
+    taken, slow = await shop.snapshot(), SlowLog(shop.bundle.place, shop.world.random)
+    slow.objects, shop.world.stores[slow.place] = shop.bundle.objects, slow
+    keys = {name for name in slow.objects if name.startswith("keys/")}
+    erasure = await shop.erase("ada")
+    await reach("the snapshot's keys to be replaced", lambda: keys - slow.objects.keys(), 0.001)
+    await shop.restore(taken)
+    assert await told(shop, erasure) in [(None, 0, True), (True, 40, True), (True, 40, False)]
+    assert (await shop.ask("preview", s.Preview([s.Target("ada")]))).results[0].found is not False
+
+
+@simulated()
+async def test_a_restore_does_not_certify_that_records_since_the_snapshot_were_not_found(shop):
+    await shop.store(record("other", "text"))
+    taken = await shop.snapshot()
+    await shop.store(*ADAS)
+    with no_purge():
+        erasure = await shop.erase("ada")
+        await shop.restore(taken)
+    assert await told(shop, erasure) == (None, 0, True)
+
+
+@simulated()
+async def test_a_crash_after_a_tenants_erasure_does_not_certify_that_a_person_was_unknown(shop):
+    await shop.store(*ADAS)
+    erasures = await shop.erase("ada"), await shop.erase(everything=True)
+    restart_all(shop)
+    assert [await told(shop, erasure) for erasure in erasures] == [(None, 0, True), (True, 0, True)]
+
+
+@simulated()
+async def test_a_person_whose_tenant_has_gone_is_not_reported_as_unknown(shop):
+    await shop.store(*ADAS)
+    await shop.certificate(await shop.erase(everything=True))
+    assert await told(shop, await shop.erase("ada")) == (None, 0, True)
