@@ -5,15 +5,32 @@ nothing and a refusal wastes nothing, and neither in each turn of the loop nor f
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from typing import TypeVar
 
 from efface.base.errors import Overloaded, Unavailable
 from efface.engine.slice import STEP_BYTES
 
+T = TypeVar("T")
+
+HOLD_S = 0.25
 WAIT_S = 7.0  # leaves a write that begins at the last moment time to commit before its caller gives up
 WORKING_BYTES = 4 * STEP_BYTES  # that the calls at work take on in one turn of the loop
 WAITING_BYTES = 256 << 20
+
+
+class Turn:
+    def __init__(self, give_back: Callable[[], None]) -> None:
+        self._give_back = give_back
+
+    async def wait_for(self, other: Awaitable[T]) -> T:
+        """For the bundle, the log or another shard. If that takes long, the call's place goes to the next for good."""
+        timer = asyncio.get_running_loop().call_later(HOLD_S, self._give_back)
+        try:
+            return await other
+        finally:
+            timer.cancel()
 
 
 class Turns:
@@ -23,7 +40,7 @@ class Turns:
         self._waiting_bytes = self._working_bytes = self._begun = 0
 
     @asynccontextmanager
-    async def turn(self, tenant: bytes, size_bytes: int, is_heavy: bool = False) -> AsyncIterator[None]:
+    async def turn(self, tenant: bytes, size_bytes: int, is_heavy: bool = False) -> AsyncIterator[Turn]:
         """A heavy call leaves every replica much to parse, so only two are at work at once."""
         step_bytes = WORKING_BYTES // 2 if is_heavy else min(size_bytes, STEP_BYTES)
         if self._waiting_bytes > WAITING_BYTES and tenant in self._waiting:
@@ -31,18 +48,23 @@ class Turns:
         granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiting.setdefault(tenant, {})[granted] = step_bytes
         self.let_in()
+
+        def give_back() -> None:
+            nonlocal step_bytes
+            self._working_bytes, step_bytes = self._working_bytes - step_bytes, 0
+            self.let_in()
+
         try:
             if not granted.done():
                 await self._wait(granted, size_bytes)
-            yield
+            yield Turn(give_back)
         finally:
-            if granted.done():
-                self._working_bytes -= step_bytes
-            else:
+            if not granted.done():
+                step_bytes = 0
                 del self._waiting[tenant][granted]
                 if not self._waiting[tenant]:
                     del self._waiting[tenant]
-            self.let_in()
+            give_back()
 
     async def _wait(self, granted: asyncio.Future[None], size_bytes: int) -> None:
         begun = self._begun

@@ -16,6 +16,7 @@ from efface.engine.effort import HEAVY_US, parsing_us
 from efface.engine.slice import Slice, size_of
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
+from efface.shard.replication.turns import Turn
 from efface.shard.routing import settle_links
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.stint import Stint
@@ -49,11 +50,11 @@ class _Learnt:
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
     is_heavy = sum(map(parsing_us, call.drafts)) >= HEAVY_US
-    async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts)), is_heavy):
+    async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts)), is_heavy) as turn:
         await primary.writable()
         primary.require_room()
         fence = Fence(primary, call.tenant, call.seen, (draft.head.key for draft in call.drafts), call.seen_by_shard)
-        outcomes, linked = await _write(primary, call, fence)
+        outcomes, linked = await _write(primary, call, fence, turn)
     await primary.committed()
     if call.tenant in primary.state.links:
         await settle_links(primary.mirror, call.tenant, (draft.head.key for draft in call.drafts))
@@ -65,7 +66,7 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
 
 
 async def _write(
-    primary: Primary, call: calls.WriteRecords, fence: Fence
+    primary: Primary, call: calls.WriteRecords, fence: Fence, turn: Turn
 ) -> tuple[list[calls.Outcome | None], dict[int, calls.Outcome | None]]:
     """The outcomes; and by place, the one that was planned for each record when it was linked."""
     state = primary.state
@@ -78,11 +79,11 @@ async def _write(
         if state.tenants[call.tenant].gone:
             return [("erased", None)] * len(call.drafts), {}
         drafts = list(zip(call.drafts[step], call.terms[step], strict=True))
-        learnt = _Learnt(await outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts]))
+        learnt = _Learnt(await turn.wait_for(outlived(primary, call.tenant, [draft.head.key for draft, _ in drafts])))
         async with primary.replica.context.parsing(_updates(primary, call.tenant, call.drafts[step])):
-            plan = await _put(primary, call.tenant, drafts, fence, learnt, linked, step.start)
+            plan = await _put(primary, call.tenant, drafts, fence, learnt, linked, step.start, turn)
         heads = [draft.head for draft, _ in drafts]
-        outcomes += await _once_retracted(primary, call.tenant, fence, heads, plan.outcomes)
+        outcomes += await turn.wait_for(_once_retracted(primary, call.tenant, fence, heads, plan.outcomes))
         stint.spend(sum(map(parsing_us, plan.changed.values())))
         if await stint.ends_before(step.stop):
             break
@@ -103,6 +104,7 @@ async def _put(
     learnt: _Learnt,
     linked: dict[int, calls.Outcome | None],
     first: int,
+    turn: Turn,
 ) -> "_Plan":
     """One step's drafts, from this place in the call."""
     state = primary.state
@@ -130,7 +132,7 @@ async def _put(
                     return plan
             logs |= {key: united(logs.get(key, b""), every) for key, every in plan.unbundled.items()}
             try:  # outside the lock, so that the tenant's other writes do not wait for the bundle
-                await bundle_subjects(primary, tenant, plan.unbundled, plan.unstored())
+                await turn.wait_for(bundle_subjects(primary, tenant, plan.unbundled, plan.unstored()))
                 learnt.bundled |= plan.unbundled
             except Unavailable:
                 learnt.withheld.update(plan.unbundled)

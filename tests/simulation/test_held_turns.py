@@ -1,16 +1,14 @@
-"""One tenant, shard or caller holds what all need."""
+"""A write that waits for somebody else holds no place that other tenants need."""
 
 import asyncio
 import contextlib
 
 from efface.api import schemas as s
-from tests.known_bugs.marks import known_bug
 from tests.known_bugs.simulated import simulated
 from tests.simulation.archive_faults import impaired
 from tests.simulation.plain import record
 
 
-@known_bug("hung_bundle_stops_all_writes")
 @simulated()
 async def test_writes_that_wait_for_the_bundle_hold_up_no_other_tenant(shop):
     def batch(number, *more):
