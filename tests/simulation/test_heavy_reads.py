@@ -5,10 +5,12 @@ import random
 
 from efface.api import schemas as s
 from efface.base.net import wire
+from efface.base.text import caseless
 from efface.shard import previews
 from tests.simulation.plain import Plain, record
 from tests.simulation.scenarios import scenario
 from tests.simulation.steps import calls_by_step
+from tests.simulation.test_reports import completed
 from tests.simulation.test_spellings import preview, subjects
 
 
@@ -96,3 +98,20 @@ async def test_no_step_of_a_list_of_open_erasures_grows_with_both_rows_and_shard
     assert steps[1] < 2 * steps[0], steps
     machine.holds -= 1
     machine.start()
+
+
+@scenario(builtin_workers=False, purge_interval_s=60.0)
+async def test_an_erasure_removes_many_phrases_in_steps_and_none_is_suggested_meanwhile(clients):
+    plain, erased = Plain(clients), []
+    hers = [record(f"r{n}", who="ada", suggest=[f"order {n} {i}" for i in range(999)] + ["order"]) for n in range(15)]
+    await plain.store(*hers, record("his", suggest=["order"]))
+
+    async def erase_and_suggest():
+        erased.extend((await plain.ask("erase", s.Erase(subjects("ada")))).erasures)
+        assert (await plain.ask("suggest", s.Suggest("order"))).suggestions == [s.Suggestion("order", 1)]
+
+    removed = await calls_by_step(plain.world, erase_and_suggest(), lambda frame: frame.f_code is caseless.__code__)
+    assert sum(removed) >= 15 * 999
+    assert max(removed) < 15 * 999 / 2
+    await completed(plain, erased[0])
+    assert (await plain.ask("certificate", id=erased[0].id))["removed"]["suggest_phrases"] == 3 * 15_000

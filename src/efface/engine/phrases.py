@@ -1,4 +1,4 @@
-"""One slice's autocomplete list. A phrase is here only while a living record supports it."""
+"""One slice's autocomplete list. A phrase is here only while a living record supports it, or one is `leaving`."""
 
 from bisect import bisect_left, bisect_right, insort
 from collections import Counter
@@ -8,6 +8,7 @@ from efface.api.limits import PHRASE_BYTES
 from efface.base.text import caseless
 from efface.cluster.control.model import Move
 
+PHRASES_A_STEP = 4096
 _BLOCK = 512
 _LAST = "\U0010ffff" * PHRASE_BYTES  # sorts after any phrase
 
@@ -19,6 +20,7 @@ class Phrases:
     def __init__(self) -> None:
         self.by_record: dict[bytes, tuple[str, ...]] = {}
         self.counts: dict[str, int] = {}
+        self.leaving: dict[bytes, None] = {}  # erased records. No answer may be made until they are removed
         self._blocks: list[list[tuple[str, str]]] = [[]]
         self._splits: list[tuple[str, str]] = []  # no entry of a block is below the split before it
         self._bounds: list[int] = [0]
@@ -58,7 +60,19 @@ class Phrases:
         self._bounds[at : at + 1] = [max(self.count(phrase) for _, phrase in half) for half in halves]
         self._splits.insert(at, block[_BLOCK])
 
+    def remove_leaving(self) -> None:
+        """One step's work. A person may have a million phrases."""
+        removed = 0
+        while self.leaving and removed < PHRASES_A_STEP:
+            record, _ = self.leaving.popitem()
+            removed += len(self.by_record[record])
+            self.remove(record)
+
+    def total(self) -> int:
+        return sum(self.counts.values()) - sum(len(self.by_record[record]) for record in self.leaving)
+
     def remove(self, record: bytes) -> None:
+        self.leaving.pop(record, None)
         for phrase in self.by_record.pop(record, ()):
             if self._hosted and self._hosted.covers(record) and (left := self._of_guests.pop(phrase) - 1):
                 self._of_guests[phrase] = left

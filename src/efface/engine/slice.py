@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
-from itertools import chain, islice
+from itertools import chain, filterfalse, islice
 from typing import TypeVar
 
 import numpy as np
@@ -93,7 +93,8 @@ class Slice:
 
     - `admit` is the only way in, and passes everything through the door. `erase` is the only way to hide, and `drop`
       the only way to forget. Each updates all four before it returns, and any exception in one closes the replica.
-    - What is dead is in neither the index nor the suggest list. It is hidden before anything of its batch is shown.
+    - What is dead is in neither the index nor the suggest list, or is `leaving` that. It is hidden before anything of
+      its batch is shown.
     - An artifact is shown only while every one of its sources is here and alive.
     - A record that is admitted as `new` is shown only after `confirm`.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
@@ -164,7 +165,7 @@ class Slice:
 
     def admit(self, items: Sequence[Item], new: New | None = None) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
-        self._require_open()
+        self.require_open()
         if len(parts := self._in_turn(items)) > 1:
             kept: dict[int, Item] = {}
             for part in parts:
@@ -212,7 +213,7 @@ class Slice:
             self.index.add(due)
             self.context.on_change(self)
 
-    def _require_open(self) -> None:
+    def require_open(self) -> None:
         if self.closed or self._failed:
             raise Unavailable("the tenant has just been erased, or its replica is reloading")
 
@@ -336,9 +337,13 @@ class Slice:
         if keys or died:
             with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
             self.lost_with |= dict.fromkeys(with_job, (0, 1))
-            for key in filter(by_record.__contains__, keys):
-                self.lost_with[key] = (len(by_record[key]), key in catalog.waiting)
-                self.phrases.remove(key)
+            leaving = list(filterfalse(self.phrases.leaving.__contains__, filter(by_record.__contains__, keys)))
+            has_job = map(set(with_job).__contains__, leaving)
+            self.lost_with.update(
+                zip(leaving, zip(map(len, map(by_record.__getitem__, leaving)), has_job, strict=True), strict=True)
+            )
+            self.phrases.leaving |= dict.fromkeys(leaving)
+            self.phrases.remove_leaving()
             reached = sorted(catalog.ancestry.reached(np.append(catalog.hide(keys), np.array(died, np.uint64))))
             catalog.hide(reached)
             self.index.hide(keys + reached)
@@ -349,7 +354,7 @@ class Slice:
 
     def read(self, read: Callable[[bytes], T], key: bytes) -> T:
         """One of the segment store's reads. A failure of the disk closes the replica."""
-        self._require_open()
+        self.require_open()
         try:
             return read(key)
         except (OSError, Corrupt) as error:
@@ -360,7 +365,7 @@ class Slice:
         return self.read(self.segment_store.get, key)
 
     def stored_bytes(self, key: bytes) -> int:
-        self._require_open()
+        self.require_open()
         return self.segment_store.stored_bytes(key)
 
     def parsing(self, keys: Iterable[bytes]) -> AbstractAsyncContextManager[None]:

@@ -136,14 +136,17 @@ async def _unindexed(slice_: Slice, living: list[bytes]) -> int:
 
 
 async def _stale_phrases(slice_: Slice, doubtful: Doubtful) -> int:
-    phrases = slice_.phrases
+    phrases, catalog = slice_.phrases, slice_.catalog
+
+    def is_stale(key: bytes) -> bool:
+        is_for_next_purge = key in phrases.leaving and key in catalog.hidden
+        return key in phrases.by_record and not catalog.readable(key) and not is_for_next_purge
+
     by_record, counts, listed = phrases.by_record.copy(), phrases.counts.copy(), phrases.listed()
     supported: Counter[str] = Counter()
     stale = 0
     async for records in paced(by_record, 4096):
-        stale += sum(
-            key in phrases.by_record and not slice_.catalog.readable(key) for key in doubtful(b"".join(records))
-        )
+        stale += sum(map(is_stale, doubtful(b"".join(records))))
     async for lists in paced(by_record.values(), 4096):
         supported.update(chain.from_iterable(lists))
     async for counted in paced(counts.items(), 4096):

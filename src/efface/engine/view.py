@@ -1,5 +1,7 @@
 """The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
 
+import asyncio
+
 from efface.base.items import Chunk, Item
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
@@ -66,12 +68,19 @@ class View(PeerView):
         """The keys of the living items that carry one of the tags of traces.py."""
         return self._slice.index.tagged(tag)
 
-    def suggest(self, prefix: str, count: int) -> list[tuple[str, int]]:
-        return self._own_phrases().top(prefix, count)
+    async def suggest(self, prefix: str, count: int) -> list[tuple[str, int]]:
+        return (await self._own_phrases()).top(prefix, count)
 
-    def count_phrases(self, phrases: list[str]) -> list[int]:
-        return list(map(self._own_phrases().count, phrases))
+    async def count_phrases(self, phrases: list[str]) -> list[int]:
+        return list(map((await self._own_phrases()).count, phrases))
 
-    def _own_phrases(self) -> Phrases:
-        self._slice.phrases.host(self._slice.hosted(), self.catalog.records_in)
-        return self._slice.phrases
+    async def _own_phrases(self) -> Phrases:
+        """For use in this step alone."""
+        slice_ = self._slice
+        while slice_.phrases.leaving:
+            with slice_.closing_on_failure():
+                slice_.phrases.remove_leaving()
+            await asyncio.sleep(0)
+            slice_.require_open()
+        slice_.phrases.host(slice_.hosted(), self.catalog.records_in)
+        return slice_.phrases

@@ -164,7 +164,7 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
         others = (key for span in ranges.outside(asked.owned) for key in catalog.heads.records_between(*span))
         guests = [head.chunks for head in map(catalog.readable, others) if head]
         own = catalog.records - len(guests), catalog.chunks - sum(guests)
-        yield [*own, sum(slice_.phrases.counts.values()), len(catalog.waiting), catalog.artifacts, 0, 0]
+        yield [*own, slice_.phrases.total(), len(catalog.waiting), catalog.artifacts, 0, 0]
         return
     keys, numbers = _covered(slice_, debt, target), list[int]()
     records = chunks = phrases = jobs = 0

@@ -26,12 +26,12 @@ def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | No
     return calls.ReadArtifact(item, list(map(view.get_id, records)), parents)
 
 
-def top_phrases(view: View, call: calls.TopPhrases) -> list[tuple[str, int]]:
-    return view.suggest(call.prefix, call.count)
+async def top_phrases(view: View, call: calls.TopPhrases) -> list[tuple[str, int]]:
+    return await view.suggest(call.prefix, call.count)
 
 
-def count_phrases(view: View, call: calls.CountPhrases) -> list[int]:
-    return view.count_phrases(call.phrases)
+async def count_phrases(view: View, call: calls.CountPhrases) -> list[int]:
+    return await view.count_phrases(call.phrases)
 
 
 def get_metas(view: View, call: calls.GetMetas) -> list[calls.RecordMeta | None]:
