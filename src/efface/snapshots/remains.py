@@ -39,6 +39,7 @@ class Remains:
         self.pulse: pulse.Pulse | None = None  # in the snapshots' place, as of before the bundle was read
         self.noted: Tail | None = None  # the same of how far the log had come
         self.state, self.last_entry = ClusterState(), b""
+        self.unlogged_through = 0  # the number of the last snapshot of a release that logged no subjects
 
     @classmethod
     async def open(
@@ -87,6 +88,8 @@ class Remains:
                 state.position = entry.position
                 for command in entry.commands:
                     state.apply(command)
+                if entry.format == 1:
+                    self.unlogged_through = state.snapshots.taken
         self.state, self.last_entry = state, last
 
     async def require_current(self) -> None:

@@ -40,6 +40,7 @@ from efface.erasure.ledger_store import LedgerStore
 from efface.snapshots import drill, liveness, seed
 from efface.snapshots.checking import Findings, check
 from efface.snapshots.remains import Pages, Remains
+from efface.snapshots.unlogged import gained_subjects
 
 READ_TRIES = 3
 
@@ -62,6 +63,7 @@ class Survey:
     remains: Remains
     snapshot: str
     restorable: dict[str, bool]  # whether each has all its files
+    unlogged: list[c.LogSubjects]
 
 
 @dataclass(frozen=True)
@@ -89,7 +91,8 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
             if not tries_left:
                 raise
     restorable = await remains.restorable()
-    return Survey(remains, _choose(restorable, source.snapshot, content.place), restorable)
+    snapshot = _choose(restorable, source.snapshot, content.place)
+    return Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot))
 
 
 async def restore(
@@ -121,7 +124,7 @@ async def restore(
             secret = found.remains.secret
         nodes = _found(root, addresses, settings, source, found, log_file, mode == "drill")
         try:
-            seed.write_page(log_file, [c.encode(_first_entry(nodes[0], settings, found, tail, mode == "drill"))])
+            _extend_log(log_file, found, _founding(nodes[0], settings, found, tail, mode == "drill"))
             for node in nodes:
                 _plant(node.folder, log_file, secret)
         except BaseException:
@@ -247,8 +250,10 @@ def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:
         return ledger.book.heads()[0]
 
 
-def _first_entry(first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool) -> c.Entry:
-    state, position = found.remains.state, found.remains.state.position + 1
+def _founding(
+    first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool
+) -> list[c.Command]:
+    state, position = found.remains.state, found.remains.state.position + len(found.unlogged) + 1
     kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
     commands: list[c.Command] = [
         c.Restored(first.founders, first.control, first.admin_token_hash, found.snapshot, kept, marker, is_drill),
@@ -258,7 +263,15 @@ def _first_entry(first: NodeConfig, given: Mapping[str, Any], found: Survey, tai
     ]
     if changes := {name: getattr(first.settings, name) for name in shared.CHANGEABLE if name in given}:
         commands.append(c.ChangeSettings(position, changes, "restore"))
-    return c.Entry(c.FORMAT, position, c.link_of(found.remains.last_entry), time.time_ns() // 1_000_000, 0, commands)
+    return commands
+
+
+def _extend_log(log_file: BinaryIO, found: Survey, founding: list[c.Command]) -> None:
+    raw, first = found.remains.last_entry, found.remains.state.position + 1
+    entries: list[list[c.Command]] = [[command] for command in found.unlogged]
+    for position, commands in enumerate([*entries, founding], first):
+        raw = c.encode(c.Entry(c.FORMAT, position, c.link_of(raw), time.time_ns() // 1_000_000, 0, commands))
+        seed.write_page(log_file, [raw])
 
 
 def _plant(folder: Path, log_file: BinaryIO, secret: bytes) -> None:

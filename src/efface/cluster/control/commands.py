@@ -443,6 +443,7 @@ class LogSubjects(Base):
 
     tenant: bytes
     subjects: dict[bytes, bytes]  # by record
+    is_backdated: bool = False  # a restore found them in the snapshots, so no tombstone had refused them
 
 
 class RetractSubjects(Base):

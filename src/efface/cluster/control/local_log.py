@@ -29,7 +29,10 @@ CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NO
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
-_LOG_SUBJECT = "INSERT INTO subjects VALUES (?1, ?2, ?3, ?3) ON CONFLICT DO UPDATE SET latest = ?3"
+_LOG_SUBJECT = """
+INSERT INTO subjects VALUES (?1, ?2, ?3, ?3)
+ON CONFLICT DO UPDATE SET position = min(position, ?3), latest = max(latest, ?3)
+"""
 _RETRACT_SUBJECT = "DELETE FROM subjects WHERE record = ? AND subject = ? AND latest <= ?"
 
 
@@ -64,7 +67,8 @@ class LocalLog:
                             steps = [(entry.position, command.records[at : at + INDEX_STEP_BYTES]) for at in starts]
                             self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", steps)
                         case c.LogSubjects():
-                            self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, entry.position))
+                            logged_at = 0 if command.is_backdated else entry.position
+                            self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, logged_at))
                         case c.RetractSubjects():
                             self._db.executemany(_RETRACT_SUBJECT, _rows(command.subjects, command.seen))
 

@@ -43,7 +43,7 @@ async def bundle_subjects(
         if subject in lacking[record] and not ((record, subject) in at_risk and subject in unpack(unstored[record])):
             del lacking[record][subject]
             position = max(position, logged_at)
-    for some in _in_commands({record: b"".join(left) for record, left in lacking.items() if left}):
+    for some in in_commands({record: b"".join(left) for record, left in lacking.items() if left}):
         position = await primary.mirror.propose(c.LogSubjects(tenant, some))
     await primary.mirror.bundled(position)
 
@@ -67,7 +67,7 @@ async def retract_subjects(primary: Primary, tenant: bytes, fence: Fence, refuse
         primary.retracted_through = seen
         try:
             await _stamp_anew(primary, tenant, fence, sorted(filter(heads.__contains__, stray)))
-            for some in _in_commands(dict(sorted(stray.items()))):
+            for some in in_commands(dict(sorted(stray.items()))):
                 position = await primary.mirror.propose(c.RetractSubjects(tenant, some, seen))
             await primary.mirror.bundled(position)
         except Unavailable:
@@ -85,7 +85,7 @@ async def _stamp_anew(primary: Primary, tenant: bytes, fence: Fence, records: li
     await primary.committed()
 
 
-def _in_commands(subjects: dict[bytes, bytes]) -> Iterator[dict[bytes, bytes]]:
+def in_commands(subjects: dict[bytes, bytes]) -> Iterator[dict[bytes, bytes]]:
     some, size = dict[bytes, bytes](), 0
     for record, packed in subjects.items():
         for at in range(0, len(packed), COMMAND_BYTES):
