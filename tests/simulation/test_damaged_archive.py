@@ -1,9 +1,24 @@
 """Damage to any object of the snapshots or the bundle is not believed. It is mended, or the loss is reported."""
 
-from tests.known_bugs.simulated import reach, simulated
+import asyncio
+import re
+
+import pytest
+
+from tests.damage import DAMAGES, deleted, flipped, kind_of
+from tests.known_bugs.simulated import PATIENCE_S, reach, simulated, within
 from tests.simulation.plain import record
+from tests.simulation.restoring import destroy
 
 RECORDS = [record(f"r{n}", f"canary {n} " + "words " * 20) for n in range(300)]
+KEPT = RECORDS[:60]
+KINDS = [
+    *(("archive", kind) for kind in ("content-*/*-*/*.*-*", "bundle-position", "markers/*-*", "pulses/*")),
+    *(
+        ("bundle", kind)
+        for kind in ("head", "manifests/*.*-*", "keys/*.*-*", "tail", "entries/*-*", "markers/*-*", "pulses/*")
+    ),
+]
 
 
 @simulated(encrypt=False)
@@ -15,3 +30,76 @@ async def test_records_in_a_zeroed_block_of_a_snapshot_can_be_written_again(shop
     await shop.restore(taken)
     await reach("the restored cluster", lambda: shop.is_stored(record("new", "text")))
     assert {result.status for result in (await shop.put(*RECORDS)).results} == {"stored"}
+
+
+async def filled(shop):
+    """Returns a snapshot, since which ada has been erased."""
+    await shop.store(*KEPT, record("hers", "secret", who="ada"), record("his", "private", who="bob"))
+    taken = await shop.snapshot()
+    await shop.certificate(await shop.erase("ada"))
+    await asyncio.sleep(5)
+    return taken
+
+
+def damage_one(store, kind, damage):
+    """Returns its name, and what it was."""
+    name = min(name for name in store.objects if kind_of(name) == kind)
+    if (data := damage(sound := store.objects.pop(name))) is not None:
+        store.objects[name] = data
+    return name, sound
+
+
+async def lacking(shop):
+    """The records that a restored cluster lacks, once it has shown that it serves nothing wrong."""
+    await reach("the restored cluster", lambda: shop.is_stored(record("new", "text")))
+    assert not await shop.found("secret") and not await shop.is_stored(record("late", "secret", who="ada"))
+    texts = [await shop.text(one.id) for one in KEPT]
+    assert all(text in (None, one.chunks[0].text) for text, one in zip(texts, KEPT, strict=True))
+    return [one for text, one in zip(texts, KEPT, strict=True) if text is None]
+
+
+def with_each_damage(script):
+    def test(place, kind, damage, encrypt):
+        shape = simulated(encrypt=encrypt, shrunk=("TAIL_BYTES", "PART_BYTES"))
+        shape(script)(place=place, kind=kind, damage=damage)
+
+    cases = [(*each, damage, True) for each in KINDS for damage in DAMAGES]
+    cases += [(*KINDS[0], damage, False) for damage in DAMAGES]
+    return pytest.mark.parametrize(("place", "kind", "damage", "encrypt"), cases)(test)
+
+
+@simulated(shrunk=("TAIL_BYTES", "PART_BYTES"))
+async def test_every_kind_of_object_is_listed(shop):
+    await filled(shop)
+    found = {(place, kind_of(name)) for place in ("archive", "bundle") for name in getattr(shop, place).objects}
+    assert found == set(KINDS), sorted(found)
+
+
+@with_each_damage
+async def test_after_a_loss_a_restore_is_right_or_says_what_it_lacks(shop, place, kind, damage):
+    taken = await filled(shop)
+    destroy(shop.world)
+    damage_one(getattr(shop, place), kind, damage)
+    if not await shop.try_to_restore(taken):
+        assert damage is not flipped, "one bit has cost the whole restore"
+    elif lost := await lacking(shop):
+        assert damage is not flipped or (len(lost) == 1 and kind.startswith("content"))
+        assert await within(PATIENCE_S, lambda: shop.world.etcd.state.snapshots.by_id[taken].damage), "nothing is said"
+        assert await shop.is_stored(*lost)
+
+
+@with_each_damage
+async def test_a_living_cluster_mends_it_and_can_be_restored_whole(shop, place, kind, damage):
+    await filled(shop)
+    name, sound = damage_one(store := getattr(shop, place), kind, damage)
+    if damage is deleted and kind in ("tail", "markers/*-*"):  # as in an empty mount point, where nothing is written
+        await asyncio.sleep(PATIENCE_S)
+        problems = (await shop.ask("cluster")).problems
+        assert name not in store.objects and any(re.search("is missing|is empty", each) for each in problems), problems
+        store.objects[name] = sound
+    assert ("snapshots", "verified") in await shop.outcomes(await shop.erase("bob"))
+    assert not shop.archive.holds("private")
+    taken = await shop.snapshot()
+    await asyncio.sleep(5)
+    assert await shop.try_to_restore(taken)
+    assert not await lacking(shop) and not await shop.found("private")

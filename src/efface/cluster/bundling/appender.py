@@ -59,6 +59,10 @@ class Appender:
         self._beat = True
         self._asked.notify()
 
+    def recount(self) -> None:
+        """Has the next write look for missing parts."""
+        self._counted = [], 0.0
+
     async def append(self, position: int, link: bytes) -> int:
         await self._log.reach(position)
         if self._log.archive.link(position) != link or not self._state.bundle.shared or not self._site.booted:
@@ -137,7 +141,7 @@ class Appender:
     async def write_over(self, bundle: Bundle, earlier: Tail, tag: str) -> None:
         """Puts the whole log in the place of a damaged tail, with such parts of an earlier one as are left."""
         self._site.require_owner()
-        self._counted = [], 0.0
+        self.recount()
         parts = await self._present(bundle, earlier.parts)
         await self._write(
             bundle, replace(earlier, tag=tag), *await self._catch_up(bundle, parts, self._log.tip.position)

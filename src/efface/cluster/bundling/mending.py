@@ -38,6 +38,7 @@ class Mending:
                 continue
             (bundle, tail), begun = seen, self._state.snapshots.taken
             if tail.writer == self._env.node and tail.parts and (begun != taken or now_s() >= due_s):
+                self._appender.recount()
                 following = next((part for part in tail.parts if part.last > after), tail.parts[0])
                 for part in tail.parts if begun != taken else [following]:
                     await attempt(self._mend_part(bundle, tail, part))
