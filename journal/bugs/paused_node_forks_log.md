@@ -12,7 +12,8 @@ an outside etcd is restored. The node thaws, reads the old answers and appends. 
 **What is left.** A pause that begins between the last answer and the append, and lasts through other nodes' entries and a
 restore of etcd. No check before an append closes that, since a restored etcd is exactly what it was. The majority's log
 would have to overwrite the store's, and every node that took the other entry would have to give it up. That was not
-built. Tombstones and revocations are rescued, and those erasures complete anew.
+built. Tombstones and revocations are rescued, and those erasures complete anew
+(`test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd` in `tests/known_bugs`).
 
 **Test.** `test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_on_top_of_the_loss`.
 

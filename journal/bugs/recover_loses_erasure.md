@@ -15,4 +15,4 @@ A status waits for the whole log that it was read from, so `complete` does not r
 `test_with_no_bundle_the_longest_log_goes_on_and_a_voter_that_returns_brings_its_tombstones`, which now expects a 503.
 
 **Cost.** From 11 nodes up with no bundle, an erasure or a status makes every node save a checkpoint, and fails without a
-majority of all nodes. It was not measured. Cut-off voters can still serve reads, since nothing outside tells them to stop.
+majority of all nodes. It was not measured. Their reads are the subject of [another entry](recover_leaves_old_side_serving.md).

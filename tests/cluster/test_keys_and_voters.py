@@ -53,7 +53,7 @@ def test_a_lost_control_store_is_made_anew_although_the_node_that_was_asked_rest
         cluster.wait_healthy()
 
 
-def test_with_no_shared_bundle_the_command_says_what_may_be_lost(tmp_path):
+def test_with_no_shared_bundle_the_command_keeps_every_erasure(tmp_path):
     cluster = LocalCluster(tmp_path, shards=1, **SMALL)
     for node_file in (config.folder / NODE_FILE for config in cluster.configs):
         node_file.write_text(node_file.read_text().replace("../recovery/bundle", "own-bundle"))
@@ -67,6 +67,6 @@ def test_with_no_shared_bundle_the_command_says_what_may_be_lost(tmp_path):
             with Client(cluster.client_toml, urls=[cluster.urls[node]]) as restarted:
                 assert not restarted.cluster().healthy
         said = command(cluster, "recover", "--yes")
-        assert "share no recovery bundle" in said and "The control store is back" in said
+        assert "The control store is back" in said
         assert [bool(client.get_record("a", f"r{number}")) for number in (1, 2)] == [False, True]
         wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")

@@ -38,16 +38,6 @@ async def test_nodes_that_are_added_while_one_is_dead_can_destroy_keys(shop):
     assert status.state == "complete", status.waiting_on
 
 
-@known_bug("replaced_only_node_is_stranded")
-@simulated(nodes=1, shares_bundle=False)
-async def test_the_only_node_can_be_replaced_by_another_machine(shop):
-    await shop.store(record("r1", "text", who="ada"))
-    (await shop.admit(replaces="n1")).start()
-    await reach("n1 to be removed", lambda: shop.world.etcd.state.nodes["n1"].state == "removed")
-    shop.lose("n1")
-    assert await within(60, lambda: shop.try_to_erase("ada")), (await shop.ask("cluster")).problems
-
-
 @known_bug("replace_deletes_before_copy")
 @simulated(shards=4)
 async def test_replace_copies_each_replica_before_it_drops_one(shop):
@@ -109,16 +99,3 @@ def test_a_replace_that_is_called_off_keeps_the_old_node(tmp_path):
         need(replace(nodes, "n1").exit_code == 0, "a new node")
         if efface(nodes, "cluster", "remove", nodes.folder, "n4", "--yes").exit_code == 0:
             assert listed_urls(nodes) == set(nodes.urls)
-
-
-@known_bug("grown_cluster_hangs_on_first_machine")
-@simulated(nodes=1, shares_bundle=False)
-async def test_a_cluster_that_grew_from_one_machine_goes_on_without_it(shop):
-    await shop.store(record("r1", "text", who="ada"))
-    await shop.snapshot()
-    for _ in range(2):
-        (await shop.admit()).start()
-    await reach("three voters", lambda: len(shop.world.etcd.state.control) == 3)
-    await asyncio.sleep(30)
-    shop.lose("n1")
-    assert await within(60, lambda: shop.try_to_erase("ada"))

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
@@ -15,7 +14,7 @@ from tests.simulation.archive_faults import flip, impaired, move, unmounted
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, summarise, write
 from tests.simulation.schedule import simulate
 from tests.simulation.test_snapshots import outcome, take
-from tests.simulation.world import Shape, World
+from tests.simulation.world import Shape
 
 DAY_MS = 86_400_000
 
@@ -405,8 +404,4 @@ def test_separate_machines_with_the_default_places_are_told_that_they_have_no_ba
         await moved(clients, await move(clients.world))
         assert not any("there are no backups" in warning for warning in (await status(clients)).warnings)
 
-    def apart():
-        member = World.member
-        World.member = staticmethod(lambda number: replace(member(number), host=f"machine-{number}"))
-
-    assert simulate(0, script, Shape(shares_bundle=False), plant=apart).failure is None
+    assert simulate(0, script, Shape(shares_bundle=False, apart=True)).failure is None

@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.config import voters
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Kind
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.tail import Bundle
@@ -44,8 +45,6 @@ async def history(clients):
 
 
 async def recover(clients, node="n7"):
-    if not clients.world.shape.shares_bundle:  # nothing is waited for, and only a real node answers before it restarts
-        delay(clients, 0.1, lambda _, __, call: is_a(call, "FoundEra"))
     begun = await insist(partial(clients.world.ask, "recover", node=node))
     while True:  # a call that meets the node's restart gets no answer
         with contextlib.suppress(Unavailable, TimeoutError):
@@ -164,6 +163,66 @@ async def test_with_no_bundle_cut_off_voters_show_no_status_that_a_recovery_woul
         await recover(clients)
     await insist(partial(clients.wait_complete, erasure))
     assert await insist(partial(clients.get_record, kept))
+
+
+@scenario(**SHAPE, shares_bundle=False)
+async def test_with_no_bundle_cut_off_voters_serve_nobody_whom_the_recovered_cluster_has_erased(clients):
+    world, doomed = clients.world, await write(clients, 0)
+    await history(clients)
+    with Faults(clients).cut(apart(OLD_SIDE)):
+        assert await clients.get_record(doomed, "n1")
+        await recover(clients)
+        await insist(partial(clients.erase, doomed, "n7"))
+        for node in OLD_SIDE:
+            with pytest.raises(Unavailable):
+                await clients.get_record(doomed, node)
+    await world.until(partial(unwhole, world), 120)
+
+
+@scenario(**SHAPE, shares_bundle=False)
+async def test_with_no_bundle_a_bare_majority_of_all_nodes_serves_again_after_a_power_cut(clients):
+    world, kept = clients.world, await write(clients, 0)
+    async with contextlib.AsyncExitStack() as outage:
+        for name in "n5", "n6", "n7":
+            await outage.enter_async_context(Faults(clients).down(world.machines[name]))
+        for machine in world.machines.values():
+            machine.kill(power=True)
+            machine.start()
+        await asyncio.wait_for(insist(partial(clients.get_record, kept, "n1")), 10)
+        await asyncio.sleep(5)
+        for _ in range(40):  # longer than any word lasts
+            assert await clients.get_record(kept, "n1")
+            await asyncio.sleep(0.5)
+
+
+@pytest.mark.parametrize("shares_bundle", [True, False])
+def test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget(shares_bundle):
+    @scenario(**SHAPE, shares_bundle=shares_bundle)
+    async def run(clients):
+        world = clients.world
+        await history(clients)
+        with Faults(clients).cut(apart(OLD_SIDE)), without_bundle(world, OLD_SIDE if shares_bundle else ()):
+            added = await attempt(world.ask("add_node", request=world.new_node(world.member(8)), node="n1"))
+            assert "n8" in world.etcd.state.nodes
+            await recover(clients)
+        await world.until(partial(unwhole, world), 120)
+        assert added is None and "n8" not in world.etcd.state.nodes
+
+    run()
+
+
+@scenario(shares_bundle=False)
+async def test_with_no_bundle_an_erasure_is_acknowledged_only_once_most_voters_have_it(clients):
+    """A recovery reads the nodes' logs, and their witnesses keep no entry."""
+    world, doomed = clients.world, await write(clients)
+    await history(clients)
+    for name in "n2", "n3":
+        world.machines[name].ends[Address(name, "log")].process.pauses += 1
+    acknowledged = await attempt(clients.erase(doomed, "n1"))
+    for name in "n2", "n3":
+        world.loop.resume(world.machines[name].ends[Address(name, "log")].process)
+    assert not acknowledged
+    await insist(partial(clients.erase, doomed, "n1"))
 
 
 async def put(world, tenant, subject):

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
@@ -15,7 +14,6 @@ from efface.placement.health import Heartbeat
 from efface.proof.custody import Clean
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, write
-from tests.simulation.world import World
 
 
 async def signers(clients, erasure, node):
@@ -117,11 +115,8 @@ async def test_a_member_cannot_speak_for_another(clients):
         speaking.result()
 
 
-def test_status_says_when_traffic_between_machines_is_plain_text(monkeypatch):
-    member = World.member
-    monkeypatch.setattr(World, "member", staticmethod(lambda number: replace(member(number), host=f"db{number}")))
-
-    @scenario()
+def test_status_says_when_traffic_between_machines_is_plain_text():
+    @scenario(apart=True)
     async def run(clients):
         await asyncio.sleep(5)
         (warning,) = [text for text in (await clients.read("cluster")).warnings if "not encrypted" in text]

@@ -41,6 +41,8 @@ class Shape:
     workers: int = 1
     encrypt: bool = True
     shares_bundle: bool = True  # otherwise its path is another folder on each machine
+    apart: bool = False  # each node has a host of its own
+    require_bundle: bool = True
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
@@ -129,9 +131,9 @@ class World:
         admission = self._endorse(self.config.cluster_id, [member], len(self.machines) + 1)[member.name]
         return NewNode(member.name, member.host, member.port, member.zone, replaces, admission)
 
-    @staticmethod
-    def member(number: int) -> Member:
-        return Member(f"n{number}", "127.0.0.1", 7000 + 50 * number, f"zone{number % 3}")
+    def member(self, number: int) -> Member:
+        host = f"machine-{number}" if self.shape.apart else "127.0.0.1"
+        return Member(f"n{number}", host, 7000 + 50 * number, f"zone{number % 3}")
 
     def add_machine(self, member: Member) -> Machine:
         self.random.randbytes(32)  # so that a seed draws the schedule that it always drew

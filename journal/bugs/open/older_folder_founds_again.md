@@ -14,8 +14,15 @@ for such a folder.
 **Cause:** only those notes, which `cluster add` and `replace` write, tell the folder from that of a first start. It names no
 other node to ask. The changelog's steps for upgrading say how to copy them into `DIR`.
 
-**A fix needs** a first start that is an act of its own, so that an empty data folder alone never founds a cluster.
+**Narrowed.** If the folder's `bundle_path` is the shared one, the bundle shows that the node has run. If that is away, the
+second cluster takes no data. When it is back, the second cluster leaves it alone
+(`test_a_second_founding_leaves_the_bundle_of_the_first_alone`). What is left is a `bundle_path` that is empty on that machine:
+the default, after `snapshot move`, or a mount point with nothing mounted.
+
+**A fix needs** a first start that is an act of its own. The folder, the empty disk and the silence are exactly those of a
+first start, so a token that the first start uses up is in the copy too, and one that expires would stop a folder that is
+merely started late. Only a second command can differ, and `efface node` alone must found a cluster.
 
 **Seen:** 2 of 2; it holds with the notes.
 
-**Test:** none.
+**Test:** `test_a_founders_folder_from_before_the_growth_founds_no_second_cluster` in `tests/known_bugs`.

@@ -21,9 +21,6 @@ from efface.cluster.recovery import FAILED, MAKING, WAITING
 POLL_S = 0.5
 PATIENCE_S = 600.0
 NOTICES_S = 4.0  # longer than a node's notices take to show
-NO_BUNDLE = (
-    "The nodes share no recovery bundle, so nothing stops the missing nodes from serving. Make sure that they are off."
-)
 
 
 @click.command()
@@ -38,8 +35,6 @@ def recover(folder: Path, yes: bool) -> None:
         confirm("Leave the present voters for good, and make a new control store from the nodes that are up?")
     url, begun = _begin(folder)
     say(f"Recovering from {', '.join(begun.present)}.")
-    if not begun.has_bundle:
-        remark(NO_BUNDLE)
     with connected(folder, retry_s=0, urls=[url]) as client:
         voters = _await_voters(client, voter_count(len(begun.present)))
     say(f"The control store is back, with the voters {', '.join(voters)}.")

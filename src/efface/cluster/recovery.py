@@ -3,7 +3,7 @@
 The voters may only be cut off, and run on (models/restart.py). So the node that is asked:
 
 1. has a majority of all nodes *secede*: they take no more entries, and vouch for nobody;
-2. claims the recovery bundle, and waits until the old side's last look at it has run out;
+2. claims the recovery bundle, and waits until the old side's last look at it, or their last word, has run out;
 3. takes the longest of their logs and the bundle's, which has all that the old side ever acknowledged;
 4. ends it with the entry that begins a new era, and founds a control store as its only voter.
 
@@ -235,6 +235,8 @@ class Recovery:
             if own.archive.link(tail.position) != tail.link:
                 raise Unavailable("the recovery bundle and the nodes hold different logs")
             commands.append(c.ClaimBundle(tail.origin, tail.generation))
+        else:
+            await asyncio.sleep(succession.LOOK_LASTS_S)  # the last word that these nodes gave runs out
         if shortfall := self._shortfall(stances):  # by the members that the longer log names
             raise Unavailable(shortfall)
         if self._seceded_for == era:

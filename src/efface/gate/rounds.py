@@ -16,6 +16,7 @@ from efface.base.errors import Overloaded
 from efface.base.net.rpc import ANY, Address
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import local_log
+from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
@@ -180,7 +181,8 @@ class Rounds:
         if self._state.control == this.control:
             fresh = False
             try:
-                replaced = self._state.bundle.shared and self._loop.time() >= self._env.board.look_ends_s()  # perhaps
+                is_replaceable = self._state.bundle.shared or leans_on_majority(self._state)
+                replaced = is_replaceable and self._loop.time() >= self._env.board.look_ends_s()  # perhaps
                 fresh = self._mirror.booted and not replaced and all(map(self._marks.is_ours, this.marks))
             finally:  # that reads the disk, and a round that never ended would hold up every later one
                 self._end(this, fresh)

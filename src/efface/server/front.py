@@ -62,6 +62,8 @@ class Front:
                 raise Unavailable(
                     f"this is in force, but a restore could undo it, so send it again: {failure}"
                 ) from None
+            if self.state.outnumbers_voters:  # or `cluster recover` could undo it
+                await self.mirror.published(position)
         return position
 
     async def ensure_tenant(
@@ -70,6 +72,8 @@ class Front:
         """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
+            if not self.state.bundle.decided_at:  # a cluster that could acknowledge no erasure takes no data
+                await self.mirror.bundled(self.state.position)
             await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH))
             tenant = self.state.tenants[key]
         await self._announcer.announce(shaped_at := tenant.shaped_at)

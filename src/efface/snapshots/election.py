@@ -5,12 +5,13 @@ Two may both think so for a while. That costs time and no safety, because openin
 
 import asyncio
 import secrets
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all, now_s
 from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.control.bundle import sharers
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.snapshots import calls, pulse
@@ -74,7 +75,7 @@ class Election:
         """Leaves a marker that so many control nodes see that every majority has one of them."""
         site = self._sites.at(places)
         await site.leave_marker(marker)
-        answers = await self._ask(calls.SeesArchive(marker, dict(places or {})))
+        answers = await self._ask(calls.SeesArchive(marker, dict(places or {})), sharers(self._state))
         blind = {name: sight.blindness for name, sight in answers.items() if sight and not sight.sees}
         if not blind and sum(map(bool, answers.values())) >= majority(len(self._state.control)):
             return
@@ -101,8 +102,8 @@ class Election:
             ours = filter(site.is_own_marker, await store.names(MARKERS))
             await store.delete([name for name in ours if name not in kept])
 
-    async def _ask(self, call: calls.SeesArchive) -> dict[str, calls.Sight | None]:
-        keepers = self._state.usable_voters
+    async def _ask(self, call: calls.SeesArchive, nodes: Sequence[str] = ()) -> dict[str, calls.Sight | None]:
+        keepers = nodes or self._state.usable_voters
         answers = await attempt_all(self._env.net.call(Address(keeper, "steward"), call, ASK_S) for keeper in keepers)
         return dict(zip(keepers, answers, strict=True))
 

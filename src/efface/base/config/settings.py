@@ -59,6 +59,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
+    require_bundle: bool = True  # nodes on several machines neither found nor join a cluster unless they share it
     # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
     # nothing beside a real model's (journal/jobs.md).
     builtin_workers: bool = False

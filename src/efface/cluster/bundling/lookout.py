@@ -2,6 +2,7 @@
 
 If it cannot look, a control node's look does as well. If nobody can, so does the word of a majority of all nodes that
 have stayed up: a cluster that was stopped or frozen may have been replaced meanwhile, and one that ran on was not.
+With no bundle, a cluster that could be recovered without its voters goes by that word alone.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
 from efface.cluster.bundling.site import Behind, Contradicted, Site
+from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 from efface.cluster.etcd.calls import ShowBundle
@@ -120,7 +122,10 @@ class Lookout:
 
     def _go_on_without(self, began_s: float) -> None:
         self._admitted.set()
-        if self._site.booted:  # so that no request fails at the moment when the nodes begin to share one
+        if self._site.booted and leans_on_majority(self._state):
+            self._notice_pause()
+            self._stayed_up = True  # its word then only says that it has not left for a new control store
+        elif self._site.booted:  # so that no request fails at the moment when the nodes begin to share one
             self._serve_until(began_s + LOOK_LASTS_S)
 
     async def _show_stamps(self, bundle: Bundle, tail: Tail) -> None:
@@ -167,7 +172,8 @@ class Lookout:
             await asyncio.sleep(AGAIN_S if self._until_s < now_s() else ASK_S)
             self._notice_pause()
             ends_soon = self._until_s < now_s() + LOOK_LASTS_S / 2
-            if ends_soon and self._state.bundle.shared and not self._contradicted and not self.seen:
+            cannot_look = leans_on_majority(self._state) or (self._state.bundle.shared and not self.seen)
+            if ends_soon and cannot_look and not self._contradicted:
                 await attempt(self._ask_others())
 
     async def _ask_others(self) -> None:

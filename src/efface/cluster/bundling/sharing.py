@@ -1,7 +1,8 @@
 """Finds out whether the nodes share a bundle. No setting can say: one path may be one folder, or one on each machine.
 
 So a node begins an empty bundle, and asks the other control nodes whether they find it. From then on a bundle that is
-missing is a fault, and never a reason to go on without. Only a new control node that has never seen it is one.
+missing is a fault, and never a reason to go on without. Only a new node that has never seen it is one, and on several
+machines only if the operator has said so (`require_bundle`). Else the cluster takes no data, or the node stays out.
 """
 
 import asyncio
@@ -9,21 +10,26 @@ import os
 from typing import NoReturn
 
 from efface.base.config.settings import Settings
+from efface.base.config.voters import MOST_VOTERS
 from efface.base.environment import Environment
+from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, attempt_all, now_s
+from efface.base.tasks import attempt, attempt_all, insist, now_s
 from efface.bundle.stores.objects import ArchiveError, Conflict, own_names
 from efface.bundle.tail import PARTS, Bundle, Tail, new_origin
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import commands as c
+from efface.cluster.control.bundle import sharers
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 
 ASK_S = 2.0
 TURN_S = 1.0  # each control node leaves it to those before it for this long
 AGAIN_S = 10.0
-UNSHARED = "bundle_unshared"
+UNSHARED, KEPT_OUT = "bundle_unshared", "kept_out"
+SHARE = "Give the cluster places that every machine sees, with `efface snapshot move`"
+OR_DO_WITHOUT = f"{SHARE}, or do without backups and the bundle's checks: `efface settings require_bundle=false`"
 
 
 class Sharing:
@@ -37,7 +43,7 @@ class Sharing:
         while True:
             urgent = state.needs_bundle and not state.bundle.shared
             await (self._log.grown.wait(0.1) if urgent else asyncio.sleep(TURN_S))
-            unseen = [node for node in state.usable_voters if node not in state.bundle.seen_by]
+            unseen = [node for node in sharers(state) if node not in state.bundle.seen_by]
             if state.bundle.shared:
                 self.trouble = ""
                 self._env.notices.clear(UNSHARED)
@@ -47,6 +53,52 @@ class Sharing:
                 await attempt(self._welcome(unseen) if state.bundle.shared else self._try_to_share())
                 await asyncio.sleep(TURN_S * bool(self.trouble))
                 since_s = now_s()
+
+    async def join(self) -> None:
+        """Returns once this node may log its start. Before a new node's first, no data or vote has passed to it."""
+        env = self._env
+        if self._has_joined or any(member.name == env.node for member in env.config.founders):
+            return
+        await insist(lambda: self._decide([]))  # what follows must not go by an old part of the log
+        while not await attempt(self._may_join()):
+            await asyncio.sleep(TURN_S)
+        env.notices.clear(KEPT_OUT)
+
+    @property
+    def _has_joined(self) -> bool:
+        return (node := self._state.nodes.get(self._env.node)) is not None and node.started
+
+    async def _decide(self, commands: list[c.Command]) -> None:
+        await self._log.reach(await self._log.propose(commands))
+
+    async def _may_join(self) -> bool:
+        env, state, known = self._env, self._state, self._state.bundle
+        if (node := state.nodes.get(env.node)) is None:
+            return False
+        if node.started or (state.size >= MOST_VOTERS and node.replaces not in state.control):  # it gets no vote
+            return True
+        reason = "the nodes share none"
+        if known.shared:
+            try:
+                async with self._site.within(AGAIN_S):
+                    if await self._sees(calls.SeesBundle(known.origin)):
+                        return True
+                reason = f"it is missing from {env.settings.bundle_path}"
+            except Unavailable as failure:
+                reason = str(failure)
+        if state.snapshots.marker or self._must_share():
+            cure = SHARE if state.snapshots.marker else OR_DO_WITHOUT
+            env.notices.problem(KEPT_OUT, f"it does not join until it sees the recovery bundle ({reason}). {cure}")
+            return False
+        if known.shared and state.size == 1:  # the only node that sees it may be about to leave
+            await self._decide([c.ShareBundle(known.decided_at, "", ())])
+            return False
+        return True
+
+    def _must_share(self) -> bool:
+        nodes, me = self._state.nodes, self._env.node
+        machines = {nodes[name].member.machine for name in (*self._state.members, me)}
+        return self._env.settings.require_bundle and len(machines) > 1
 
     async def _try_to_share(self) -> None:
         env, state = self._env, self._state
@@ -63,8 +115,9 @@ class Sharing:
             else:
                 env.notices.problem(UNSHARED, f"cannot begin the recovery bundle: {failure}")
             return
-        seen, blind = await self._ask(list(state.usable_voters), tail.origin)
-        if marker or (not blind and len(seen) >= majority(len(state.control))):  # snapshots have shown it already
+        seen, blind = await self._ask(asked := list(sharers(state)), tail.origin)
+        enough = majority(max(len(state.control), len(asked)))
+        if marker or (not blind and len(seen) >= enough):  # snapshots have shown it already
             commands: list[c.Command] = [c.ShareBundle(decided_at, tail.origin, seen)]
             if state.snapshots.kept and not state.snapshots.taking and env.settings.snapshot_interval_s:
                 # Subjects that were added until now, as by an earlier release, are in no log and perhaps no snapshot.
@@ -80,6 +133,8 @@ class Sharing:
             raise ArchiveError(f"the snapshots' keys are missing from {bundle.store.place}")
         if tail is None and (head := await bundle.store.get("head")) and bundle.cluster.encode() not in head.data:
             raise ArchiveError(f"{bundle.store.place} is the recovery bundle of another cluster")  # in an older format
+        if tail and not self._state.bundle.decided_at and not marker and not await self._site.contains(bundle, tail):
+            raise ArchiveError(f"{bundle.store.place} shows that this cluster has been founded before")
         return bundle, tail or await bundle.swap(Tail(new_origin(), self._state.bundle.generation))
 
     def _may_be_local(self) -> bool:
@@ -89,6 +144,10 @@ class Sharing:
         return not config.me.is_loopback and self._env.settings.bundle_path == default
 
     async def _do_without(self, decided_at: int, reason: str) -> None:
+        if not decided_at and self._must_share():
+            self.trouble = f"the nodes share none ({reason}). {OR_DO_WITHOUT}"
+            self._env.notices.problem(UNSHARED, f"it takes no data without a recovery bundle, and {self.trouble}")
+            return
         self._env.notices.warning(
             UNSHARED,
             f"the nodes share no recovery bundle ({reason}), so nothing outside them can tell that their disks are"
@@ -110,7 +169,7 @@ class Sharing:
         seen, blind = await self._ask(list(dict.fromkeys([self._env.node, *unseen])), origin)
         if self._env.node not in seen:
             return
-        if blind and not self._state.snapshots.marker:
+        if blind and not self._state.snapshots.marker and not self._must_share():
             await self._do_without(decided_at, f"{', '.join(blind)} cannot see it")
         elif set(seen) - set(seen_by):
             await self._log.propose([c.ShareBundle(decided_at, origin, tuple(dict.fromkeys(seen_by + seen)))])

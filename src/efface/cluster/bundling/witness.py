@@ -1,7 +1,7 @@
 """The recovery bundle as the outside witness: no reply shows what a restore could take back."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
@@ -31,7 +31,7 @@ class OutsideWitness:
         self._appender, self._sharing = Appender(env, log, site), Sharing(env, log, site)
         self._lookout = Lookout(env, log, site, self._appender)
         self._mending = Mending(env, log, site, self._lookout, self._appender)
-        self.admit = self._lookout.admit
+        self.admit, self.join = self._lookout.admit, self._sharing.join
         self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
         self._failing = False
         self._published = 0
@@ -39,6 +39,8 @@ class OutsideWitness:
         env.net.handle(control_calls.Publish, lambda call: self._publish(call.position))
         env.net.handle(calls.AppendToBundle, lambda call: self._appender.append(call.position, call.link))
         env.net.handle(calls.Keep, lambda call: log.keep(call.position))
+        env.net.handle(control_calls.CopyToVoters, lambda call: self._copy_to_voters(call.position))
+        env.net.handle(calls.Take, lambda call: log.reach(call.position))
 
     async def run(self) -> None:
         await together(self._appender.run(), self._lookout.run(), self._sharing.run(), self._mending.run())
@@ -99,13 +101,26 @@ class OutsideWitness:
             return await kept_by(node)
 
         first = asyncio.ensure_future(attempt(bundled()))
-        asked, votes = [first, *(asyncio.ensure_future(attempt(slow_or_failed(node))) for node in nodes)], 0
-        try:
-            for answer in asyncio.as_completed(asked):
-                if (votes := votes + (await answer or 0)) >= majority(len(nodes)):
-                    self._published = max(self._published, position)
-                    return
-        finally:
-            for pending in asked:
-                pending.cancel()
-        raise Unavailable("neither the recovery bundle nor a majority of all nodes can be reached")
+        if not await _add_up_to(majority(len(nodes)), [first, *map(slow_or_failed, nodes)]):
+            raise Unavailable("neither the recovery bundle nor a majority of all nodes can be reached")
+        self._published = max(self._published, position)
+
+    async def _copy_to_voters(self, position: int) -> None:
+        async def taken_by(node: str) -> int:
+            await self._env.net.call(Address(node, "log"), calls.Take(position), PATIENCE_S)
+            return 1
+
+        if not await _add_up_to(majority(len(voters := self._state.control)), map(taken_by, voters)):
+            raise Unavailable("a majority of the control nodes cannot be reached")
+
+
+async def _add_up_to(needed: int, votes: Iterable[Awaitable[int | None]]) -> bool:
+    asked = [asyncio.ensure_future(attempt(vote)) for vote in votes]
+    try:
+        for answer in asyncio.as_completed(asked):
+            if (needed := needed - (await answer or 0)) <= 0:
+                return True
+    finally:
+        for pending in asked:
+            pending.cancel()
+    return False

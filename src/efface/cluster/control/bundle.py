@@ -1,8 +1,13 @@
 """What the cluster state knows of the recovery bundle."""
 
+from typing import TYPE_CHECKING
+
 from msgspec import Struct
 
 from efface.cluster.control import commands as c
+
+if TYPE_CHECKING:
+    from efface.cluster.control.state import ClusterState
 
 
 class BundleState(Struct):
@@ -28,3 +33,14 @@ class BundleState(Struct):
                 self.generation = command.generation
         if self.decided_at == position:
             self.irrevocable_at = position
+
+
+def sharers(state: "ClusterState") -> tuple[str, ...]:
+    """The nodes that must see the bundle and the snapshots: the voters, or both nodes of two."""
+    others = filter(state.usable, state.members if state.size <= 2 else ())
+    return tuple(dict.fromkeys((*state.usable_voters, *others)))
+
+
+def leans_on_majority(state: "ClusterState") -> bool:
+    """Whether a majority of all nodes stands in for the bundle, since it could go on without the voters."""
+    return not state.needs_bundle and state.outnumbers_voters

@@ -101,5 +101,13 @@ class Publish(Call[None]):
     position: int
 
 
+class CopyToVoters(Call[None]):
+    """Returns once a majority of the voters has the log through this position. Witnesses only know that it exists."""
+
+    own_node_only = True
+
+    position: int
+
+
 class Stats(Call[dict[str, float]]):
     pass

@@ -8,6 +8,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, insist, now_s
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
+from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.images import fetch_state
 from efface.cluster.control.model import majority
 from efface.cluster.control.proposals import PROPOSAL_S
@@ -43,7 +44,7 @@ class StateFollower:
         self.on_command: list[Callable[[c.Entry, c.Command], None]] = []
         self.on_entry: list[Callable[[], None]] = []
         self._log = Address(env.node, "log")
-        self._chased = self._bundled = self._published = 0
+        self._chased = self._bundled = self._published = self._copied = 0
         learn_members(env, state)
         env.adopt(state.settings.values)
 
@@ -95,8 +96,11 @@ class StateFollower:
         if position > max(self._bundled, self.state.bundle.holds) and self.state.needs_bundle:
             held = await self.env.net.call(self._log, calls.AwaitBundle(position), BUNDLE_S)
             self._bundled = max(self._bundled, held)
-        if not self.state.needs_bundle and self.state.outnumbers_voters:
+        if leans_on_majority(self.state):
             await self.published(position)
+        elif not self.state.needs_bundle and position > self._copied:
+            await self.env.net.call(self._log, calls.CopyToVoters(position), BUNDLE_S)
+            self._copied = max(self._copied, position)
 
     async def published(self, position: int) -> None:
         """Waits until a control store that is rebuilt without the voters has the log through this position."""

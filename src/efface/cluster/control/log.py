@@ -49,6 +49,8 @@ class Outside(Protocol):
 
     async def admit(self, trusted: bool) -> None: ...
 
+    async def join(self) -> None: ...
+
     async def hold(self, position: int) -> int: ...
 
 
@@ -361,6 +363,7 @@ class Log:
         standing = await insist(lambda: env.net.call(warden, GetStanding(), PROPOSAL_S))
         await outside.admit(standing.trusted)
         self._admitted = True
+        await outside.join()
         rescued = env.disk.read_file(RESCUED)
         for erase in c.decode(rescued).commands if rescued else ():
             await insist(partial(self.propose, [erase], here=True))
