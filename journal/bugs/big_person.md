@@ -9,4 +9,6 @@
 - **Tests.** `test_no_step_of_a_preview_or_a_page_grows_with_the_person` and
   `test_an_erasure_removes_many_phrases_in_steps_and_none_is_suggested_meanwhile` in `tests/simulation/test_heavy_reads.py`.
 - **Cost.** The first suggestion after such an erasure waits for the removal. Each suggestion takes a task in the store.
-- **Left.** The records are still hidden in one step, with no work in Python for each, since no search may start before it ends.
+- **Left.** The records are still hidden in one step: 2 s for 500,000 on a crowded machine, where a neighbour's write waited
+  2.3 s, down from 5.2. A million or so would cause a failover. Steps were weighed and not built: the gate and the door both
+  rely on a tombstone being applied whole between two turns. Test: `tests/known_bugs/test_stalling_erasures.py`.

@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right, insort
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 
 from efface.api.limits import PHRASE_BYTES
 from efface.base.text import caseless
@@ -104,6 +105,17 @@ class Phrases:
                 self._bounds[at] = -min(ranked)[0] if ranked else 0
             best = sorted(best + ranked)[:count]
         return [(entry[1], -negated) for negated, entry in best]
+
+    def page(self, prefix: str, after: str) -> tuple[list[tuple[str, int]], str, int]:
+        """In order, with their counts. Then the `after` of the next page, and how many phrases are left for later."""
+        low, high = (caseless(prefix), ""), (caseless(prefix) + _LAST, _LAST)
+        low = (caseless(after), after + "\0") if after else low
+        blocks = self._blocks[bisect_right(self._splits, low) : bisect_right(self._splits, high) + 1]
+        spans = [(block, bisect_left(block, low), bisect_right(block, high)) for block in blocks]
+        matches = (block[at][1] for block, first, end in spans for at in range(first, end))
+        page = list(islice(matches, PHRASES_A_STEP))
+        left = sum(end - first for _, first, end in spans) - len(page)
+        return [(phrase, count) for phrase in page if (count := self.count(phrase))], page[-1] if left else "", left
 
     def listed(self) -> list[str]:
         return [phrase for block in self._blocks for _, phrase in block]

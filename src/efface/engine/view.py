@@ -71,6 +71,9 @@ class View(PeerView):
     async def suggest(self, prefix: str, count: int) -> list[tuple[str, int]]:
         return (await self._own_phrases()).top(prefix, count)
 
+    async def list_phrases(self, prefix: str, after: str) -> tuple[list[tuple[str, int]], str, int]:
+        return (await self._own_phrases()).page(prefix, after)
+
     async def count_phrases(self, phrases: list[str]) -> list[int]:
         return list(map((await self._own_phrases()).count, phrases))
 

@@ -10,7 +10,7 @@ from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.items import record_detail
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt_all_for_client
+from efface.base.tasks import attempt_all_for_client, paced
 from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
 from efface.server.front import Front, not_found
@@ -19,6 +19,9 @@ from efface.shard.routing import across_moves
 from efface.shard.writes.updates import body_of
 
 SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
+SCAN_AFTER_DEPTH = 256
+SCANNED_PHRASES = 500_000  # the most that are counted one by one, over all shards: about half a second's work
+RANKED_A_STEP = 4096
 
 
 class Reading(Front):
@@ -58,23 +61,52 @@ class Reading(Front):
         return await across_moves(self.mirror, known, lambda: self._suggest(key, known, request, at))
 
     async def _suggest(self, key: bytes, known: Tenant, request: s.Suggest, at: ReadIndex) -> s.Suggestions:
-        """Across shards, asks each for more until no phrase that none has named could be among the best."""
+        """Across shards, asks each for more until no phrase that none has named could be among the best.
+
+        That never ends where counts are alike, since a phrase at the end of each list may add up to the best.
+        """
         shards = list(known.shards)
         depth, asked = request.k if len(shards) == 1 else 2 * request.k, len(shards)
+        may_scan = True
         while True:
             tops = await attempt_all_for_client(
                 self.readers.read(at, n, calls.TopPhrases, key, request.prefix, depth) for n in shards
             )
             answered = {shard: top for shard, top in zip(shards, tops, strict=True) if top is not None}
             totals = await self._totals(key, answered, depth, at)
-            best = heapq.nsmallest(request.k, totals.items(), key=lambda pair: (-pair[1], caseless(pair[0]), pair[0]))
+            best = heapq.nsmallest(request.k, totals.items(), key=_rank)
             shards, unseen = list(answered), sum(top[-1][1] for top in answered.values() if len(top) == depth)
             if not shards:
                 raise Unavailable("no replica of this tenant may answer now")
             proven = len(shards) == 1 or not best or best[-1][1] >= unseen
+            if not proven and may_scan and depth >= SCAN_AFTER_DEPTH:
+                may_scan = False
+                if (scanned := await self._scan(key, shards, request, at)) is not None:
+                    best, proven = scanned, True
             if proven or depth >= SUGGEST_DEPTH:
                 return s.Suggestions([s.Suggestion(*pair) for pair in best], len(shards) < asked or not proven)
             depth = min(16 * depth, SUGGEST_DEPTH)
+
+    async def _scan(
+        self, key: bytes, shards: list[int], request: s.Suggest, at: ReadIndex
+    ) -> list[tuple[str, int]] | None:
+        """The best of all phrases with the prefix. None if there are too many, or a shard does not answer."""
+        totals, best, after, read = Counter[str](), list[tuple[str, int]](), dict.fromkeys(shards, ""), 0
+        while after:
+            pages = await attempt_all_for_client(
+                self.readers.read(at, shard, calls.ListPhrases, key, request.prefix, last)
+                for shard, last in after.items()
+            )
+            answered = {shard: page for shard, page in zip(after, pages, strict=True) if page}
+            read += sum(len(counts) for counts, _, _ in answered.values())
+            if len(answered) < len(after) or read + sum(left for _, _, left in answered.values()) > SCANNED_PHRASES:
+                return None
+            async for [(counts, _, _)] in paced(answered.values(), 1):
+                totals.update(dict(counts))
+            after = {shard: last for shard, (_, last, left) in answered.items() if left}
+        async for some in paced(totals.items(), RANKED_A_STEP):
+            best = heapq.nsmallest(request.k, best + some, key=_rank)
+        return best
 
     async def _totals(
         self, key: bytes, tops: dict[int, list[tuple[str, int]]], depth: int, at: ReadIndex
@@ -95,6 +127,10 @@ class Reading(Front):
             else:
                 totals.update(dict(zip(phrases, counts, strict=True)))
         return +totals
+
+
+def _rank(counted: tuple[str, int]) -> tuple[int, str, str]:
+    return -counted[1], caseless(counted[0]), counted[0]
 
 
 def numbers(vector: bytes | None) -> list[float] | None:

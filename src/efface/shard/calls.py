@@ -212,6 +212,13 @@ class TopPhrases(ReadRanges[list[tuple[str, int]]]):
     count: int
 
 
+class ListPhrases(ReadRanges[tuple[list[tuple[str, int]], str, int]]):
+    """A page of phrases with their counts, the `after` of the next page, and how many phrases are left."""
+
+    prefix: str
+    after: str
+
+
 class CountPhrases(ReadRanges[list[int]]):
     phrases: list[str]
 

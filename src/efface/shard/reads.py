@@ -30,6 +30,10 @@ async def top_phrases(view: View, call: calls.TopPhrases) -> list[tuple[str, int
     return await view.suggest(call.prefix, call.count)
 
 
+async def list_phrases(view: View, call: calls.ListPhrases) -> tuple[list[tuple[str, int]], str, int]:
+    return await view.list_phrases(call.prefix, call.after)
+
+
 async def count_phrases(view: View, call: calls.CountPhrases) -> list[int]:
     return await view.count_phrases(call.phrases)
 

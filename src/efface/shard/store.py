@@ -90,6 +90,7 @@ class Store:
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
         self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
+        self.as_reader(calls.ListPhrases, reads.list_phrases, lambda _: ([], "", 0))
         self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
         self.as_reader(calls.GetMetas, reads.get_metas, lambda call: [None] * len(call.keys))
         self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
