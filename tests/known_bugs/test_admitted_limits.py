@@ -42,16 +42,6 @@ async def test_six_of_eleven_nodes_go_on_without_five_voters(shop):
     assert await within(60, lambda: shop.try_to_erase("ada"))
 
 
-@known_bug("plain_node_holds_erasures")
-@simulated(encrypt=False, evict_after_s=10.0)
-async def test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasure(shop):
-    await shop.store(*RECORDS)
-    shop.lose("n3")
-    (await shop.admit(replaces="n3")).start()
-    status = await shop.status_after(180, await shop.erase("ada"))
-    assert status.state == "complete", status.waiting_on
-
-
 @known_bug("one_full_disk_stops_writes")
 @simulated(nodes=4)
 async def test_one_nearly_full_disk_of_four_stops_no_writes_for_long(shop):

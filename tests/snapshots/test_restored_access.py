@@ -4,11 +4,14 @@ import contextlib
 import http.client
 import shutil
 
+from msgspec.structs import replace
+
 from efface import Client
 from efface.base.config import trust
 from efface.client.access import read_config
 from efface.node.local import LocalCluster
 from tests.cluster.test_identity import certify, verified
+from tests.cluster.test_operators_folder import made_up
 from tests.snapshots.living import QUICK
 from tests.snapshots.test_restore import efface, restored
 
@@ -29,6 +32,8 @@ def test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token(tmp_path):
         client.create_snapshot()
         assert efface("cluster", "rotate-keys", old).exit_code == 0
         shutil.copy(old / "cluster.pub", key)
+        admissions = {name: node.admission for name, node in client.keys().nodes.items()}
+        forged = made_up(*(replace(config, admissions=admissions) for config in cluster.configs))
 
         with restored(tmp_path / "drill", *sources, "--drill") as drill, Client(drill.client_toml) as rehearsing:
             assert [status(drill, token) for token in (admin, kept.token)] == [401, 401]
@@ -50,5 +55,7 @@ def test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token(tmp_path):
         for certificate in (first, client.certificate(first["erasure"]), certify(client, "second")):
             assert verified(tmp_path, certificate, key).exit_code == 0
             assert verified(tmp_path, certificate, tmp_path / "new/cluster.pub").exit_code == 0
-        assert trust.decode((tmp_path / "new/cluster.pub").read_bytes()) == trust.decode(key.read_bytes())
+        assert trust.decode((tmp_path / "new/cluster.pub").read_bytes()).key == trust.decode(key.read_bytes()).key
+        assert verified(tmp_path, forged, key).exit_code == 0
+        assert "only nodes that have left" in verified(tmp_path, forged, tmp_path / "new/cluster.pub").output
         assert [entry.token for entry in client.audit() if entry.action == "restore"] == ["recovery.key"]

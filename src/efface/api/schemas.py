@@ -861,6 +861,7 @@ class NodeKey(Reply):
     admission: Admission | None
     removed: bool
     barrable: bool  # its TLS certificate is known, so that etcd can refuse it once the node is removed
+    outgoing: bool = False  # it has left or is to leave, so a node that stays must sign beside it
 
 
 class Recovering(Reply):

@@ -58,24 +58,40 @@ def publish(client: Client, folder: Path, key: Ed25519PrivateKey) -> None:
     if known.authority is None or known.authority.public_key != key.public_key().public_bytes_raw():
         raise ConfigError("the cluster's signing key was changed meanwhile: run `efface cluster rotate-keys` again")
     heads = [(head.size, bytes.fromhex(head.root)) for head in client.heads()]
-    charter = trust.Charter.of(known.signatures, known.authority.earlier_keys, heads)
+    charter = trust.Charter.of(known.signatures, known.authority.earlier_keys, heads, _outgoing(known))
     write_file(folder / trust.FILE, trust.encode(key, charter))
 
 
-def publish_after_growth(client: Client, folder: Path) -> None:
-    """A node that was endorsed in a cluster of one or two could sign alone, until cluster.pub says otherwise."""
-    known, path = client.keys(), folder / trust.FILE
-    members = [node.admission for node in known.nodes.values() if node.admission]
-    if any(admission.signatures < known.signatures for admission in members) and _asked_by(path) < known.signatures:
-        publish(client, folder, authority.read_key(folder / authority.KEY_FILE))
-        say(f"Certificates now need the signatures of two nodes. Give auditors the new {path}.")
+def publish_changes(client: Client, folder: Path, known: s.Keys) -> None:
+    """Until cluster.pub says otherwise, former nodes can sign, and one from a smaller cluster can do so alone."""
+    if known.authority is None:
+        return
+    path = folder / trust.FILE
+    charter, changes = _charter_in(path), []
+    fewest = min((node.admission.signatures for node in known.nodes.values() if node.admission), default=1)
+    if max(fewest, charter.signatures) < known.signatures:
+        changes.append("Certificates now need the signatures of two nodes.")
+    if set(charter.outgoing) != _outgoing(known):
+        changes.append("Certificates must be signed by a node that stays.")
+    if changes:
+        try:
+            key = authority.read_key(folder / authority.KEY_FILE)
+        except ConfigError as error:  # a node must be removable without it
+            remark(f"{path} is out of date: {error}, and run this command again.")
+            return
+        publish(client, folder, key)
+        say(f"{' '.join(changes)} Give auditors the new {path}.")
 
 
-def _asked_by(path: Path) -> int:
+def _outgoing(known: s.Keys) -> set[str]:
+    return {name for name, node in known.nodes.items() if node.outgoing}
+
+
+def _charter_in(path: Path) -> trust.Charter:
     try:
-        return trust.decode(path.read_bytes()).charter.signatures
+        return trust.decode(path.read_bytes()).charter
     except (OSError, ValueError):
-        return 0
+        return trust.Charter(signatures=0)
 
 
 def _config_of(folder: Path, name: str, known: s.Keys) -> NodeConfig:

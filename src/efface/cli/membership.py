@@ -11,10 +11,10 @@ import click
 
 from efface.api import schemas as s
 from efface.base.config import layout
-from efface.base.config.settings import ConfigError, Member, parse_member
+from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
 from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
-from efface.cli.keys import publish_after_growth, rotate_keys
+from efface.cli.keys import publish_changes, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
@@ -23,6 +23,7 @@ from efface.client.access import read_config
 from efface.cluster.etcd import history
 
 POLL_S = 0.5
+START_S = 45.0  # for a second node that was started just before the third is added
 
 address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
 wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
@@ -53,12 +54,11 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
     """Move a node's replicas to the others, then destroy its key. The node stops by itself."""
     with _client(folder) as client:
         # The cluster no longer lists a node that it has removed, and DIR may not know that yet.
-        written = {config.me.name: config.me.url(config.settings.tls) for config in layout.load_nodes(folder)}
-        url = written.get(name) or _find(client.cluster(), folder, name).url
+        url = _written_url(folder, name) or _find(client.cluster(), folder, name).url
         if not yes:
             confirm(f"Remove {name} at {url} for good?")
         client.remove_node(name)
-    _forget(folder, name, url)
+        _bring_up_to_date(client, folder)
     say(f"{name} is being removed. If it is running, leave it until it stops by itself.")
     if wait:
         _follow_removal(folder, name)
@@ -77,12 +77,9 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
         if not yes:
             confirm(f"Replace {name} at {node.url} for good?")
         _admit(client, folder, f"{address}@{node.zone}" if node.zone and "@" not in address else address, name)
-        if len(client.cluster().nodes) > 2:  # or the old node is the only way in until the new one runs
-            _forget(folder, name, node.url)
     say(f"{name} will then be removed. If it is running, leave it until it stops by itself.")
     if wait:
         _follow_removal(folder, name)
-        _forget(folder, name, node.url)
 
 
 @cluster.command("give-up")
@@ -151,14 +148,18 @@ def _member(node: s.Node) -> Member:
     return parse_member(node.name, urlsplit(node.url).netloc + (f"@{node.zone}" if node.zone else ""))
 
 
+def _is_at(member: Member, asked: Member) -> bool:
+    return member == Member(member.name, asked.host, asked.port, asked.zone)
+
+
 def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     """Running it again after a failure finds the folder that it wrote, and asks for the same node."""
-    known, asked = client.cluster().nodes, parse_member("", address)
+    asked = parse_member("", address)
+    _await_second_signer(client, asked)
+    known = client.cluster().nodes
     running = {node.name for node in known if node.state != "added"}
     written = [
-        config
-        for config in layout.load_nodes(folder)
-        if config.me == Member(config.me.name, asked.host, asked.port, asked.zone) and config.me.name not in running
+        config for config in layout.load_nodes(folder) if _is_at(config.me, asked) and config.me.name not in running
     ]
     config = written[0] if written else layout.add_node(folder, address, [_member(n) for n in known if n.control])
     me = config.me
@@ -171,8 +172,30 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
         raise
     layout.set_urls(folder, [*_urls(folder), me.url(config.settings.tls)])
     say(f"Added {me.name}. Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}")
-    publish_after_growth(client, folder)
+    _bring_up_to_date(client, folder)
     return me.name
+
+
+def _await_second_signer(client: Client, asked: Member) -> None:
+    """With a third node, cluster.pub asks for two signatures, which a lone node could not give."""
+    end_s, told = time.monotonic() + START_S, False
+    while (keys := client.keys()).authority and keys.signatures < 2:
+        staying = [node for node in client.cluster().nodes if not _is_outgoing(keys, node.name)]
+        added = [node for node in staying if node.state == "added"]
+        if len(staying) - len(added) > 1 or not (others := [n.name for n in added if not _is_at(_member(n), asked)]):
+            return
+        if time.monotonic() > end_s:
+            raise ConfigError(
+                f"certificates need two signatures once there is a third node: start {others[0]} first, or remove it"
+            )
+        if not told:
+            remark(f"waiting for {others[0]} to start")
+        told = True
+        time.sleep(POLL_S)
+
+
+def _is_outgoing(keys: s.Keys, name: str) -> bool:
+    return name in keys.nodes and keys.nodes[name].outgoing
 
 
 def _introduce(folder: Path, known: list[s.Node], new: Member) -> None:
@@ -187,10 +210,25 @@ def _urls(folder: Path) -> list[str]:
     return read_config(folder / layout.CLIENT_FILE).urls
 
 
-def _forget(folder: Path, name: str, url: str) -> None:
-    layout.mark_removed(folder, name)
-    if others := [other for other in _urls(folder) if other != url]:
-        layout.set_urls(folder, others)
+def _written_url(folder: Path, name: str) -> str | None:
+    config = load(folder / name) if (folder / name / NODE_FILE).exists() else None
+    return config.me.url(config.settings.tls) if config else None
+
+
+def _bring_up_to_date(client: Client, folder: Path) -> None:
+    """Makes DIR say what the cluster says of who is to leave, so that a change which is called off leaves no trace."""
+    keys, listed = client.keys(), {node.name: node for node in client.cluster().nodes}
+    staying = [node for node in listed.values() if not _is_outgoing(keys, node.name)]
+    back = layout.mark_removed(folder, {name: node.outgoing for name, node in keys.nodes.items()})
+    has_way_in = any(node.state == "active" for node in staying)
+    gone = {
+        listed[name].url if name in listed else _written_url(folder, name)
+        for name, node in keys.nodes.items()
+        if node.removed or (node.outgoing and has_way_in)
+    } - {node.url for node in staying}
+    if urls := [url for url in _urls(folder) if url not in gone] + [one.url for one in staying if one.name in back]:
+        layout.set_urls(folder, urls)
+    publish_changes(client, folder, keys)
 
 
 def _follow_removal(folder: Path, name: str) -> None:
@@ -206,7 +244,7 @@ def _follow(folder: Path, is_done: Callable[[dict[str, s.Node]], bool]) -> None:
             now = client.cluster()
             waiting = now.changes + now.problems
             if not waiting and is_done({node.name: node for node in now.nodes}):
-                return
+                return _bring_up_to_date(client, folder)
             placed = sum(min(node.replicas, node.wanted) for node in now.nodes)
             line = f"{placed} of {sum(node.wanted for node in now.nodes)} replicas in place: {'; '.join(waiting)}"
             if waiting and line != told:

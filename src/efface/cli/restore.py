@@ -12,6 +12,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from efface.base.config import trust
 from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
@@ -90,7 +91,7 @@ def restore(
         taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
         say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
         say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
-        say(f"If they may be in other hands, also run `efface cluster rotate-keys {folder}`.")
+        say(f"Give auditors the new {folder / trust.FILE}. Under it, those nodes can sign no further certificate.")
     return None
 
 

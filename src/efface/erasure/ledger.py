@@ -162,6 +162,12 @@ class Ledger:
                 tally.receipts.pop(command.node, None)  # they were for another disk
             case c.Suspect():
                 tally.receipts.get(command.node, {}).pop(command.shard, None)
+            case c.Revoke(abandons=True):
+                listed = Custodian(command.node, "node", "abandoned", [], [], entry.at_ms, [])
+                is_listed = any(one.name == command.node for one in tally.abandoned)
+                if self.state.nodes[command.node].revoked_at == entry.position and not is_listed:
+                    tally.abandoned.append(listed)
+                    tally.receipts.pop(command.node, None)
             case c.Revoke() | c.RevokeReplicas():
                 self._revoked(entry, command.node)
             case c.Swept():

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt
+from efface.cluster.control import signers
 from efface.cluster.control.follower import StateFollower
 from efface.proof import certificate
 from efface.proof.documents import SignedHead
@@ -40,20 +41,27 @@ class Notary:
 
     async def cosigned(self) -> list[SignedHead]:
         """The log's present head as another node signs it. Empty in a cluster that needs no second signature."""
-        if self._state.admissions.signatures < 2:
+        if signers.signatures(self._state) < 2 and not self._unfit():
             return []
         size = self._log.size
         if not self._latest or not self._agrees(self._latest, size):
             self._latest = await self._first_to_sign(size)
         return [self._latest]
 
+    def _unfit(self) -> set[str]:
+        """Those whose signature would not be enough beside this node's. Keys that all nodes held name no signer."""
+        outgoing = signers.outgoing(self._state)
+        return outgoing if self._env.node in outgoing and self._state.admissions.authority else set()
+
     def _agrees(self, head: SignedHead, size: int) -> bool:
         admission = self._state.admissions.members.get(str(head.node))
         is_endorsed = admission is not None and head.endorsement == admission.endorsement.hex()
-        return is_endorsed and head.size == size and head.root == self._log.root(size).hex()
+        is_same = head.size == size and head.root == self._log.root(size).hex()
+        return is_endorsed and is_same and head.node not in self._unfit()
 
     async def _first_to_sign(self, size: int) -> SignedHead:
-        others = [name for name in self._state.admissions.members if name != self._env.node]
+        passed_over = {self._env.node, *self._unfit()}
+        others = [name for name in self._state.admissions.members if name not in passed_over]
         last = self._latest and self._latest.node
         others.sort(key=lambda name: (self._is_away(name), name != last))
         call, count = Cosign(self._state.position, size), 1
@@ -71,7 +79,7 @@ class Notary:
         finally:
             for pending in asked:
                 pending.cancel()
-        raise Unavailable("a certificate needs the signatures of two nodes, and no other node gives one now")
+        raise Unavailable("a certificate needs the signatures of two nodes, and no other node that stays gives one now")
 
     async def _ask(self, node: str, call: Cosign) -> SignedHead:
         return await self._env.net.call(Address(node, "steward"), call, ASK_S)

@@ -123,7 +123,8 @@ class Overseer:
             return
         lost = set(filter(self._health.is_lost, away)) | self._overdue()
         commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
-        for revoke in plan.revocations(state, away, lost, settings.encrypt):
+        long_gone = [name for name, away_s in away.items() if away_s >= settings.evict_after_s]
+        for revoke in plan.revocations(state, away, lost, settings.encrypt, long_gone):
             log.warning("revoking %s", revoke.node)
             commands.append(revoke)
         if state.former_control:

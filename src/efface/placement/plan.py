@@ -23,7 +23,10 @@ def staying(state: ClusterState, lost: Collection[str]) -> list[str]:
 def replace_replicas(
     state: ClusterState, away: Collection[str], lost: Collection[str], weights: Sequence[float] = ()
 ) -> list[c.Want]:
-    """Takes lost and leaving nodes out of each shard's wanted ones, and fills up from the rest."""
+    """Takes lost and leaving nodes out of each shard's wanted ones, and fills up from the rest.
+
+    A leaving node that is up keeps its place while the node that would take it is away.
+    """
     stay = {name: state.nodes[name].member for name in staying(state, lost)}
     enough = min(REPLICAS, len(stay))
     short = [
@@ -42,15 +45,21 @@ def replace_replicas(
         while len(wanted) < enough and (lightest := pool.best(wanted)):
             wanted.append(ranked([*spares, lightest], wanted, {})[0])  # a spare has nothing to copy
             pool.burden(wanted[-1].name, weights[number])
-        if wanted and (names := tuple(member.name for member in wanted)) != shard.wanted:
+        names = tuple(member.name for member in wanted)
+        standing_in = [name for name in shard.wanted if name not in (*stay, *away, *lost) and state.usable(name)]
+        names += tuple(standing_in[: max(0, enough - len(names))])
+        if names and names != shard.wanted:
             wants.append(c.Want(number, names))
     return wants
 
 
-def revocations(state: ClusterState, away: Collection[str], lost: Collection[str], encrypt: bool) -> list[c.Revoke]:
+def revocations(
+    state: ClusterState, away: Collection[str], lost: Collection[str], encrypt: bool, long_gone: Collection[str] = ()
+) -> list[c.Revoke]:
     """An absent node's disk counts towards the copies of earlier writes, so its key stays until they are made again.
 
-    Without encryption a revocation would prove nothing, so only a node that holds nothing is then revoked.
+    Without encryption a revocation would prove nothing, so a node that holds anything is then abandoned: only once the
+    operator has removed it, and it is `long_gone`.
     """
     for name, node in state.nodes.items():
         if not (name in lost or node.leaving) or not state.can_revoke(name) or (node.leaving and name in state.control):
@@ -59,9 +68,9 @@ def revocations(state: ClusterState, away: Collection[str], lost: Collection[str
         copies = min((sum(n != name and n not in away for n in shard.trusted) for shard in held), default=REPLICAS)
         keeps = any(name in dealing.keepers for dealing in state.kept_dealings())
         drained = node.leaving and not held and (not keeps or name in away)
-        abandoned = encrypt and node.started and (name in lost or name in away) and copies >= state.min_disks
-        if drained or abandoned:
-            return [c.Revoke(name, node.incarnation)]
+        is_gone = (name in lost or name in away) if encrypt else (node.leaving and name in long_gone)
+        if drained or (node.started and is_gone and copies >= state.min_disks):
+            return [c.Revoke(name, node.incarnation, abandons=bool(held) and not encrypt)]
     return []
 
 

@@ -29,9 +29,19 @@ def next_change(state: ClusterState, away_s: Mapping[str, float], lost: Collecti
     elif best and going:
         after = tuple(name for name in control if name != going[0]) + best
     elif best and calm and len(control) < count:
-        after = control + best
+        after = control + best + _third(state, best[0], away_s)
     elif best and calm and zones[state.nodes[best[0]].member.zone] + 1 < zones[crowded[0].zone]:
         after = tuple(name for name in control if name != crowded[0].name) + best
     else:
         return None
     return c.ChangeControl(control, after)
+
+
+def _third(state: ClusterState, second: str, away_s: Collection[str]) -> tuple[str, ...]:
+    """One voter becomes three at once. If they were two, the second's crash would leave nobody to add the third."""
+    if len(state.control) > 1:
+        return ()
+    rest = [
+        name for name in state.members if state.usable(name) and name not in (*state.control, second, *state.awaited)
+    ]
+    return tuple(sorted(rest, key=away_s.__contains__)[:1])

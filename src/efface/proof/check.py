@@ -125,6 +125,8 @@ def _check_signers(certificate: Certificate, trust: Trust) -> None:
     nodes = {signed.node for signed in (head, *cosigned) if signed.node}
     if needed > max(len(nodes), 1) and not is_vouched_for:
         raise Invalid(f"it needs the signatures of {needed} nodes, and has {len(nodes)}")
+    if nodes and nodes.issubset(trust.charter.outgoing) and not is_vouched_for:
+        raise Invalid(f"only nodes that have left the cluster have signed it: {', '.join(sorted(nodes))}")
 
 
 def _all_keys(trust: Trust) -> list[bytes]:

@@ -3,10 +3,15 @@
 from efface.api import schemas as s
 from efface.base.config.authority import is_endorsed, public_key_of
 from efface.base.config.settings import Admission, Member
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
+from efface.base.tasks import attempt_all
 from efface.cluster.control import commands as c
+from efface.cluster.control import signers
+from efface.cluster.control.keyring import MOST_KEEPERS, threshold_of
 from efface.cluster.control.placement import REPLICAS
+from efface.cluster.keys.keeper import MissingShares
+from efface.cluster.keys.vault import KEEPER_S
 from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
 from efface.placement.lost import GiveUpShard
@@ -33,10 +38,35 @@ class Operating(Front):
                 raise Refused(409, "address_taken", f"{name} has that address")
         if operator_key := self.state.admissions.operator_key:
             self._check_endorsed(operator_key, member.name, request.admission)
+        if not request.replaces and member.name not in self.state.nodes:
+            await self._require_keepers()
         await self.decide(c.AddNode(member, grant.id, request.replaces, request.admission))
         if (added := self.state.nodes.get(member.name)) is None or added.member != member or added.leaving:
             raise Refused(409, "name_taken", f"the name {member.name} has been used for another node")
+        if added.replaces != request.replaces:
+            raise Refused(
+                409,
+                "name_taken",
+                f"{member.name} has been admitted already, to replace {added.replaces or 'no node'}:"
+                " remove it, and admit another",
+            )
         return s.Empty()
+
+    async def _require_keepers(self) -> None:
+        """Earlier shares stay until every keeper has a new one, and with more nodes a minority could hold enough."""
+        state = self.state
+        size = sum(not node.leaving and (node.started or not node.replaces) for node in state.nodes.values())
+        if not self.env.settings.encrypt or size >= MOST_KEEPERS or threshold_of(size + 1) == threshold_of(size):
+            return
+        keepers = state.shareholders
+        answers = await attempt_all(
+            self.env.net.call(Address(name, "steward"), MissingShares([]), KEEPER_S) for name in keepers
+        )
+        if silent := [name for name, answer in zip(keepers, answers, strict=True) if answer is None]:
+            raise Unavailable(
+                f"with one more node every key must be dealt anew to all, and {', '.join(silent)} does not answer:"
+                " bring it back, or remove or replace it first"
+            )
 
     def _check_endorsed(self, operator_key: bytes, node: str, admission: Admission | None) -> None:
         if admission is None or not is_endorsed(operator_key, self.env.config.cluster_id, node, admission):
@@ -47,14 +77,17 @@ class Operating(Front):
             )
 
     def keys(self) -> s.Keys:
-        known = self.state.admissions
+        known, outgoing = self.state.admissions, signers.outgoing(self.state)
         nodes = {
             name: s.NodeKey(
-                known.by_node.get(name), node.state == "removed", name in known.by_node or name in known.serials
+                known.by_node.get(name),
+                node.state == "removed",
+                name in known.by_node or name in known.serials,
+                name in outgoing,
             )
             for name, node in self.state.nodes.items()
         }
-        return s.Keys(self.env.config.cluster_id, known.authority, known.signatures, nodes)
+        return s.Keys(self.env.config.cluster_id, known.authority, signers.signatures(self.state), nodes)
 
     async def rotate_keys(self, grant: s.Grant, request: s.NewKeys) -> s.Empty:
         known, key = self.state.admissions, request.authority.public_key
@@ -80,6 +113,15 @@ class Operating(Front):
             raise not_found("node")
         if nodes[name].leaving or any(other.replaces == name and not other.leaving for other in nodes.values()):
             raise Refused(409, "node_leaving", f"{name} is being removed or replaced already")
+        self._check_another_stays(name)
+
+    def _check_another_stays(self, name: str) -> None:
+        if self.state.size > 1 and set(self.state.members) - signers.outgoing(self.state) == {name}:
+            raise Refused(
+                409,
+                "too_few_nodes",
+                f"all other nodes are being replaced, and {name} must sign the certificates; start a new node first",
+            )
 
     async def give_up_shard(self, grant: s.Grant, shard: str) -> s.GivenUp:
         if shard not in map(str, range(len(self.state.shards))):
@@ -90,6 +132,7 @@ class Operating(Front):
         if (node := self.state.nodes.get(name)) is None:
             raise not_found("node")
         if name not in self.state.members or self.state.size > REPLICAS:
+            self._check_another_stays(name)
             await self.decide(c.Retire(name, grant.id, leaves=REPLICAS))
         if not node.leaving:
             raise Refused(409, "too_few_nodes", "the nodes left could not hold every replica; add one first")

@@ -229,8 +229,7 @@ def _found(
     heritage = inherit(state.admissions.authority, site.credentials.signing_key, source.operator_key, drill=is_drill)
     # A machine remembers each node that has run on it by name, so a drill takes none that the real cluster will need.
     first = 10_001 + 10 * secrets.randbelow(8_000) if is_drill else 1
-    has_grown = len(addresses) >= 3 and any(one.signatures < 2 for one in state.admissions.by_node.values())
-    heads = _heads(site.cluster, log_file) if (heritage.earlier_keys or has_grown) and not is_drill else None
+    heads = None if is_drill else _heads(site.cluster, log_file)
     ancestor = layout.Ancestor(
         site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first, heads
     )

@@ -57,7 +57,7 @@ class Ancestor(msgspec.Struct, frozen=True):
     node_names: list[str]
     heritage: authority.Heritage
     first_number: int = 1  # of the new nodes' names, at least
-    heads: Sequence[tuple[int, bytes]] | None = None  # of its log of completions, if cluster.pub must vouch for them
+    heads: Sequence[tuple[int, bytes]] | None = None  # of its log of completions. None in a drill
 
 
 def init_cluster(
@@ -117,7 +117,8 @@ def init_cluster(
     pki.write_private_key(root / authority.KEY_FILE, signing_key)
     charter = trust.Charter(earlier_keys=earlier_keys)
     if ancestor and ancestor.heads is not None:
-        charter = trust.Charter.of(template.admissions[members[0].name].signatures, earlier_keys, ancestor.heads)
+        signatures = template.admissions[members[0].name].signatures
+        charter = trust.Charter.of(signatures, earlier_keys, ancestor.heads, ancestor.node_names)
     write_file(root / trust.FILE, trust.encode(signing_key, charter))
     configs = [_write_node(root, template, member, seeds[member.name]) for member in members]
     client = {"urls": [member.url(chosen.tls) for member in members], "token": token}
@@ -152,9 +153,15 @@ def add_node(root: Path, address: str, control: Sequence[Member] = ()) -> NodeCo
     return _write_node(template.folder.parent, template, member, seed)
 
 
-def mark_removed(root: Path, name: str) -> None:
-    """The node's folder stays, since it may still be running from it. Its name is never used again."""
-    write_file(root / REMOVED_FILE, "".join(f"{one}\n" for one in sorted({*_removed(root), name})).encode())
+def mark_removed(root: Path, is_removed: Mapping[str, bool]) -> set[str]:
+    """Returns the nodes that were marked and stay after all.
+
+    A removed node's folder stays, since it may still be running from it. Its name is never used again.
+    """
+    before = set(_removed(root))
+    if (after := {name for name in (*before, *is_removed) if is_removed.get(name, True)}) != before:
+        write_file(root / REMOVED_FILE, "".join(f"{one}\n" for one in sorted(after)).encode())
+    return before - after
 
 
 def set_urls(root: Path, urls: Sequence[str]) -> None:

@@ -1,13 +1,13 @@
 """cluster.pub: all that an auditor must take from the operator.
 
-It begins with the operator's public key in PEM form. Once that key has been changed, or the cluster has grown to
-three nodes, a second block follows, which the key signs. It says what is asked of certificates from then on, and
-vouches for the log of completions until then.
+It begins with the operator's public key in PEM form. Once that key has been changed, the cluster has grown to three
+nodes, or a node has left, a second block follows, which the key signs. It says what is asked of certificates from then
+on, and vouches for the log of completions until then.
 """
 
 import base64
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -32,12 +32,20 @@ class Charter(Struct, frozen=True):
     size: int = 0  # of the log's last head until then
     root: bytes = b""
     roots: bytes = b""  # of that head and of every one before it, since a certificate may show any of them
+    outgoing: tuple[str, ...] = ()  # the nodes that have left or are to leave, and sign nothing among themselves
 
     @classmethod
-    def of(cls, signatures: int, earlier_keys: tuple[bytes, ...], heads: Sequence[tuple[int, bytes]]) -> "Charter":
+    def of(
+        cls,
+        signatures: int,
+        earlier_keys: tuple[bytes, ...],
+        heads: Sequence[tuple[int, bytes]],
+        outgoing: Iterable[str],
+    ) -> "Charter":
         """One that vouches for these heads, each given by its size and root."""
         size, root = max(heads, default=(0, b""))
-        return cls(signatures, earlier_keys, size, root, b"".join(each[:ROOT_BYTES] for _, each in heads))
+        roots = b"".join(each[:ROOT_BYTES] for _, each in heads)
+        return cls(signatures, earlier_keys, size, root, roots, tuple(sorted(outgoing)))
 
     def vouches_for(self, root: bytes) -> bool:
         wanted = root[:ROOT_BYTES]

@@ -32,11 +32,6 @@ class Admissions(Struct):
     def members(self) -> dict[str, Admission]:
         return {name: admission for name, admission in self.by_node.items() if name not in self.withdrawn}
 
-    @property
-    def signatures(self) -> int:
-        """How many nodes must sign a certificate."""
-        return max((admission.signatures for admission in self.members.values()), default=1)
-
     def is_forged(self, command: c.Command) -> bool:
         """A node signs for itself, or for the snapshots, and only with the key that was admitted for it."""
         if self.authority is None or not isinstance(command, c.Receipted | c.Release | c.CloseArchive):

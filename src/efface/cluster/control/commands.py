@@ -271,6 +271,7 @@ class Retire(Base):
 class Revoke(Base):
     node: str
     incarnation: int
+    abandons: bool = False  # it holds replicas, and has no key that could be destroyed
 
 
 class RevokeReplicas(Base):

@@ -1,0 +1,19 @@
+# Keys cannot be destroyed if the cluster grows while a node is dead
+
+**Found by.** A tester (a model), with the script `added_while_one_is_dead_keeps_keys`.
+
+**How it shows.** n3 of three is dead, two nodes join, and n2 dies. With three of five up, no erasure completes until n2 or n3 is back.
+
+**Cause.** The first dealing, two of three, stays until every node has a new share, and n2 and n3 hold enough of it.
+
+**Mended in part.** An `add` that would raise the threshold gets 503 while a keeper does not answer, and names the cure: bring it
+back, or remove or replace it. That ends the script. It costs such an `add` while any keeper is down. A node that dies after the
+`add`, and before the new node starts, still brings the bug.
+
+| Option | Why not |
+| --- | --- |
+| Drop the earlier dealing once a majority has a new one | `models/keys.py` shows that a minority's loss then destroys a living key. |
+| Lay the new polynomial through the absent node's share, so that the new dealing is full | The likely fix. But shares of the two dealings then combine: the earlier one must count the carried share as never swept. A keeper that dies before its sweep then holds up destruction for good. It needs the model first. |
+
+**Tests.** `test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` passes.
+`test_nodes_that_first_start_while_one_is_dead_can_destroy_keys` in `tests/known_bugs/test_stuck_membership.py` shows the rest.

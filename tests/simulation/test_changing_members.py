@@ -1,0 +1,129 @@
+"""A change of members goes through whatever node is away meanwhile, or is refused beforehand."""
+
+import asyncio
+
+import pytest
+
+from efface.base.errors import Refused, Unavailable
+from tests.known_bugs.marks import need
+from tests.known_bugs.simulated import reach, simulated, within
+from tests.simulation.plain import record
+
+
+@simulated(nodes=2)
+async def test_a_crash_as_the_third_node_starts_leaves_a_majority(shop):
+    await shop.store(record("r1", "text", who="ada"))
+    (await shop.admit()).start()
+    await reach("n3 to start", lambda: shop.world.etcd.state.nodes["n3"].state != "added", 0.001)
+    shop.lose("n2")
+    await asyncio.sleep(10)
+    assert await within(60, lambda: shop.try_to_erase("ada")), shop.world.etcd.state.control
+
+
+@simulated(shards=4)
+async def test_replace_copies_each_replica_before_it_drops_one(shop):
+    await shop.spread(4)
+    await shop.store(*(record(f"r{n}", "text") for n in range(200)))
+    new, copies = await shop.admit(replaces="n1"), set()
+    await asyncio.sleep(5)
+    new.start()
+
+    def is_removed():
+        copies.update(len(shard.in_sync) for shard in shop.shards)
+        return shop.world.etcd.state.nodes["n1"].state == "removed"
+
+    await reach("n1 to be removed", is_removed, 0.005)
+    assert min(copies) >= 3
+
+
+@simulated(nodes=1)
+async def test_nodes_that_never_started_hold_up_no_certificate(shop):
+    await shop.store(record("r1", "text", who="ada"))
+    for _ in range(2):
+        await shop.admit()
+    status = await shop.status_after(60, await shop.erase("ada"))
+    need(status.state == "complete", "the erasure to complete")
+    assert await within(60, lambda: shop.once("certificate", id=status.id))
+
+
+@simulated(nodes=4, shards=4)
+async def test_remove_drops_no_replica_while_the_node_that_would_take_it_is_away(shop):
+    etcd = shop.world.etcd
+    (away := shop.world.machines["n4"]).kill(power=True)
+    away.holds += 1
+    await asyncio.sleep(10)
+    await shop.ask("remove_node", id="n1")
+    await asyncio.sleep(20)
+    assert {len(shard.wanted) for shard in etcd.state.shards} == {3}
+    away.holds -= 1
+    away.start()
+    await reach("n1 to be removed", lambda: etcd.state.nodes["n1"].state == "removed")
+
+
+@simulated(shards=2)
+async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed(shop):
+    etcd = shop.world.etcd
+    await shop.store(record("r1", "text", who="ada"))
+    await shop.spread(2)
+    shop.lose("n3")
+    (await shop.admit()).start()
+    await reach("n4 to start", lambda: etcd.state.size == 4)
+    with pytest.raises(Unavailable, match="n3 does not answer"):
+        await shop.through("n1").once("add_node", shop.world.new_node(shop.world.member(5)))
+    await shop.ask("remove_node", id="n3")
+    await reach("n3 to be withdrawn", lambda: "n3" in etcd.state.admissions.withdrawn)
+    for _ in range(2):
+        (await shop.admit()).start()
+    await reach("five voters with their shares", lambda: len(etcd.state.control) == 5 and not etcd.state.undealt())
+    await asyncio.sleep(30)
+    shop.lose("n2")
+    await shop.ask("put_settings", {"evict_after_s": 15})
+    assert (await shop.status_after(180, await shop.erase("ada"))).state == "complete"
+
+
+async def signers(shop, erasure):
+    log = (await shop.certificate(erasure))["log"]
+    return {head["node"] for head in (log["head"], *log["cosigned"])}
+
+
+@simulated()
+async def test_a_node_that_stays_signs_every_certificate(shop):
+    erasure = await shop.erase("ada")
+    assert await signers(shop.through("n1"), erasure) == {"n1", "n2"}
+    for name in "n1", "n2":
+        await shop.admit(replaces=name)
+    for name in "n1", "n2", "n3":
+        assert "n3" in await signers(shop.through(name), erasure)
+    with pytest.raises(Refused, match="start a new node first"):
+        await shop.admit(replaces="n3")
+
+
+@simulated(nodes=2)
+async def test_two_nodes_go_on_signing_together_once_a_third_that_never_started_is_removed(shop):
+    await shop.admit()
+    await shop.ask("remove_node", id="n3")
+    await reach("n3 to be withdrawn", lambda: "n3" in shop.world.etcd.state.admissions.withdrawn)
+    assert await signers(shop, await shop.erase("ada")) == {"n1", "n2"}
+
+
+@simulated(encrypt=False, evict_after_s=60.0)
+async def test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasure(shop):
+    await shop.store(record("r1", "text", who="ada"), record("r2", "text", who="ben"))
+    shop.lose("n3")
+    erasure = await shop.erase("ada")
+    assert (await shop.status_after(180, erasure)).state != "complete"
+    (await shop.admit(replaces="n3")).start()
+    for each in erasure, await shop.erase("ben"):
+        assert {outcome for name, outcome in await shop.outcomes(each) if name == "n3"} == {"abandoned"}
+    assert ("n3", "abandoned") in await shop.outcomes(await shop.erase("later"))
+
+
+@simulated(encrypt=False, evict_after_s=60.0)
+async def test_without_encryption_a_node_that_is_restarted_during_its_removal_is_not_abandoned(shop):
+    await shop.store(record("r1", "text", who="ada"))
+    (old := shop.world.machines["n3"]).kill(power=True)
+    (await shop.admit(replaces="n3")).start()
+    await asyncio.sleep(30)
+    old.start()
+    await reach("n3 to be removed", lambda: shop.world.etcd.state.nodes["n3"].state == "removed")
+    assert "abandoned" not in {outcome for _, outcome in await shop.outcomes(await shop.erase("ada"))}
