@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from efface.base.config.layout import add_node
+from efface.base.config.settings import ROLE_PORTS
 from efface.base.errors import Unavailable
 from efface.base.net.roll import FILE, Roll, read_roll, write_roll
 from efface.base.net.rpc import Address, Call
 from efface.node.ports import reserve_block
-from tests.net.test_tcp import CALLER, PEER, Ask, on_uvloop
+from tests.net.test_tcp import CALLER, PEER, Ask, Echo, Left, on_uvloop
 
 
 class Secret(Call[int]):
@@ -94,3 +95,26 @@ async def test_some_calls_are_for_a_nodes_own_processes(rig):
     assert await neighbour.call(PEER, Secret(), 30) == 42
     with pytest.raises(Unavailable, match="only from its own node"):
         await caller.call(PEER, Secret(), 30)
+
+
+@on_uvloop
+async def test_whoever_held_a_port_before_its_node_started_cannot_relay_the_handshake(rig):
+    first, second = rig.init()
+    caller, port, taken = await rig.open(first, CALLER), second.me.port + ROLE_PORTS["log"], asyncio.Queue()
+    squatter = await asyncio.start_server(lambda *ends: taken.put_nowait(ends), "127.0.0.1", port)
+    answer = caller.call(PEER, Echo(sides := [Left(b"personal")]), 30)
+    reader, writer = await taken.get()
+    squatter.close()
+    await rig.open(second, PEER)
+    far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+    seen = bytearray()
+
+    async def copy(source, sink):
+        while data := await source.read(65536):
+            seen.extend(data)
+            sink.write(data)
+
+    copies = asyncio.gather(copy(reader, far_writer), copy(far_reader, writer), return_exceptions=True)
+    rig.stack.callback(lambda: (writer.close(), far_writer.close(), copies.cancel()))
+    assert await answer == sides
+    assert seen and b"personal" not in seen

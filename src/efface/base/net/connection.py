@@ -7,6 +7,7 @@ import asyncio
 import logging
 import math
 import os
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -96,8 +97,10 @@ class Connection:
         try:
             try:
                 async with asyncio.timeout(wire.HANDSHAKE_S):
-                    await self._dial(lambda: connection)
-                    await connection.greeted.wait()
+                    await connection.open(self._dial)
+                    while connection.was_early:
+                        connection = _Stream(self._peer, self._identity, self._answer)
+                        await connection.open(self._dial)
             except OSError as error:
                 connection.reason = f"cannot connect ({error.strerror or type(error).__name__})"
             if connection.listener and not connection.transport.is_closing():
@@ -166,9 +169,15 @@ class _Stream(wire.Framed):
         self._peer, self._identity, self._answer = peer, identity, answer
         self._nonce = os.urandom(wire.NONCE_BYTES)
         self._is_probing = False
+        self._dialled_s = time.monotonic()
+        self.was_early = False
         self.listener: Greeting | None = None  # once it has proved itself
         self.reason = "the connection was lost"
         self.greeted, self.lost = asyncio.Event(), asyncio.Event()
+
+    async def open(self, dial: Dial) -> None:
+        await dial(lambda: self)
+        await self.greeted.wait()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -187,10 +196,17 @@ class _Stream(wire.Framed):
             self.hang_up(f"it speaks wire version {code:x}, and this release speaks {wire.VERSION:x}")
             return
         try:
-            self.listener = self._identity.hear(b"listener", self._peer, nonces, shown, self.transport)
+            listener = self._identity.hear(b"listener", self._peer, nonces, shown, self.transport)
         except Stranger as why:
             self.hang_up(str(why))
+            return
+        # Without TLS, whoever held the port before the listener did could pass both greetings on.
+        is_young = listener.listened_s < time.monotonic() - self._dialled_s
+        if is_young and not self.transport.get_extra_info("peercert"):
+            self.was_early = True
+            self.hang_up("it may not have held its port when it was dialled")
         else:
+            self.listener = listener
             self.transport.write(wire.frame(0, wire.VERSION, self._identity.greet(b"caller", self._peer, nonces)))
             self.limit_bytes = wire.MAX_FRAME_BYTES
             self.greeted.set()

@@ -7,6 +7,8 @@ The cluster's secret only tells one cluster from another: a node that has been r
 
 import asyncio
 import hmac
+import math
+import time
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -34,6 +36,7 @@ class Greeting(Struct, frozen=True):
     signature: bytes
     speaks: Versions
     era: int
+    listened_s: float  # for how long its process has held its ports
 
 
 _decode = msgspec.msgpack.Decoder(Greeting).decode
@@ -42,13 +45,16 @@ _decode = msgspec.msgpack.Decoder(Greeting).decode
 class Identity:
     def __init__(self, cluster: str, secret: bytes, node: str, seed: bytes, admission: Admission | None) -> None:
         self.node, self.roll, self.speaks, self.era = node, Roll(), SPOKEN, 0
+        self.listens_since_s = -math.inf
         self._cluster, self._secret, self._key = cluster, secret, Ed25519PrivateKey.from_private_bytes(seed)
         self._admission = admission or Admission(self._key.public_key().public_bytes_raw(), 0, b"")
 
     def greet(self, side: bytes, listener: str, nonces: bytes) -> bytes:
-        message = _transcript(side, self.node, self.speaks, self.era, listener, nonces)
+        listened_s = time.monotonic() - self.listens_since_s
+        draft = Greeting(self.node, self._admission, b"", b"", self.speaks, self.era, listened_s)
+        message = _transcript(side, draft, listener, nonces)
         proof = hmac.digest(self._secret, message, "sha256")
-        return wire.encode(Greeting(self.node, self._admission, proof, self._key.sign(message), self.speaks, self.era))
+        return wire.encode(msgspec.structs.replace(draft, proof=proof, signature=self._key.sign(message)))
 
     def hear(self, side: bytes, listener: str, nonces: bytes, body: bytes, transport: asyncio.Transport) -> Greeting:
         """Returns only if the greeting is a member's."""
@@ -56,7 +62,7 @@ class Identity:
             greeting = _decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise Stranger("it is no node") from None
-        node, message = greeting.node, _transcript(side, greeting.node, greeting.speaks, greeting.era, listener, nonces)
+        node, message = greeting.node, _transcript(side, greeting, listener, nonces)
         if not hmac.compare_digest(greeting.proof, hmac.digest(self._secret, message, "sha256")):
             raise Stranger("another node or another cluster answers at its address")
         if side == b"listener" and node != listener.partition("/")[0]:
@@ -92,12 +98,13 @@ class Identity:
             raise Stranger("the operator has not endorsed its key")
 
 
-def _transcript(side: bytes, node: str, speaks: Versions, era: int, listener: str, nonces: bytes) -> bytes:
-    return b"efface-greeting\0%b\0%b\0%d\0%d\0%d\0%b\0%b" % (
+def _transcript(side: bytes, greeting: Greeting, listener: str, nonces: bytes) -> bytes:
+    return b"efface-greeting\0%b\0%b\0%d\0%d\0%d\0%r\0%b\0%b" % (
         side,
-        node.encode(),
-        *speaks,
-        era,
+        greeting.node.encode(),
+        *greeting.speaks,
+        greeting.era,
+        greeting.listened_s,
         listener.encode(),
         nonces,
     )

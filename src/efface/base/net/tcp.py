@@ -2,7 +2,9 @@
 
 import asyncio
 import functools
+import math
 import socket
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -51,6 +53,7 @@ class TcpNetwork:
     async def listen(self) -> None:
         config, me, accept = self._config, self._me, self._listener.accept
         tls = pki.peer_context(config.folder, server=True) if config.settings.tls else None
+        self._identity.listens_since_s = math.inf
         between_nodes = await self._loop.create_server(
             accept,
             config.listening_host,
@@ -62,6 +65,7 @@ class TcpNetwork:
         )
         self._servers.append(between_nodes)
         self._servers.append(await self._loop.create_unix_server(accept, self._local_path(me), backlog=BACKLOG))
+        self._identity.listens_since_s = time.monotonic()
 
     def call(self, to: Address, request: Call[Reply], timeout_s: float) -> asyncio.Future[Reply]:
         link = self._links.get(to)
