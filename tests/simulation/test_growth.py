@@ -17,6 +17,8 @@ from efface.base.config.settings import ConfigError
 from efface.base.items import Kind
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import ranges
+from efface.cluster.control.local_log import DATABASE, LocalLog
+from efface.node import enrolment
 from efface.placement import balance, plan
 from efface.shard.spread import moving
 from tests.simulation import inspection
@@ -118,6 +120,14 @@ def leftovers(removed: Machine) -> list[str]:
     return [path for path in removed.disk.paths() if path != ownership.FILE]
 
 
+def dismiss_if_it_never_heard(removed: Machine) -> None:
+    """A node that was away until its withdrawal cannot read of it. Its warden, which is not simulated, wipes it."""
+    state, own = removed.world.etcd.state, LocalLog(removed.databases.open(DATABASE))
+    if removed.name in state.admissions.withdrawn and own.tip().position < state.nodes[removed.name].revoked_at:
+        removed.kill()
+        enrolment.wipe(removed.disk)
+
+
 async def change_nodes_under_faults(clients: Clients) -> None:
     world, workload, rng = clients.world, Workload(clients), clients.world.random
 
@@ -142,6 +152,7 @@ async def change_nodes_under_faults(clients: Clients) -> None:
     await world.until(lambda: plan.changes(world.etcd.state), PATIENCE_S)
     for name, machine in world.machines.items():
         if world.etcd.state.nodes[name].leaving:
+            dismiss_if_it_never_heard(machine)
             await world.until(partial(leftovers, machine), 30)
             with pytest.raises(ConfigError, match=f"holds the data of {name}"):
                 ownership.check(machine.disk, replace(machine.config, me=world.member(99)))

@@ -7,7 +7,7 @@ import signal
 from functools import partial
 
 from efface.base.config.settings import NodeConfig
-from efface.base.disk import RealDisk
+from efface.base.disk import Disk, RealDisk
 from efface.base.errors import Unavailable
 from efface.base.net.roll import Roll, read_roll, write_roll
 from efface.base.net.rpc import Address, Call
@@ -71,10 +71,13 @@ async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
     try:
         await asyncio.Event().wait()
     finally:
-        disk = RealDisk(config.data)
-        for name in disk.listdir(keeper.FOLDER):
-            disk.shred_file(f"{keeper.FOLDER}/{name}")
-        replica_keys.remove_replicas(disk, replica_keys.FOLDER)
+        wipe(RealDisk(config.data))
+
+
+def wipe(disk: Disk) -> None:
+    for name in disk.listdir(keeper.FOLDER):
+        disk.shred_file(f"{keeper.FOLDER}/{name}")
+    replica_keys.remove_replicas(disk, replica_keys.FOLDER)
 
 
 async def _withdrawn(network: TcpNetwork) -> None:
