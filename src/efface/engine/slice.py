@@ -130,6 +130,11 @@ class Slice:
         """Whether the load found that its files end before what was synced."""
         return self.segment_store.outdated
 
+    @property
+    def lacks_files(self) -> bool:
+        """Whether the load found a synced file missing or empty."""
+        return self.segment_store.lacks_files
+
     def start_empty(self) -> bool:
         """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""
         return not list(self.segment_store.load())

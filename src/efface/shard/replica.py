@@ -167,9 +167,10 @@ class Replica:
             loaded += [self._slices[tenant]] if tenant in self._slices else []
         if any(slice_.is_outdated for slice_ in loaded):
             log.error("this node's folder of shard %d is older than the rest of its disk, or lacks files", self.number)
-        if any(slice_.is_damaged for slice_ in loaded) and not suspect:
+        lacks_files = any(slice_.lacks_files for slice_ in loaded)
+        if lacks_files or (any(slice_.is_damaged for slice_ in loaded) and not suspect):
             self.env.metrics["efface_corruption_total"] += 1
-            await self._declare_suspect(synced=True)
+            await self._declare_suspect(synced=True, lacks_files=lacks_files)
         self.open, self.has_loaded = not self._broken, True
         self.publish()
 
@@ -219,9 +220,9 @@ class Replica:
         self.condemn(tenant, lost=False)
         return Unavailable(f"the disk of {self.env.node} failed for shard {self.number}")
 
-    async def _declare_suspect(self, synced: bool) -> None:
+    async def _declare_suspect(self, synced: bool, lacks_files: bool = False) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
-        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced)))
+        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced, lacks_files)))
 
     def condemn(self, tenant: bytes, lost: bool = True) -> None:
         """Closes the replica until this slice has been loaded afresh."""

@@ -37,7 +37,9 @@ async def sweep(store: Store) -> NoReturn:
     async def step() -> None:
         for replica, slice_ in store.slices():
             erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will ask
-            if replica.open and not erased_since and needs_compaction(slice_):
+            # A compaction strikes missing files from the manifest, and a restart would then forget that they are.
+            is_emptied = slice_.lacks_files and store.env.node not in replica.shard.trusted
+            if replica.open and not erased_since and not is_emptied and needs_compaction(slice_):
                 await attempt(store.env.pace.run(compact(slice_)))
         for replica in store.replicas.values():
             for tenant in replica.tenants(departed=True):

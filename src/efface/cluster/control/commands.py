@@ -156,6 +156,7 @@ class Suspect(Base):
     shard: int
     node: str
     synced: bool = True  # false: only items that it had not synced, as when its disk is full
+    lacks_files: bool = False  # of some file that it had synced, nothing is left
 
 
 class Want(Base):

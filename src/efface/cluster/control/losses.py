@@ -18,7 +18,7 @@ class Losses(Struct):
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
-    emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that came back with nothing, and are not whole again
+    emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that lost whole files, and are not whole again
 
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
@@ -44,7 +44,10 @@ class Losses(Struct):
             if number not in lacks:
                 self.filled(number, [start.node])
             elif start.is_blank and start.node in shard.holders:
-                self.emptied[number] = (*without(self.emptied.get(number, ()), start.node), start.node)
+                self.empty(number, start.node)
+
+    def empty(self, shard: int, node: str) -> None:
+        self.emptied[shard] = (*without(self.emptied.get(shard, ()), node), node)
 
     def filled(self, shard: int, nodes: Sequence[str]) -> None:
         if left := tuple(node for node in self.emptied.pop(shard, ()) if node not in nodes):

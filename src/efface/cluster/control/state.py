@@ -81,6 +81,8 @@ class ClusterState(Keyring, Struct):
                 spared = len(self.shards[command.shard].trusted) > 2
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
                 regrouping.strike(self, command.node, [command.shard])
+                if command.lacks_files:
+                    self.losses.empty(command.shard, command.node)
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):

@@ -86,7 +86,7 @@ class Recovery:
         self.junk: list[Place] = []  # slots and bytes that belong to no item
         self.appendable = synced is not None and self._size >= segment.start
         used_slots = -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES)
-        self.outdated = used_slots < listed_slots
+        self.outdated, self.is_emptied = used_slots < listed_slots, used_slots == 0 < listed_slots
         segment.slots = max(self._synced, used_slots)
         segment.end = max(self._size, segment.start)
         self._seal_old_slots(synced)

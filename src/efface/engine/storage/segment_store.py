@@ -72,6 +72,7 @@ class SegmentStore:
         self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
         self.damaged = False  # load met synced bytes that were bad or gone, so items may be missing
         self.outdated = False  # its files end before what was synced
+        self.lacks_files = False  # of some file that was synced, nothing is left
         self.failed = (
             False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
         )
@@ -101,7 +102,7 @@ class SegmentStore:
         ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
         listed = self._listing.slots() if self._listing else {}
         self._listed = listed.keys() - ids
-        self.damaged = self.outdated = bool(self._listed)
+        self.damaged = self.outdated = self.lacks_files = bool(self._listed)
         self._serial = max([serial, *map(layout.serial_of, self._listed)]) or self._serial
         for done, segment in enumerate(reversed([Segment(self._folder, number) for number in ids]), 1):
             self.loaded_share = done / len(ids)
@@ -120,6 +121,7 @@ class SegmentStore:
                 self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
             self.damaged |= recovery.damaged
             self.outdated |= recovery.outdated
+            self.lacks_files |= recovery.is_emptied
             if recovery.appendable and segment.id == ids[-1] and not self._listed:
                 self._active = segment
             # What a killed process wrote can be read, and yet not be on the disk.
@@ -239,7 +241,7 @@ class SegmentStore:
             if self._listing:
                 await self._listing.strike(self._listing.slots())
             await self._disk.run(self._destroy_files)
-            self.damaged = self.outdated = self.failed = False
+            self.damaged = self.outdated = self.lacks_files = self.failed = False
             self.shredded, self.notes = None, Notes()
 
     def _first_serial(self) -> int:
