@@ -65,3 +65,11 @@ async def test_a_node_whose_searches_are_partial_is_not_healthy(shop):
         return (await shop.ask("cluster")).healthy
 
     assert await within(60, is_healthy)
+
+
+@simulated(nodes=7, shards=8)
+async def test_capitals_are_erased_through_a_node_that_cannot_dial_one_replica(shop):
+    node, far = await far_from_a_shard(shop)
+    shop.cut((node, far[0]))
+    for number in range(6):
+        assert await shop.through(node).try_to_erase(f"Ian{number}@x.org")

@@ -10,6 +10,7 @@ from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from tests.known_bugs.simulated import reach, simulated, within
 from tests.simulation.archive import words_in_snapshots
+from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
 
 NAMES = sorted(f"r{n}" for n in range(30))
@@ -92,3 +93,21 @@ async def test_the_moved_records_come_though_every_node_restarts_while_they_are_
     await asyncio.sleep(1)
     assert await first_whole_search(shop) == NAMES
     assert await within(60, lambda: attempt(shop.is_stored(record("r0", "canary"))))
+
+
+@simulated(**SHAPE)
+async def test_damage_to_another_shards_part_of_the_newest_snapshot_costs_a_give_up_nothing(shop):
+    await (other := shop.other("other")).store(record("r", "text"))
+    await shop.store(record(NAMES[0], "canary"))
+    await shop.snapshot()
+    for tenant in shop, other:
+        await tenant.store(*(record(name, "canary") for name in NAMES))
+    before = set(shop.archive.objects)
+    newest = await shop.snapshot()
+    shop.lose(*shop.shards[0].members)
+    folder = shop.world.digests.tenant(other.name).hex()
+    for name in [name for name in shop.archive.objects if name not in before and folder in name]:
+        flip(shop.archive, name, 100)
+    await reach("the damage to be found", lambda: shop.world.etcd.state.snapshots.by_id[newest].damage)
+    await give_up(shop, 0)
+    assert await first_whole_search(shop) == NAMES

@@ -389,14 +389,19 @@ async def test_a_node_that_reads_past_the_recovery_of_a_lost_cluster_founds_noth
     assert await insist(partial(clients.get_record, kept, swapped.name))
 
 
-@scenario(**SHAPE)
-async def test_a_damaged_note_of_secession_stops_no_node_and_none_outlasts_the_recovery(clients):
+@pytest.mark.parametrize("flipped_to", [b"q", b"3"])
+def test_a_damaged_note_of_secession_stops_no_node_and_none_outlasts_the_recovery(flipped_to):
+    scenario(**SHAPE)(partial(damage_the_note_of_secession, flipped_to))()
+
+
+async def damage_the_note_of_secession(flipped_to, clients):
     world, (kept, _) = clients.world, await history(clients)
     for name in LOST:
         leave_for_good(clients, world.machines[name])
     await insist(partial(world.ask, "recover", node="n7"))
     async with Faults(clients).down(world.machines["n6"]):
-        world.machines["n6"].disk.write_file(SECEDED, b"q")
+        disk = world.machines["n6"].disk
+        disk.write_file(SECEDED, flipped_to + disk.read_file(SECEDED)[1:])
     await asyncio.sleep(2)
     assert "recover` again" in " ".join((await world.ask("cluster", node="n6")).problems)
     assert await insist(partial(clients.get_record, kept, "n6"))

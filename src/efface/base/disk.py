@@ -5,6 +5,7 @@ is that each 512-byte sector keeps one of the contents that it has had.
 """
 
 import asyncio
+import errno
 import os
 import resource
 import threading
@@ -98,11 +99,22 @@ class _OpenFile:
         close(self.fd)
 
 
-class RealDisk:
-    """A Disk on a local folder. It keeps a bounded number of files open, however many it is asked about."""
+def require_same_folder(path: Path, claimed: os.stat_result) -> None:
+    """An empty mount point must not pass for a disk on which nothing is left."""
+    with suppress(FileNotFoundError):
+        if os.path.samestat(os.stat(path), claimed):
+            return
+    raise OSError(errno.ESTALE, "it is no longer the folder that the node started on", str(path))
 
-    def __init__(self, root: Path, max_open_files: int | None = None) -> None:
-        self.root = root
+
+class RealDisk:
+    """A Disk on a local folder. It keeps a bounded number of files open, however many it is asked about.
+
+    Given the folder that was `claimed`, it makes nothing in another, and calls nothing absent or synced there.
+    """
+
+    def __init__(self, root: Path, max_open_files: int | None = None, claimed: os.stat_result | None = None) -> None:
+        self.root, self._claimed = root, claimed
         self._max_open = max_open_files or min(_MAX_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
         self._files: dict[str, _OpenFile] = {}
         self._files_lock = threading.Lock()
@@ -120,11 +132,14 @@ class RealDisk:
             return sorted(os.listdir(self.root / path))
         except FileNotFoundError:
             return []
+        finally:
+            self._require_root()
 
     def is_folder(self, path: str) -> bool:
         return (self.root / path).is_dir() and not (self.root / path).is_symlink()
 
     def create(self, path: str) -> None:
+        self._require_root()
         (self.root / path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._close(path)
         self._open(path, os.O_CREAT | os.O_TRUNC)
@@ -173,6 +188,7 @@ class RealDisk:
             with suppress(FileNotFoundError):
                 opened = _OpenFile(os.open(self.root / folder, os.O_RDONLY | os.O_DIRECTORY))
                 os.fsync(opened.fd)
+        self._require_root()
 
     def remove(self, path: str) -> None:
         self._close(path)
@@ -196,6 +212,8 @@ class RealDisk:
             return (self.root / path).read_bytes()
         except FileNotFoundError:
             return None
+        finally:
+            self._require_root()
 
     def write_file(self, path: str, data: bytes) -> None:
         draft = f"{path}.new"
@@ -216,6 +234,10 @@ class RealDisk:
             self.sync(path)
         self.remove(path)
         self.sync_folder(parent(path))
+
+    def _require_root(self) -> None:
+        if self._claimed:
+            require_same_folder(self.root, self._claimed)
 
     def _is_plain_file(self, path: str) -> bool:
         """A link's target is not ours to overwrite."""

@@ -37,6 +37,7 @@ class Environment:
     speaks: Versions = SPOKEN
     era: Era = field(default_factory=Era)  # a node that enters another starts again
     introduced: tuple[str, ...] = ()  # the voters as the warden knows them, for a log that may be of any age
+    keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

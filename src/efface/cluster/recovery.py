@@ -77,12 +77,19 @@ class Recover(Call[Outset]):
     own_node_only = True
 
 
+def _note_secession(env: Environment, era: int) -> None:
+    """Twice, so that damage shows. Earlier releases wrote it once."""
+    env.disk.write_file(SECEDED, b"%d\n%d" % (era, era))
+
+
 def _recall_secession(env: Environment) -> int:
     if (note := env.disk.read_file(SECEDED)) is not None:
-        if not note.isdigit():  # damaged, but it still shows that the node has left its era
-            env.disk.write_file(SECEDED, note := b"%d" % (env.era.number + 1))
-        if int(note) > env.era.number:
-            return int(note)
+        era, *others = set(note.split(b"\n"))
+        if others or not era.isdigit():  # damaged, but it still shows that the node has left its era
+            _note_secession(env, env.era.number + 1)
+            return env.era.number + 1
+        if int(era) > env.era.number:
+            return int(era)
         env.disk.remove(SECEDED)
     return env.era.number
 
@@ -117,7 +124,7 @@ class Recovery:
         if call.era:
             if call.era <= self._seceded_for:
                 raise Unavailable("another recovery is under way")
-            self._env.disk.write_file(SECEDED, b"%d" % call.era)
+            _note_secession(self._env, call.era)
             self._seceded_for = call.era
             self._stand_still()
         counts = self._disk_is_current or self._log.booted

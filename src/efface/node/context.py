@@ -1,5 +1,6 @@
 """What the supervisor hands to each child process."""
 
+import os
 from dataclasses import dataclass
 
 from efface.base.config.settings import NodeConfig
@@ -18,3 +19,5 @@ class Context:
     disk_is_current: bool
     boot: int  # random, and new whenever the board and the arena are
     inboxes: list[Inbox]  # one for each serving process
+    folder: os.stat_result  # the data folder that the node has claimed
+    keeps_ending: str  # the process that has ended several boots in a row soon after they began, if any

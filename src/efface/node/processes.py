@@ -47,12 +47,13 @@ async def run(context: Context) -> None:
         me,
         context.boot,
         network,
-        RealDisk(config.data),
+        RealDisk(config.data, claimed=context.folder),
         SharedCounters(mmap.mmap(context.board_fd, BOARD_BYTES), config.settings.workers),
         lambda: time.time_ns() // 1_000_000,
         databases.open,
         time.process_time,
         era=era,
+        keeps_ending=context.keeps_ending,
     )
     swap.keep_out(env.notices)
     # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.

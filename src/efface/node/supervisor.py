@@ -24,18 +24,19 @@ from typing import Any
 from efface.base import memory, prctl
 from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
-from efface.base.disk import RealDisk
+from efface.base.disk import RealDisk, require_same_folder
 from efface.base.net.rpc import Address
 from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, warden
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.watchdog import Pulse
+from efface.placement.checkup import SETTLED_S
 from efface.server.http.balancing import Inbox
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 STOP_GRACE_S = 8.0  # for each of the three stages of a shutdown
 CLAIM_PATIENCE_S = 3.0  # the processes of a node that was just killed take a moment to go
-SETTLED_S = 10.0  # a child that lived this long is started again at once
+CRASH_LOOP = 4  # boots in a row that end early, after which the node says that it is sick
 MAX_PAUSE_S = 2.0
 
 Run = Callable[[Context], Coroutine[Any, Any, None]]
@@ -51,13 +52,13 @@ def run_node(config: NodeConfig, run: Run, *, trust_disk: bool = False, parent: 
     """Runs `run` in each child until a signal says to stop, or the process `parent` is gone."""
     _prepare_process()
     pki.public_context(config.folder)
-    _claim(config)
+    folder = _claim(config)
     ownership.check(RealDisk(config.data), config)
     logs.configure(config.me.name, "node")
     logger.info("starting on %s with its data in %s", config.me.url(config.settings.tls), config.data)
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *STOP_SIGNALS})
     gc.freeze()  # or each child's first collection would copy every page that it shares with this process
-    supervisor = _Supervisor(config, run, trust_disk, parent)
+    supervisor = _Supervisor(config, folder, run, trust_disk, parent)
     try:
         with contextlib.suppress(_Stop):
             supervisor.run()
@@ -79,7 +80,7 @@ def _prepare_process() -> None:
     prctl.adopt_orphans()
 
 
-def _claim(config: NodeConfig) -> None:
+def _claim(config: NodeConfig) -> os.stat_result:
     """Locks the data folder for as long as any process of this node lives, and checks that its ports are free."""
     config.data.mkdir(parents=True, exist_ok=True)
     folder = os.open(config.data, os.O_RDONLY | os.O_DIRECTORY)
@@ -91,14 +92,17 @@ def _claim(config: NodeConfig) -> None:
         except BlockingIOError:
             obstacle = f"another node is running on {config.data}"
         if obstacle is None:
-            return
+            return os.fstat(folder)
         if time.monotonic() > deadline:
             raise ConfigError(obstacle)
         time.sleep(0.05)
 
 
 class _Supervisor:
-    def __init__(self, config: NodeConfig, run: Run, trust_disk: bool, parent: int | None) -> None:
+    def __init__(
+        self, config: NodeConfig, folder: os.stat_result, run: Run, trust_disk: bool, parent: int | None
+    ) -> None:
+        self._folder, self._early_ends, self._ended = folder, 0, ""
         self._config, self._run, self._trust_disk, self._parent = config, run, trust_disk, parent
         name, settings = config.me.name, config.settings
         self._warden = Address(name, "supervisor")
@@ -144,7 +148,9 @@ class _Supervisor:
 
     def _boot(self, disk_is_current: bool) -> None:
         """Runs the children on new shared memory until one that writes to it, or the warden, has died."""
+        self._require_folder()
         ownership.check(RealDisk(self._config.data), self._config)  # the last boot may have learnt the fixed settings
+        began_s, keeps_ending = time.monotonic(), self._ended * (self._early_ends >= CRASH_LOOP)
         settings, boot = self._config.settings, secrets.randbits(62)
         arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb, self._neighbours)
         board = memory.create_shared("efface-board")
@@ -152,7 +158,9 @@ class _Supervisor:
         inboxes = [Inbox.create() for _ in self._serving]
 
         def start(address: Address) -> None:
-            context = Context(self._config, address, board, arena, disk_is_current, boot, inboxes)
+            context = Context(
+                self._config, address, board, arena, disk_is_current, boot, inboxes, self._folder, keeps_ending
+            )
             self._start(address, lambda: self._run(context))
 
         for address in (*self._writing, *self._serving):
@@ -168,7 +176,18 @@ class _Supervisor:
         os.close(arena)
         for inbox in inboxes:
             inbox.close()
+        self._ended = _label(dead[0])
+        self._early_ends = self._early_ends + 1 if time.monotonic() < began_s + SETTLED_S else 0
         self._pause(dead[0])
+
+    def _require_folder(self) -> None:
+        """Only a new start can judge another disk, and have the one that has gone revoked."""
+        try:
+            require_same_folder(self._config.data, self._folder)
+        except OSError as error:
+            self._kill(list(self._pids.keys() - {self._warden}))
+            problem = f"{self._config.data} has gone from under the running node ({error.strerror})"
+            raise ConfigError(f"{problem}: put it back, and start the node again") from None
 
     def _start(self, address: Address, main: child.Main) -> None:
         now = time.monotonic()
@@ -194,6 +213,7 @@ class _Supervisor:
         received = signal.sigtimedwait({signal.SIGCHLD, *STOP_SIGNALS}, timeout_s)
         if (received and received.si_signo in STOP_SIGNALS) or self._parent not in (None, os.getppid()):
             raise _Stop
+        self._require_folder()
         for address, status in self._reap():
             logger.warning("%s ended with status %d, and will be started again", _label(address), status)
         for address in [address for address, pid in self._pids.items() if self._pulses[address].has_stopped(pid)]:

@@ -12,12 +12,13 @@ from efface.base.net.rpc import Address
 from efface.base.notices import SICK, Checkup, Notice
 from efface.base.probation import Probation
 from efface.base.room import room_on
-from efface.base.tasks import attempt, every, together
+from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control.state import ClusterState
 from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
 
 CHECKUP_S = 1.0
 ANSWER_S = 30.0
+SETTLED_S = 10.0  # a process that has lived this long is in no crash loop
 STARTING = Notice("starting", "it is starting", True)
 
 
@@ -30,7 +31,7 @@ class Checkups:
         self._call_backs = CallBacks(env, state, unfit)
         self._probation = Probation()
         self._sickness = ""
-        self._room = room_on(env.disk)
+        self._room, self._settled_s = room_on(env.disk), now_s() + SETTLED_S
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
@@ -42,7 +43,9 @@ class Checkups:
         found = {notice.name: notice for told in self._told.values() for notice in told if notice.name != SICK}
         if (node := self._state.nodes.get(self._env.node)) is None or node.boot != self._env.boot:
             found[STARTING.name] = STARTING  # its state may be of any age
-        if self._probation.is_running:
+        if self._env.keeps_ending and now_s() < self._settled_s:  # from the first heartbeat, which may be the last
+            found[SICK] = Notice(SICK, f"its {self._env.keeps_ending} process keeps ending; its log says why", True)
+        elif self._probation.is_running:
             found[SICK] = Notice(SICK, self._sickness, True)
         if self._room.spare_bytes <= 0:
             found["disk_full"] = Notice("disk_full", "its disk is nearly full, so its shards take no writes", True)

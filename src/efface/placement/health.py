@@ -18,6 +18,7 @@ from efface.placement.checkup import STARTING, Checkups
 BEAT_S = 0.5
 AWAY_S = 3.0
 UNFIT_S = 6.0  # a busy node may be away for a moment, which is not worth a failover
+RELAPSE_S = 10.0  # a shorter break, as between two boots of a crash loop, does not start a sickness anew
 KNOCK_S = 2.0
 NODES_AT_FULL_PACE = 125
 MUTE = Notice("mute", "it is up, but its steward process is stuck or cannot dial out", True)
@@ -66,6 +67,7 @@ class Health:
         self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit)
         self._mute: list[str] = []
         self._sick_s: dict[str, float] = {}
+        self._ailments: dict[str, tuple[float, int]] = {}  # how long each has been sick, and the tick when it last was
         self._said: dict[str, set[Notice]] = {}  # by or of each node, as of the last beat
         self._notices: dict[str, tuple[Notice, ...]] = {}  # as each node last told this one
         self._bulletin = _bulletin({mirror.env.node: (STARTING,)})
@@ -126,6 +128,7 @@ class Health:
             self._heard(Heartbeat(command.node))
             self.away_s.pop(command.node, None)
             self._sick_s.pop(command.node, None)
+            self._ailments.pop(command.node, None)
 
     def _heard(self, call: Heartbeat) -> View:
         self._unheard_s[call.node] = 0
@@ -195,5 +198,7 @@ class Health:
         if len(sick) >= majority(self._state.size) or not self.in_touch:
             sick = []  # what ails most nodes, such as overload, is not mended by moving anything
         beat_s = BEAT_S * (1 if self._controls else slowdown(self._state))
-        self._sick_s = {node: self._sick_s.get(node, 0) + beat_s for node in sick}
+        self._sick_s = {node: self._ailments.get(node, (0.0, 0))[0] + beat_s for node in sick}
+        kept = {node: one for node, one in self._ailments.items() if (self._ticks - one[1]) * BEAT_S < RELAPSE_S}
+        self._ailments = kept | {node: (sick_s, self._ticks) for node, sick_s in self._sick_s.items()}
         self.away_s = self._sick_s | self.away_s

@@ -11,7 +11,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS, Pool
 from efface.cluster.control.refills import is_lost
 from efface.cluster.control.regrouping import have_all_writes
-from efface.cluster.control.snapshots import Refill
+from efface.cluster.control.snapshots import LOSSES_KEPT, Refill, Snapshot
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import plan
@@ -102,7 +102,7 @@ class LostShards:
                 problem = f"a shard needs {state.min_disks} sound nodes; add or start one first"
                 raise Refused(409, "too_few_nodes", problem)
             epoch = state.shards[number].epoch
-            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(), call.by, self._copies(number))
+            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, self._copies(number))
             position = await self._mirror.propose(command)
             if state.losses.reloaded_at.get(number) != position:
                 raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
@@ -122,10 +122,15 @@ class LostShards:
             homes.append(best)
         return tuple(member.name for member in homes)
 
-    def _newest_snapshot(self) -> str:
-        """A damaged one would lose more than an older one that is whole, and more quietly."""
+    def _newest_snapshot(self, shard: int) -> str:
+        """One with damage to the shard's tenants would lose them more quietly than an older one that has none."""
+
+        def is_whole(snapshot: Snapshot) -> bool:
+            tenants = [self._state.tenants.get(loss.tenant) for loss in snapshot.damage.values()]
+            return len(tenants) < LOSSES_KEPT and all(tenant and shard not in tenant.shards for tenant in tenants)
+
         ready = {name: one for name, one in self._state.snapshots.by_id.items() if one.state == "ready"}
-        return max(ready, key=lambda name: (ready[name].is_whole, ready[name].number), default="")
+        return max(ready, key=lambda name: (is_whole(ready[name]), ready[name].number), default="")
 
     def _describe(self, number: int, refill: Refill) -> s.GivenUp:
         state, snapshot = self._state, self._state.snapshots.by_id.get(refill.snapshot)

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import suppress
 from typing import Any, TypeVar
 
 from efface.api import schemas as s
@@ -80,8 +79,12 @@ class Previewing(Front):
         async def ask(shard: int) -> Sequence[bool | None]:
             call = calls.Matched(shard, self.state.position, key, targets)
             for node in self.readers.candidates(shard)[:1]:
-                with suppress(Refused, Unavailable):
+                try:
                     return await self.env.net.call(self.env.store_of(node, shard), call, MATCHED_S)
+                except Refused:
+                    pass
+                except Unavailable:
+                    self.readers.shun(node)  # so that the next call asks another
             return [None] * len(targets)
 
         by_shard = await asyncio.gather(*map(ask, tenant.shards))
