@@ -105,10 +105,11 @@ def give_up(folder: Path, shard: int, yes: bool) -> None:
     say("Send their writes again.")
     for tenant in given.tenants:
         say(f"  {printable(tenant)}")
-    say(
-        f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
-        f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."
-    )
+    if given.nodes:
+        say(
+            f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
+            f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."
+        )
 
 
 @cluster.command("rotate-data-key")
