@@ -88,3 +88,14 @@ def test_a_file_with_no_header_keeps_its_first_line():
 def test_anything_ambiguous_stops(text, message):
     with pytest.raises(BadFile, match=message):
         read(text)
+
+
+def test_a_person_whose_id_is_the_heading_is_not_skipped():
+    with pytest.raises(BadFile, match="line 3: 'ben' is a known id, but reads like the header"):
+        read("Ben\nada\nben\n", "Ben")
+    assert read("subject\nada\nsubject\nben\n") == ["ada", "ben"]
+
+
+def test_a_swallowed_person_is_seen_though_a_space_follows_the_comma():
+    with pytest.raises(BadFile, match="runs on over a row for 'ben'"):
+        read('subject,note\nada,"Urgent\nben, has 27"\n')

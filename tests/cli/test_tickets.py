@@ -307,3 +307,19 @@ def test_cutting_loses_nothing_and_keeps_the_limit(text, most):
     chunks = split_text(text, most)
     assert "".join("".join(chunks).split()) == "".join(text.split())
     assert all(0 < len(chunk) <= most for chunk in chunks)
+
+
+@pytest.mark.parametrize("row", ["T2,ben, my screen is 27", "T2, ben, my screen is 27", "T2,ben,a screen,it is 27"])
+def test_a_swallowed_row_is_seen_wherever_its_spaces_and_commas_are(row):
+    [(line, problem), _] = read(read_csv, f'id,subjects,text\nT1,ada,"Urgent\n{row}"\nT3,cy,ok\n')
+    assert line == 2
+    assert "runs on over a row for 'T2'" in problem
+
+
+@pytest.mark.parametrize("cell", ["8,052", "1,234,567", "8052,00", "1,23E+11"])
+def test_a_number_with_a_comma_is_not_parted_into_people(cell):
+    text = f'id,subjects,text\nT1,"{cell}",x\n'
+    [(_, problem)] = read(read_csv, text, subject_separator=",")
+    assert "format the column as text" in problem
+    [(_, record)] = read(read_csv, text, subject_separator=",", literal_ids=True)
+    assert record.subjects == cell.split(",")

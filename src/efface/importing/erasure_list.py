@@ -81,6 +81,12 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureL
         entries.setdefault(name, Entry(row.line, name))
         found.doubts += _doubts(sheet, row, index)
     _refuse(problems)
+    for row in sheet.repeats:
+        name = row.cells[index].strip()
+        reason = (
+            f"{name!r} is a known id, but reads like the header; delete the row, or give the column another heading"
+        )
+        found.doubts.append(Doubt(row.line, name, reason))
     if not entries:
         raise BadFile("it lists no ids")
     found.entries = list(entries.values())
@@ -113,9 +119,9 @@ def _doubts(sheet: Sheet, row: Row, index: int) -> Iterable[Doubt]:
     if cell != cell.strip():
         reason = f"an id with these spaces, {cell!r}, exists; remove them, or erase that id as an argument"
         yield Doubt(row.line, cell, reason)
-    for cells in sheet.inner_rows(row):  # one that does not fit the headings may still be a person's
-        for name in map(str.strip, cells[index : index + 1]):
-            yield Doubt(row.line, name, f"a quoted cell runs on over a row for {name!r}; check the quotes")
+    # A row that does not fit the headings may still be a person's.
+    for name in dict.fromkeys(cells[index].strip() for cells in sheet.inner_rows(row) if index < len(cells)):
+        yield Doubt(row.line, name, f"a quoted cell runs on over a row for {name!r}; check the quotes")
 
 
 def _refuse(problems: Sequence[tuple[int, str]]) -> None:

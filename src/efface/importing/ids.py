@@ -26,7 +26,7 @@ _DAMAGE = [
         "stands for a missing value, not for an id; fill it in or leave it empty",
     ),
     (
-        r"\d{1,3}(([\u00a0\u202f'\u2019]\d{3})+|(\.\d{3}){1,2})",
+        r"\d{1,3}(([,\u00a0\u202f'\u2019]\d{3})+|(\.\d{3}){1,2})",
         f"is a number whose digits a spreadsheet has grouped; {_AS_TEXT}",
     ),
     (r"mailto:.+@.+|'.+@.+'", "still has a link's or a mail program's marks on its address; take those off"),

@@ -53,6 +53,7 @@ class Sheet:
         self._named = set(self._headings) - {""}
         self._named_width = 1 + max((index for index, name in enumerate(self._headings) if name), default=0)
         self._heading_chars = 2 * max(map(len, self.header.cells)) + 8  # leaves room for spaces around one
+        self.repeats: list[Row] = []  # of the header, which `rows` has skipped
         self._is_in_prose = self.separator in ",;"
         # In prose a space follows each comma and semicolon. In a row it does so only if it does in the header.
         self._split = re.compile(re.escape(self.separator) + "(?! )" * (self._is_in_prose and not spaced)).split
@@ -86,6 +87,8 @@ class Sheet:
             elif _trimmed(list(map(heading, row.cells))) != _trimmed(self._headings):
                 # Its table may have the columns in another order, so no later row can be read for sure.
                 raise BadFile(f"line {row.line}: it looks like a second header, unlike the first; keep one table")
+            else:
+                self.repeats.append(row)
 
     def inner_rows(self, row: Row) -> Iterator[list[str]]:
         """What the lines of a row's cells hold if the quotes around them are only text, but for the row's own cells."""
@@ -93,6 +96,7 @@ class Sheet:
             if len(lines := _lines(cell)) > 1:
                 yield [""] * index + self._split(lines[0])
                 yield from map(self._split, lines[1:])
+                yield from map(self._split_at_all, lines[1:])
 
     def _is_header(self, cells: list[str]) -> bool:
         if len(cells) == 1:  # another table may have another separator
@@ -126,17 +130,33 @@ class Sheet:
         line, width = row.line, len(self._headings)
         for index, cell in enumerate(row.cells):
             if len(lines := _lines(cell)) > 1:
-                first, *others = map(self._split, lines)
-                first, others[-1] = row.cells[:index] + first, others[-1] + row.cells[index + 1 :]
-                for number, cells in enumerate(others[: None if len(first) >= width else -1], line + 1):
-                    name = cells[self._key].strip() if len(cells) == width else ""
-                    if name and (people is None or not self._is_in_prose or self._has_like_ids(first, cells, people)):
-                        return (
-                            f"a quoted cell runs on over a row for {name[:80]!r} on line {number}; quote each cell "
-                            f"that has a quote and double that, or if it is one text, take its {self.separator!r} out"
-                        )
-                line += len(others)
+                for split, fits in (self._split, self._fits), (self._split_at_all, self._begins_like):
+                    first, *others = map(split, lines)
+                    first, others[-1] = row.cells[:index] + first, others[-1] + row.cells[index + 1 :]
+                    for number, cells in enumerate(others[: None if len(first) >= width else -1], line + 1):
+                        if len(cells) >= width and (name := cells[self._key].strip()) and fits(first, cells, people):
+                            return (
+                                f"a quoted cell runs on over a row for {name[:80]!r} on line {number}; quote each cell "
+                                f"that has a quote and double that, or if it is one text, take its "
+                                f"{self.separator!r} out"
+                            )
+                line += len(lines) - 1
         return None
+
+    def _split_at_all(self, line: str) -> list[str]:
+        return line.split(self.separator)
+
+    def _fits(self, first: list[str], later: list[str], people: Sequence[int] | None) -> bool:
+        return len(later) == len(self._headings) and (
+            people is None or not self._is_in_prose or self._has_like_ids(first, later, people)
+        )
+
+    def _begins_like(self, first: list[str], later: list[str], people: Sequence[int] | None) -> bool:
+        """A row's cells may begin with a space, and its text may hold separators. A word and a pause are only prose."""
+        has_pause = len(later) > 1 and not later[self._key or 1][:1].strip()
+        if people is None or (has_pause and _kind(later[self._key]) == "name"):
+            return False
+        return self._has_like_ids(first, later[: len(self._headings)], people)
 
     def _has_like_ids(self, first: list[str], later: list[str], people: Sequence[int]) -> bool:
         if len(first) < len(later):

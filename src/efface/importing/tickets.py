@@ -12,6 +12,7 @@ from typing import Any, TextIO, TypeVar
 
 import msgspec
 
+from efface.api import limits
 from efface.api.schemas import Record
 from efface.base import spellings
 from efface.base.mentions import count_marks
@@ -246,6 +247,7 @@ def _people(values: list[str], layout: Layout) -> list[str]:
         if ids.may_be_a_list(name) if separator != "" else spellings.names_several(name):
             raise ValueError(f"{name!r} may name several people; pass --subject-separator with what parts them, or ''")
     _check_ids(names, layout)
+    _check_ids([value for value in values if len(value.encode()) <= limits.ID_BYTES], layout)  # such as `8,052`
     return list(dict.fromkeys(names))
 
 
