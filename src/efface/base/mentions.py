@@ -9,12 +9,16 @@ import re
 from itertools import pairwise
 from urllib.parse import unquote, unquote_plus
 
-from efface.base.text import UNSPACED, legible
+from efface.base.text import UNSPACED, legible, parted
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
 _MOST_CUTS = 8  # on each side, the nearest to the `@`
-_ENCODED_MARK = re.compile(r"%(?:25)?40|&(?:#0{0,5}64|#[xX]0{0,5}40|commat);")
-_ESCAPED_SPACE = re.compile(r"\\(?:[nrt]|u00(?:3[cCeE]|2[267]))")
+_ENCODED_MARK = re.compile(r"%(?:25)?40|&(?:#0{0,5}64|#[xX]0{0,5}40|commat);|\\(?:u00|x)40")
+_ESCAPED_LETTER = re.compile(r"\\(?:u(?![dD][89a-fA-F])([0-9a-fA-F]{4})|x(40))")
+_ESCAPED_SIGN = re.compile(r"\\(?:[abfnrtv]|u[0-9a-fA-F]{4}|U[0-9a-fA-F]{8}|x[0-9a-fA-F]{2}|[0-7]{1,3})")
+_COLOUR_CODE = re.compile(r"(?:\x1b|\\e|\\0?33|\\x1[bB]|\^\[)\[[0-9;]{0,40}[A-Za-z]")
+_QUOTED_PRINTABLE = re.compile(r"(?:=[0-9A-F]{2})+")
+_SOFT_BREAK = re.compile(r"=\r?\n")
 _LONG_NUMBER = re.compile(r"&#\d{10,}")  # is no character, and Python refuses to read one of thousands of digits
 _LOCAL_BACKWARDS = re.compile(r"""[^\s@<>()\[\]\\,;:"]+""")
 _DOMAIN = re.compile(r"[^\s!-,/:-@\[-`{-~]+")
@@ -30,15 +34,16 @@ def plain(text: str) -> str:
 
 def count_marks(text: str) -> int:
     """At least as many as there are addresses, and far cheaper to find."""
-    marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if "%" in text or "&" in text else 0)
+    marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if "%" in text or "&" in text or "\\" in text else 0)
     return marks if text.isascii() else marks + text.count("\uff20") + text.count("\ufe6b")
 
 
 def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
-    """In the text as it stands, and as a link, markup or a quoted string that holds it would be read."""
+    """In the text as it stands, and as a link, markup, a quoted string or raw mail that holds it would be read."""
     found: set[str] = set()
     cut = _CUT_IN_ID if is_id else _CUT_IN_TEXT
-    for reading in {plain(text), plain(_decoded(text))}:
+    decoded = set(map(_decoded, {text, _as_mail(text)}))
+    for reading in set(map(plain, {text, *decoded, *map(parted, decoded)})):
         for before, after in pairwise(reading.split("@")):
             local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])
             domain = _DOMAIN.match(after, 0, _DOMAIN_CHARS)
@@ -48,9 +53,15 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
     return found
 
 
+def _as_mail(text: str) -> str:
+    """Raw mail is quoted-printable."""
+    return _QUOTED_PRINTABLE.sub(lambda run: unquote(run[0].replace("=", "%")), _SOFT_BREAK.sub("", text))
+
+
 def _decoded(text: str) -> str:
     """Twice, since a link often holds another. Where the `@` is encoded, a plus stands for a space."""
-    text = _ESCAPED_SPACE.sub(" ", html.unescape(_LONG_NUMBER.sub(" ", text)))
+    text = _ESCAPED_LETTER.sub(lambda escape: chr(int(escape[1] or escape[2], 16)), text)
+    text = _ESCAPED_SIGN.sub(" ", _COLOUR_CODE.sub(" ", html.unescape(_LONG_NUMBER.sub(" ", text))))
     for _ in range(2) if "%" in text else ():
         text = " ".join(unquote_plus(word) if "%40" in word else unquote(word) for word in text.split())
     return text

@@ -10,6 +10,11 @@ _INVISIBLE = re.compile(
     "\u202a-\u202e\u2060-\u206f\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufff8\U0001bca0-\U0001bca3"
     "\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
 )
+# Raised, lowered, circled and joined signs, which normalising turns into plain letters and digits.
+_LIKE_LETTERS = re.compile(
+    "[\xaa\xb2\xb3\xb9\xba\xbc-\xbe\u02b0-\u02b8\u02e0-\u02e4\u1d2c-\u1dbf\u2070-\u209f\u20a8\u2100-\u218f"
+    "\u2460-\u24ff\u2776-\u2793\u3200-\u33ff\U0001f100-\U0001f2ff]"
+)
 # Marks that a change of case adds or drops: the dot of Turkish and Lithuanian i, and all accents in Greek.
 _CASE_MARKS = re.compile("(?<=[ij])\u0307|(?<=i\u0328)\u0307|(?<=[\u0370-\u03ff])[\u0300-\u036f]+")
 # Scripts written without spaces (Thai, Lao, Myanmar, Khmer, kana, Han), and Hangul, whose words carry their particles.
@@ -38,6 +43,11 @@ def visible(text: str) -> str:
 def legible(text: str) -> str:
     """As `visible`, for text of any length. Sorting a run of marks takes the square of its length, so runs are cut."""
     return unicodedata.normalize("NFKC", _TOO_MANY_MARKS.sub(r"\1", _INVISIBLE.sub("", text)))
+
+
+def parted(text: str) -> str:
+    """With a space for each character that `legible` would drop, or would join to the word beside it."""
+    return _LIKE_LETTERS.sub(" ", _INVISIBLE.sub(" ", text))
 
 
 def caseless(text: str) -> str:
