@@ -65,6 +65,7 @@ WRONG_URLS = [
     ("/v1/tenants/t/records/%ff", 400),
     ("/v1/tenants/t/records/%ED%A0%80", 400),
     ("/v1/tenants/t/records/a#b", 400),
+    ("/v1/tenants/t/records/a#", 400),
     ("/v1/tenants/t/records/" + "x" * 513, 400),
     ("/v1/tenants//records/r", 400),
     ("/v1/tenants/t/records/a/b", 404),

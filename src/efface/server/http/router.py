@@ -79,7 +79,7 @@ class Router:
             parts = httptools.parse_url(url)
         except httptools.HttpParserInvalidURLError:
             raise Refused(400, "invalid_url", "the URL cannot be parsed") from None
-        if parts.fragment is not None:
+        if b"#" in url:
             raise Refused(400, "invalid_url", "a `#` in a URL must be percent-encoded")
         path = parts.path or b"/"
         if path in self._pages:
