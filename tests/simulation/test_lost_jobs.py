@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.shard.jobs import backlog
+from tests.simulation.clients import vector_of
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import scenario
 
@@ -283,5 +285,39 @@ def test_reembed_embeds_a_roll_up_that_has_no_parent_left(rebuild):
         await plain.reembed(rebuild)
         assert "week" in [given.text for job in await plain.work(15) for given in job.inputs]
         assert await plain.text("week") == "week"
+
+    script()
+
+
+@pytest.mark.parametrize("is_eager", [False, True])
+def test_no_roll_up_stays_built_from_a_vector_that_reembed_replaces(is_eager, monkeypatch):
+    """An eager worker builds while the artifacts are still being queued."""
+    monkeypatch.setattr(backlog, "PAGE_ARTIFACTS", 1)
+
+    @alone
+    async def script(clients):
+        plain, built_from = Plain(clients), {}
+
+        async def build():
+            while jobs := await plain.lease("summary"):
+                built_from.update((given.text, given.vector) for job in jobs for given in job.inputs)
+                await plain.complete(*jobs)
+
+        await plain.store(record("r", "text"))
+        for name in "abcdefgh":
+            await plain.store(s.Artifact(name, "note", [s.Parent(record="r")], text=name, vector=vector_of("old")))
+            await plain.store(summary(f"of {name}", [], None, await parent(plain, name)))
+        await build()
+        old, queuing = dict(built_from), asyncio.ensure_future(plain.reembed(rebuild=True))
+        while is_eager and not queuing.done():
+            await build()
+        await queuing
+        await build()
+        while jobs := await plain.lease("embed"):
+            await plain.complete(*jobs)
+        await build()
+        assert (await plain.ask("list_jobs", s.JobsQuery())).waiting == 0
+        assert len(old) == 8
+        assert not old.items() & built_from.items()
 
     script()

@@ -4,7 +4,7 @@ import heapq
 import math
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, artifact_detail, record_detail
+from efface.base.items import EMBED, Item, artifact_detail, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move
@@ -78,6 +78,12 @@ async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[i
 
     jobs.start_over(call.tenant, keys)
     count = await changes.change_all(primary, call.tenant, keys, change)
+    if call.rebuild:  # a child whose turn came first may have been built from a vector that was not yet outdated
+        embedded = (key for key in keys if key not in catalog.recipes or catalog.waiting.get(key) == EMBED)
+        children = {child for key in embedded for child in catalog.children.get(key, ()) if child <= keys[-1]}
+        early = sorted(filter(catalog.recipes.__contains__, children))
+        jobs.start_over(call.tenant, early)
+        await changes.change_all(primary, call.tenant, early, change)
     return count, keys[-1] if len(keys) == PAGE_ARTIFACTS else None
 
 

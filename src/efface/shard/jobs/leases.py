@@ -351,10 +351,15 @@ class Jobs:
         return True
 
     def _awaits(self, slice_: Slice, parent: bytes) -> bool:
-        """A parent that has content holds its children up only while there is a worker to improve it."""
+        """A parent that has content holds its children up only while there is a worker to improve it.
+
+        An outdated vector always does, as a record's does, since its new one queues no rebuild.
+        """
         if (recipe := slice_.catalog.waiting.by_key.get(parent)) is None:
             return False
-        return self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent)
+        if self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent):
+            return True
+        return recipe == EMBED and any(chunk.vector for chunk in body_of(slice_.stored(parent)).chunks)
 
     def is_served(self, tenant: bytes, recipe: str) -> bool:
         """Whether a worker that could do such a job has asked for one lately."""
