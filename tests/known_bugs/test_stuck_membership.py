@@ -8,7 +8,7 @@ from tests.simulation.plain import record
 
 
 @known_bug("added_while_one_is_dead_keeps_keys")
-@simulated(shards=2)
+@simulated(shards=2, evict_after_s=120.0)
 async def test_nodes_that_first_start_while_one_is_dead_can_destroy_keys(shop):
     await shop.store(record("r1", "text", who="ada"))
     await shop.spread(2)
@@ -19,6 +19,5 @@ async def test_nodes_that_first_start_while_one_is_dead_can_destroy_keys(shop):
     await reach("n4 and n5 to vote", lambda: {"n1", "n4", "n5"} <= set(shop.world.etcd.state.control))
     await asyncio.sleep(10)
     shop.lose("n2")
-    await shop.ask("put_settings", {"evict_after_s": 15})
     status = await shop.status_after(180, await shop.erase("ada"))
     assert status.state == "complete", status.waiting_on

@@ -75,9 +75,9 @@ async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_
     for _ in range(2):
         (await shop.admit()).start()
     await reach("five voters with their shares", lambda: len(etcd.state.control) == 5 and not etcd.state.undealt())
+    await shop.ask("put_settings", {"evict_after_s": 15})
     await asyncio.sleep(30)
     shop.lose("n2")
-    await shop.ask("put_settings", {"evict_after_s": 15})
     assert (await shop.status_after(180, await shop.erase("ada"))).state == "complete"
 
 

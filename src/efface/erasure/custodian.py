@@ -30,6 +30,7 @@ PASS_S = 3600.0
 CACHE_S = 3.0
 ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a steward completes them in one step
 RECEIPTS_A_PASS = 20
+LEAST_OVERDUE_S = 120.0  # before a node is revoked for not signing: a pass takes time, however soon absent ones are
 
 Shares = dict[int, list[bytes]]  # by the position of each receipt, in order: the erasures that it adds
 
@@ -44,6 +45,9 @@ class NodeCustodian:
             signer,
         )
         self._busy: set[int] = set()
+        self._shut_out_s: dict[
+            int, float
+        ] = {}  # by shard: since when this node has kept an erasure waiting from outside
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
         self._last_s = self._looked_s = -RETRY_S
         mirror.on_command.append(self._on_command)
@@ -148,12 +152,30 @@ class NodeCustodian:
             counts = {erasure: removed[erasure] for erasure in share if erasure in removed}
             await hand_in(self._mirror, self._receipt(discharged, position), counts, records, exact_after=exact_after)
 
+    def _shut_out(self) -> set[int]:
+        """The shards of which this node is a holder and no member, with an erasure that all in sync have signed for."""
+        state, ledger, me = self._state, self._ledger, self._env.node
+        left = {number for number, shard in enumerate(state.shards) if me in shard.holders and me not in shard.members}
+        return {
+            number
+            for tenant, batches in (ledger.tally.open.items() if left else ())
+            for number in left.intersection(state.tenants[tenant].shards)
+            if ledger.signed_through(me, number) < batches[0].position
+            and all(ledger.signed_through(name, number) >= batches[0].position for name in state.shards[number].trusted)
+        }
+
     async def _release_former_replicas(self) -> None:
-        """Deletes replicas that are no longer wanted here, once enough others are whole."""
+        """Deletes replicas that are no longer wanted here, once enough others are whole.
+
+        So it does with one that its primary does not take back, in good time before the node is revoked for it.
+        """
         state, me = self._state, self._env.node
+        self._shut_out_s = {number: self._shut_out_s.get(number, now_s()) for number in self._shut_out()}
+        patience_s = max(self._env.settings.evict_after_s, LEAST_OVERDUE_S) / 2
         for number in range(len(state.shards)):
             shard = state.shards[number]
-            unneeded = me not in shard.members and me not in shard.wanted and len(shard.trusted) >= state.min_disks
+            is_awaited = me in shard.wanted and now_s() < self._shut_out_s.get(number, now_s()) + patience_s
+            unneeded = me not in shard.members and not is_awaited and len(shard.trusted) >= state.min_disks
             merged = me not in state.losses.unmerged.get(number, ())
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:
                 await self._mirror.published(state.position)

@@ -103,10 +103,19 @@ class Health:
     def is_away(self, node: str) -> bool:
         return node in self.away_s
 
+    @property
+    def silent(self) -> list[str]:
+        """Those that are away, and not by their own word."""
+        return [node for node in self.away_s if node not in self._sick_s] if self.in_touch else []
+
+    def limit_s(self, node: str) -> float:
+        """`evict_after_s`, as the node may know it."""
+        return self._state.absences.limit_s(node, self._env.settings.evict_after_s)
+
     def is_lost(self, node: str) -> bool:
         """Nobody waits for the return of a node that is being removed."""
         return node in self.away_s and (
-            self.away_s[node] >= self._env.settings.evict_after_s
+            max(self.away_s[node], self._state.absences.mark(node).away_s) >= self.limit_s(node)
             or (node in self._state.nodes and self._state.nodes[node].leaving)
         )
 

@@ -15,9 +15,11 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import SetControl
 from efface.cluster.keys import replica_keys
 from efface.cluster.keys.vault import Vault
+from efface.erasure.custodian import LEAST_OVERDUE_S
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
+from efface.placement.absences import AbsenceNotes
 from efface.placement.health import Health
 from efface.placement.load import Meter
 
@@ -27,7 +29,6 @@ STEP_S = 0.5
 BALANCE_S = 1.0
 AVOID_S = 30.0  # between changes to the shards that new tenants avoid
 REJOIN_S = 5.0  # how long a revoked node that is up keeps its places, while it wipes itself
-LEAST_OVERDUE_S = 120.0  # a pass takes time, however soon absent nodes are evicted
 LEAST_CATCH_UP_S = 3600.0  # and so does the copy of a large replica
 YIELD_S = 600.0  # how long balancing gives way to erasures that never stop coming
 SPREADS_BYTES = 256 << 10  # in one step; the other tenants come in later ones
@@ -58,6 +59,7 @@ class Overseer:
             self._env,
             overseeing=lambda: every(STEP_S, self._oversee),
             voting=lambda: every(1.0, self._look_after_node),
+            noting=AbsenceNotes(self._mirror, self._health).run,
             metering=self._meter.run,
             balancing=lambda: every(BALANCE_S, self._balance),
         )
@@ -121,7 +123,8 @@ class Overseer:
             return
         if self._awaits_rejoin():
             return
-        lost = set(filter(self._health.is_lost, away)) | self._overdue()
+        # An overdue node that has fallen silent would not hear of its revocation, so its lease must run out.
+        lost = set(filter(self._health.is_lost, away)) | self._overdue().difference(self._health.silent)
         commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
         long_gone = [name for name, away_s in away.items() if away_s >= settings.evict_after_s]
         for revoke in plan.revocations(state, away, lost, settings.encrypt, long_gone):
@@ -195,9 +198,11 @@ class Overseer:
 
         While a replica is being copied, a holder that is not in sync can neither sign nor let go, and gets longer.
         """
-        ledger, settings = self._ledger, self._env.settings
-        limit_s = max(settings.evict_after_s, LEAST_OVERDUE_S) + settings.purge_interval_s
-        owing_s = {}
+        ledger, owing_s = self._ledger, {}
+
+        def limit_s(name: str) -> float:
+            return max(self._health.limit_s(name), LEAST_OVERDUE_S) + self._env.settings.purge_interval_s
+
         for number, position in self._oldest_open().items():
             shard = self._state.shards[number]
             if self._health.is_away(shard.primary):  # no purge begins without it, and that is not the others' fault
@@ -206,7 +211,7 @@ class Overseer:
             for name, through in signed.items():
                 if through < position <= max(signed.values()) and self._state.usable(name):
                     is_copying = name not in shard.trusted and bool(shard.joining or shard.suspect)
-                    step_s = STEP_S * min(1.0, limit_s / LEAST_CATCH_UP_S) if is_copying else STEP_S
+                    step_s = STEP_S * min(1.0, limit_s(name) / LEAST_CATCH_UP_S) if is_copying else STEP_S
                     owing_s[name, number, through] = self._owing_s.get((name, number, through), 0) + step_s
         self._owing_s = owing_s
-        return {name for (name, _, _), owed_s in owing_s.items() if owed_s >= limit_s}
+        return {name for (name, _, _), owed_s in owing_s.items() if owed_s >= limit_s(name)}

@@ -238,6 +238,21 @@ class Stopping(Base):
     boot: int
 
 
+class Away(Base):
+    """The node has been silent for this long since its mark at position `follows`. With 0, this is its first mark."""
+
+    node: str
+    follows: int
+    more_s: float
+
+
+class Present(Base):
+    """The node is in touch, and goes by the settings of this position or a later one."""
+
+    node: str
+    seen: int
+
+
 class AddNode(Base):
     member: Member
     by: str
@@ -656,6 +671,8 @@ Command = (
     | Release
     | Restarted
     | Stopping
+    | Away
+    | Present
     | AddNode
     | Entrust
     | Withdraw

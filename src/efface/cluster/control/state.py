@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from efface.base.era import Era
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges, refills, regrouping, revocation
+from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
@@ -45,6 +46,7 @@ class ClusterState(Keyring, Struct):
     bundle: BundleState = msgspec.field(default_factory=BundleState)
     losses: Losses = msgspec.field(default_factory=Losses)
     nights: dict[int, tuple[str, int]] = {}  # by shard, as in its last `NightsDone`
+    absences: Absences = msgspec.field(default_factory=Absences)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -94,6 +96,10 @@ class ClusterState(Keyring, Struct):
                     regrouping.strike(self, node, [command.shard])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
+            case c.Away() if self.usable(command.node):
+                self.absences.away(command, self.position)
+            case c.Present():
+                self.absences.present(command.node, command.seen)
             case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
                 self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
             case c.Retire() if command.node in self.nodes:
@@ -111,6 +117,7 @@ class ClusterState(Keyring, Struct):
                 refills.advance(self, command)
             case c.Rejoin():
                 revocation.rejoin(self, command)
+                self.absences.present(command.node, self.position)
             case c.ChangeControl():
                 self.change_control(command)
             case c.SettleControl() if command.position == self.control_changed_at:
@@ -131,6 +138,8 @@ class ClusterState(Keyring, Struct):
                 have_run = (name for name, node in self.nodes.items() if node.boot and not node.leaving)
                 self.settings.seed(command, self.position, have_run)
             case c.ChangeSettings() if command.changed_at == self.settings.changed_at:
+                running = (name for name, node in self.nodes.items() if node.boot and not node.revoked_at)
+                self.absences.settings_change(self.settings.values, command.values, running, self.position)
                 self.settings.change(command.values, self.position)
             case c.Spread():
                 self._spread(command)
@@ -332,6 +341,7 @@ class ClusterState(Keyring, Struct):
             self.nodes[node.replaces].leaving = True
         node.boot, node.started, node.stopping, node.speaks = command.boot, True, False, command.speaks
         self.awaited = without(self.awaited, command.node)
+        self.absences.present(command.node, self.position)
 
     def _note_disk(self, command: c.Restarted) -> None:
         self.losses.note_disk(command, self.shards)

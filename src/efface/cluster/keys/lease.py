@@ -3,16 +3,20 @@
 A node is revoked once it has been away for `evict_after_s`, and a certificate then says that its copies cannot be read.
 So a node that is out of touch for nearly that long ends its processes, and its key and index go with their memory. They
 start again without either, and get the key back from the keepers unless it has been destroyed.
+
+A node that is out of touch goes by the value that it heard last, so a lower one holds for it only once it has said so.
 """
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 from typing import NoReturn
 
 from efface.base.environment import Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist, now_s
+from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
@@ -23,28 +27,42 @@ LONGEST_PAUSE_S = 5.0
 VOTER_S = 2.0
 
 
-async def hold(mirror: StateFollower, is_heard: Callable[[], bool] = lambda: True) -> NoReturn:
-    """Raises Reboot when the key must go. `is_heard` says whether the voters hear this node's heartbeats."""
-    env = mirror.env
+async def hold(mirror: StateFollower, is_heard: Callable[[], bool] | None = None) -> NoReturn:
+    """Raises Reboot when the key must go.
+
+    The steward speaks for its node, and gives `is_heard`: whether the voters hear this node's heartbeats.
+    """
+    env, absences = mirror.env, mirror.state.absences
     node = mirror.state.nodes[env.node]
     incarnation, renewed_s = node.incarnation, now_s()
 
-    async def renew() -> float:
+    async def report(seen: int) -> None:
+        if is_heard and not is_heard():
+            raise Unavailable("the voters do not hear this node")
+        if is_heard and absences.awaits(env.node, seen):
+            await mirror.propose(c.Present(env.node, seen))
+
+    async def renew(seen: int) -> float:
         began_s = now_s()
         await mirror.reach(await _head(mirror))
-        if not is_heard():
-            raise Unavailable("the voters do not hear this node")
+        await report(seen)
         return began_s
 
+    def is_lowered(seen: int) -> bool:
+        return absences.lowered_at > seen
+
     while not node.revoked_at and node.incarnation == incarnation:
-        lease_s = SHARE_OF_EVICTION * env.settings.evict_after_s
-        await asyncio.sleep(pause_s := min(lease_s / RENEWALS, LONGEST_PAUSE_S))
+        lease_s, seen = SHARE_OF_EVICTION * env.settings.evict_after_s, mirror.state.position
+        pause_s = min(lease_s / RENEWALS, LONGEST_PAUSE_S)
+        await attempt(mirror.changed.until(partial(is_lowered, seen), pause_s, "it is time to renew"))
         if env.settings.encrypt:  # or else no node that holds anything is ever revoked
             try:
                 async with asyncio.timeout_at(renewed_s + lease_s):
-                    renewed_s = await insist(renew, pause_s / 2)
+                    renewed_s = await insist(partial(renew, seen), pause_s / 2)
             except TimeoutError:
                 raise Reboot("this node has been out of touch for so long that it may be revoked") from None
+        else:
+            await attempt(report(seen))
     raise Reboot("this node has been revoked")
 
 

@@ -1,0 +1,53 @@
+"""What the cluster state knows of how long each node has been away, and of how long it may keep its key meanwhile.
+
+A node that is marked as away does not renew its lease (keys/lease.py) before it has taken the mark off. So all the time
+since a mark has run against that lease, whoever counted it and however often they have restarted.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from efface.base.config.shared import Value, bounded
+from efface.cluster.control import commands as c
+
+SETTING = "evict_after_s"
+
+
+class Mark(Struct, array_like=True, frozen=True):
+    position: int = 0  # of its last change
+    away_s: float = 0
+
+
+class Absences(Struct):
+    marks: dict[str, Mark] = {}
+    unlowered_s: dict[str, float] = {}  # by node: a higher `evict_after_s` of earlier, which it may still go by
+    lowered_at: int = 0  # a position
+
+    def mark(self, node: str) -> Mark:
+        return self.marks.get(node, Mark())
+
+    def limit_s(self, node: str, evict_after_s: float) -> float:
+        return max(evict_after_s, self.unlowered_s.get(node, 0))
+
+    def awaits(self, node: str, seen: int) -> bool:
+        """Whether `Present` would change anything."""
+        return node in self.marks or (node in self.unlowered_s and seen >= self.lowered_at)
+
+    def away(self, command: c.Away, position: int) -> None:
+        if (mark := self.mark(command.node)).position == command.follows:
+            self.marks[command.node] = Mark(position, mark.away_s + command.more_s)
+
+    def present(self, node: str, seen: int) -> None:
+        self.marks.pop(node, None)
+        if seen >= self.lowered_at:
+            self.unlowered_s.pop(node, None)
+
+    def settings_change(
+        self, before: dict[str, Value], change: dict[str, Value], nodes: Iterable[str], position: int
+    ) -> None:
+        if SETTING in before and SETTING in change:
+            old_s, new_s = (float(bounded(values)[SETTING]) for values in (before, change))
+            if new_s < old_s:
+                self.unlowered_s |= {node: self.limit_s(node, old_s) for node in nodes}
+                self.lowered_at = position

@@ -1,0 +1,129 @@
+"""A node is revoked only once its key has left its memory, and soon after that."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from efface.base.net.rpc import Address
+from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
+from tests.known_bugs.simulated import Tenant, reach, simulated
+from tests.simulation.plain import record
+
+ADAS = [record(f"r{n}", "text", who="ada") for n in range(40)]
+
+
+def store_of(shop: Tenant, node: str):
+    return shop.world.machines[node].ends[Address(node, "store", 0)].process
+
+
+def cut_off(shop: Tenant, node: str) -> None:
+    shop.world.wires.cuts.append(lambda sender, to: node in (sender.node, to.node) and sender.node != to.node)
+
+
+async def restart(shop: Tenant, node: str) -> None:
+    (machine := shop.world.machines[node]).kill()
+    machine.start()
+    await reach("a restart", lambda: any(each.ready() for _, each in machine.services.values()))
+
+
+async def revoked_after_s(shop: Tenant, node: str) -> float:
+    """From now. Its store process must have ended first."""
+    store, began_s = store_of(shop, node), shop.world.loop.now_s
+    await reach("a revocation", lambda: shop.world.etcd.state.nodes[node].revoked_at, 0.05)
+    assert store.dead
+    return shop.world.loop.now_s - began_s
+
+
+@simulated()
+async def test_no_process_of_a_revoked_node_keeps_its_key_after_evict_after_s_is_lowered(shop):
+    await shop.store(*ADAS)
+    store, shop = store_of(shop, "n3"), shop.through("n1")
+    shop.world.wires.cuts.append(lambda sender, to: "n3" in (sender.node, to.node))
+    await asyncio.sleep(5)
+    await shop.ask("put_settings", {"evict_after_s": 15, "purge_interval_s": 1})
+    status = await shop.status_after(150, await shop.erase("ada"))
+    await asyncio.sleep(10)
+    assert status.state != "complete" or store.dead
+
+
+@simulated(evict_after_s=60.0)
+async def test_a_node_that_has_not_heard_of_a_lower_setting_is_revoked_after_the_earlier_one(shop):
+    await shop.store(*ADAS)
+    cut_off(shop := shop.through("n1"), "n3")
+    await shop.ask("put_settings", {"evict_after_s": 10})
+    await restart(shop, "n2")
+    assert await revoked_after_s(shop, "n3") < 80
+
+
+@pytest.mark.parametrize("encrypt", [True, False])
+def test_a_lower_setting_holds_once_the_node_has_heard_of_it(encrypt):
+    @simulated(nodes=4, encrypt=encrypt)
+    async def script(shop):
+        await shop.store(*ADAS)
+        await shop.ask("put_settings", {"evict_after_s": 10})
+        await asyncio.sleep(2)
+        cut_off(shop, node := shop.shards[0].members[-1])
+        if encrypt:
+            assert await revoked_after_s(shop, node) < 20
+        await reach("its replica to move", lambda: node not in shop.shards[0].wanted)
+
+    script()
+
+
+@simulated(evict_after_s=60.0, purge_interval_s=1.0)
+async def test_a_node_that_is_cut_off_while_it_owes_a_receipt_is_revoked_only_after_its_lease(shop):
+    await shop.store(*ADAS)
+    due = NodeCustodian._due
+    with mock.patch.object(NodeCustodian, "_due", lambda self: self._env.node != "n3" and due(self)):
+        await shop.erase("ada")
+        await asyncio.sleep(LEAST_OVERDUE_S - 10)
+        cut_off(shop, "n3")
+        assert await revoked_after_s(shop, "n3") < 80
+
+
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_rolling_restarts_do_not_put_off_the_eviction_of_a_dead_node(nodes):
+    @simulated(nodes=nodes, shards=5, evict_after_s=30.0)
+    async def script(shop):
+        await shop.spread(5)
+        await shop.store(*ADAS)
+        *living, dead = shop.world.machines
+        shop.lose(dead)
+        erasure = await shop.erase("ada")
+        for name in 8 * living:
+            if (status := await shop.status_after(4 if nodes == 5 else 12, erasure)).state == "complete":
+                break
+            await restart(shop, name)
+        assert status.state == "complete", status.waiting_on
+
+    script()
+
+
+@simulated(evict_after_s=30.0)
+async def test_absences_do_not_add_up_if_the_node_is_back_between_them(shop):
+    await shop.store(*ADAS)
+    store = store_of(shop, "n3")
+    for _ in range(3):
+        cut_off(shop, "n3")
+        await asyncio.sleep(20)
+        shop.world.wires.cuts.clear()
+        await asyncio.sleep(8)
+    assert not store.dead and shop.world.etcd.state.nodes["n3"].state == "active"
+
+
+@simulated(shards=4, evict_after_s=12.0)
+async def test_a_node_that_was_never_away_or_sick_is_not_revoked(shop):
+    await shop.spread(4)
+    await shop.store(*ADAS)
+    shop.cut(("n1", "n2"))
+    await asyncio.sleep(6)
+    shop, states = shop.through("n3"), {}
+    erasure = await shop.erase("ada")
+    for _ in range(200):
+        for node in (await shop.ask("cluster")).nodes:
+            states.setdefault(node.name, set()).add(node.state)
+        if (await shop.status_after(1, erasure)).state == "complete":
+            break
+    revoked = [name for name, outcome in await shop.outcomes(erasure) if outcome == "revoked"]
+    assert all(states[name] & {"away", "sick"} for name in revoked), (revoked, states)
