@@ -16,7 +16,7 @@ async def test_a_call_does_not_follow_failovers_for_ever(monkeypatch):
         shards[0] = SimpleNamespace(term=shards[0].term + 1, primary="n1")
         await asyncio.Event().wait()
 
-    env = SimpleNamespace(net=SimpleNamespace(call=depose), store_of=lambda *_: None)
-    mirror = SimpleNamespace(env=env, state=SimpleNamespace(shards=shards, position=0))
+    env = SimpleNamespace(detours=SimpleNamespace(call=depose, doubt=lambda *_: None), store_of=lambda *_: None)
+    mirror = SimpleNamespace(env=env, state=SimpleNamespace(shards=shards, position=0, members=()))
     with pytest.raises(Unavailable, match="keeps changing"):
         await asyncio.wait_for(routing.ask_primary(mirror, 0, lambda *_: None), 30)
