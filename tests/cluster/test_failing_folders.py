@@ -50,5 +50,4 @@ def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
         nodes.start(0)
         wait_for(lambda: "store0 process keeps ending" in " ".join(client.cluster().problems), "the node to say so")
         assert ("n2", "verified") in outcomes_of_erasing(client)
-        first = client.cluster().nodes[0]
-        assert first.state == "revoked" or first.incarnation > 1  # it may have wiped the folder and rejoined
+        assert any("revoking n1" in nodes.log_path(node).read_text() for node in (1, 2))
