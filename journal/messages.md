@@ -37,6 +37,7 @@ a tenant must be cut. `base/parts.py` cuts by encoded bytes. The sizes below com
 | `ListErasures` | References of each erasure | A page ends at 32 MiB. **It had only a count** |
 | `GetEvents`, `GetAuditTrail`, `GetHeads`, `ListReached`, `ListBacklog` | | Pages of 10,000 bounded rows |
 | `LeaseJobs` | Jobs' inputs | 16 MiB and one job of at most 101 MiB. **Ids were not counted** |
+| `ListPhrases` | Phrases | Pages of 4,096 |
 | `Describe`, `ReadInputs`, `QueueRefresh`, `StillUnembedded`, `GetMetas` | Keys | A fixed number a call |
 | `ListErased`, `PurgeSlices`, `VerifySlices` | Records that a burst reaches | Pages; see the bug `snapshot_purge_too_large` |
 

@@ -11,6 +11,7 @@
   - `engine/index/parser.py` finds a long record's words chunk by chunk, before the step that shows it.
   - A primary ends a call after half a second's parsing, and the serving process sends the rest again
     (`shard/writes/stint.py`). The writes of one id stay in one call. Only two heavy calls are at work at once.
+  - Results of jobs wait for a commit after as much.
   - A member gets up to 4 s more to answer a batch that is long to parse, before it counts as silent.
   - `server/http/piecemeal.py` decodes a long batch in parts.
 - **Weighed.** Parts by effort at the serving process alone: it cannot know that a small update stands for a large record.
@@ -21,3 +22,5 @@
   during one. An update of text that is not ASCII, or with much `meta`, shares its step with fewer others.
 - **Left.** A record's words are still sorted in one step, 0.5 s for 4 MiB of Chinese, and a neighbour's write waited 2.4 s
   on a crowded machine. A load, a merge and a move parse such a record in one step of 1.5 s.
+  While the built-in worker also embedded such records, a neighbour's write took up to 8 s, and none failed. That is near a
+  commit's limit. Wrong guess: that results piled up before the members. Bounding those left the figure as it was.

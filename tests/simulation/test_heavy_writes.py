@@ -15,6 +15,7 @@ from efface.engine.index import terms
 from efface.engine.purge import compact
 from efface.server import writing
 from efface.shard.replica import Replica
+from efface.shard.replication.primary import Primary
 from efface.shard.writes import stint
 from tests.simulation.plain import Plain, record, result_of, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
@@ -242,3 +243,20 @@ async def test_a_search_outwaits_a_long_step_of_every_store(clients):
     await plain.erase("ada")
     found = await world.ask("search", plain.tenant, s.Search(text="ticket"))
     assert ([hit.record for hit in found.hits], found.partial) == (["his"], False)
+
+
+def test_results_for_long_records_do_not_pile_up_before_the_members(monkeypatch):
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, stored_s, put = Plain(clients), [], Primary.put
+        await plain.store(*(record(f"r{n}", *chinese(n, 24), embedded=False) for n in range(2)))
+        jobs = []
+        while len(jobs) < 2:
+            jobs += (await plain.ask("lease_jobs", s.Lease(["embed"]))).jobs
+        delay(clients, 0.5, lambda _, __, call: is_a(call, "Replicate") and call.changes)
+        monkeypatch.setattr(Primary, "put", lambda *given: stored_s.append(clients.world.loop.time()) or put(*given))
+        outcomes = await plain.ask("complete_jobs", s.CompleteJobs(list(map(result_of, jobs))))
+        assert [each.status for each in outcomes.results] == ["stored"] * 2
+        assert stored_s[1] - stored_s[0] >= 0.5
+
+    script()

@@ -17,6 +17,7 @@ from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
 from efface.engine.door import artifact_stub
+from efface.engine.effort import HEAVY_US, parsing_us
 from efface.engine.slice import Slice
 from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft
@@ -98,6 +99,7 @@ class Jobs:
         self._holder: dict[JobId, Lease] = {}
         self._asked_s: dict[tuple[bytes | None, str], float] = {}  # by the worker's tenant and recipe
         self._count = 0
+        self._parsing_us = 0  # of the results since the last wait for a commit
         primary.on_job = self._changed
         for slice_ in primary.replica.slices():
             slice_.on_job = self._changed
@@ -460,6 +462,9 @@ class Jobs:
         status = await self._complete(ticket, outputs, just_leased)
         if self._find(ticket):
             self._finish(ticket.lease)
+        if self._parsing_us >= HEAVY_US:  # every member parses the results too, and others' commits wait behind them
+            self._parsing_us = 0
+            await self.primary.committed()
         return status
 
     async def _complete(self, ticket: Ticket, outputs: list[Chunk], just_leased: bool) -> JobStatus:
@@ -505,6 +510,7 @@ class Jobs:
             lease.outcome = None
             self._end(lease, "expired")
             raise
+        self._parsing_us += sum(map(parsing_us, items))
         lease.version, lease.draft, lease.versions, lease.places = items[-1].head.version, None, [], []
         if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
             self._remove(lease.job)
