@@ -12,8 +12,10 @@ from tests.known_bugs.simulated import reach, simulated, within
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
+from tests.simulation.words import make_word
 
 NAMES = sorted(f"r{n}" for n in range(30))
+WORDS = {name: make_word("c", number) for number, name in enumerate(NAMES)}
 SHAPE = {"nodes": 9, "shards": 3, "evict_after_s": 10.0}
 
 
@@ -58,7 +60,7 @@ async def test_no_whole_search_lacks_a_record_that_moved_to_the_shard_after_the_
 
 @simulated(**SHAPE)
 async def test_a_moved_record_comes_back_with_the_subjects_that_it_gained_and_not_if_they_are_erased(shop):
-    await shop.store(*(record(name, f"canary only{name}", who=f"{name}'s") for name in NAMES))
+    await shop.store(*(record(name, f"canary {WORDS[name]}", who=f"{name}'s") for name in NAMES))
     await shop.snapshot()
     await shop.spread(2)
     own, gained, gains_later, *_ = held_by(shop, 1)
@@ -71,7 +73,7 @@ async def test_a_moved_record_comes_back_with_the_subjects_that_it_gained_and_no
         await shop.certificate(erasure)
     assert await shop.found("canary") == sorted({*NAMES} - {own, gained, gains_later})
     kept = await words_in_snapshots(shop.world, unshown=True)
-    assert kept.isdisjoint(f"only{name}" for name in (own, gained, gains_later))
+    assert kept == {WORDS[name] for name in NAMES if name not in (own, gained, gains_later)}
 
 
 @simulated(**SHAPE)

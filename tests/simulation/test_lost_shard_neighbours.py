@@ -1,15 +1,17 @@
-"""A lost shard holds up a tenant that has nothing on it."""
+"""A lost shard holds up no tenant that has nothing on it."""
 
 import asyncio
 
 from efface.api import schemas as s
 from efface.base.tasks import insist
-from tests.known_bugs.marks import known_bug, need
+from tests.known_bugs.marks import need
 from tests.known_bugs.simulated import simulated
 from tests.simulation import test_lost_shards as lost
+from tests.simulation.archive import words_in_snapshots
+from tests.simulation.plain import record
+from tests.simulation.test_given_up_moves import NAMES, WORDS, held_by
 
 
-@known_bug("lost_shard_holds_neighbour")
 @simulated(nodes=9, shards=3, evict_after_s=5.0)
 async def test_a_lost_shard_holds_up_no_other_tenant_though_a_snapshot_is_older_than_a_move_to_it(shop):
     world = shop.world
@@ -27,3 +29,21 @@ async def test_a_lost_shard_holds_up_no_other_tenant_though_a_snapshot_is_older_
     await asyncio.sleep(90)
     status = await insist(lambda: world.ask("get_erasure", id=erasure))
     assert status.state == "complete", status.waiting_on
+
+
+@simulated(nodes=9, shards=3, evict_after_s=5.0)
+async def test_the_old_row_of_a_record_that_gained_its_subject_on_the_lost_shard_is_purged(shop):
+    await shop.store(*(record(name, WORDS[name]) for name in NAMES))
+    await shop.snapshot()
+    await shop.spread(3)
+    gained, kept, *_ = held_by(shop, 2)
+    await shop.store(record(gained, "text", who="ann"))
+    lost.switch_off(shop.world, holders := shop.shards[2].holders)
+    erasure = await shop.erase("ann")
+    assert (await shop.status_after(60, erasure)).state != "complete"
+    words = await words_in_snapshots(shop.world, unshown=True)
+    assert WORDS[gained] not in words and WORDS[kept] in words
+    for machine in map(shop.world.machines.get, holders):
+        machine.holds = 0
+        machine.start()
+    assert ("snapshots", "verified") in await shop.outcomes(erasure)
