@@ -22,9 +22,9 @@ def efface(*arguments):
 
 
 @contextlib.contextmanager
-def restored(folder, *arguments, says=""):
+def restored(folder, *arguments, says="", size=3):
     with contextlib.ExitStack() as stack:
-        blocks = [reserve_block() for _ in range(3)]
+        blocks = [reserve_block() for _ in range(size)]
         nodes = [f"--node=127.0.0.1:{port}" for port, marker in blocks if stack.enter_context(marker)]
         settings = ["--set=workers=1", "--set=stores=2", "--set=purge_interval_s=0.2"]
         short_waits = mock.patch.multiple(succession, WATCH_S=0.5, LOOK_LASTS_S=0.5)  # for one that is surely gone

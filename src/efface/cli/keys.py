@@ -58,7 +58,7 @@ def publish(client: Client, folder: Path, key: Ed25519PrivateKey) -> None:
     if known.authority is None or known.authority.public_key != key.public_key().public_bytes_raw():
         raise ConfigError("the cluster's signing key was changed meanwhile: run `efface cluster rotate-keys` again")
     heads = [(head.size, bytes.fromhex(head.root)) for head in client.heads()]
-    charter = trust.Charter.of(known.signatures, known.authority.earlier_keys, heads, _outgoing(known))
+    charter = trust.Charter.of(_signatures(known), known.authority.earlier_keys, heads, _outgoing(known))
     write_file(folder / trust.FILE, trust.encode(key, charter))
 
 
@@ -68,8 +68,7 @@ def publish_changes(client: Client, folder: Path, known: s.Keys) -> None:
         return
     path = folder / trust.FILE
     charter, changes = _charter_in(path), []
-    fewest = min((node.admission.signatures for node in known.nodes.values() if node.admission), default=1)
-    if max(fewest, charter.signatures) < known.signatures:
+    if charter.signatures < _signatures(known):
         changes.append("Certificates now need the signatures of two nodes.")
     if set(charter.outgoing) != _outgoing(known):
         changes.append("Certificates must be signed by a node that stays.")
@@ -83,6 +82,11 @@ def publish_changes(client: Client, folder: Path, known: s.Keys) -> None:
         say(f"{' '.join(changes)} Give auditors the new {path}.")
 
 
+def _signatures(known: s.Keys) -> int:
+    endorsed = (node.admission.signatures for node in known.nodes.values() if node.admission)
+    return trust.raised_signatures(known.signatures, endorsed)
+
+
 def _outgoing(known: s.Keys) -> set[str]:
     return {name for name, node in known.nodes.items() if node.outgoing}
 
@@ -91,7 +95,7 @@ def _charter_in(path: Path) -> trust.Charter:
     try:
         return trust.decode(path.read_bytes()).charter
     except (OSError, ValueError):
-        return trust.Charter(signatures=0)
+        return trust.Charter()
 
 
 def _config_of(folder: Path, name: str, known: s.Keys) -> NodeConfig:

@@ -230,8 +230,9 @@ def _found(
     # A machine remembers each node that has run on it by name, so a drill takes none that the real cluster will need.
     first = 10_001 + 10 * secrets.randbelow(8_000) if is_drill else 1
     heads = None if is_drill else _heads(site.cluster, log_file)
+    endorsed = [one.signatures for one in state.admissions.by_node.values()]
     ancestor = layout.Ancestor(
-        site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first, heads
+        site.cluster, site.credentials, site.operator_key, list(state.nodes), heritage, first, heads, endorsed
     )
     return layout.init_cluster(root, addresses, len(state.shards), shared.bounded(inherited) | dict(settings), ancestor)
 

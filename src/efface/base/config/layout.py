@@ -58,6 +58,7 @@ class Ancestor(msgspec.Struct, frozen=True):
     heritage: authority.Heritage
     first_number: int = 1  # of the new nodes' names, at least
     heads: Sequence[tuple[int, bytes]] | None = None  # of its log of completions. None in a drill
+    endorsed: Sequence[int] = ()  # how many signatures each of its nodes' endorsements asks for
 
 
 def init_cluster(
@@ -117,7 +118,7 @@ def init_cluster(
     pki.write_private_key(root / authority.KEY_FILE, signing_key)
     charter = trust.Charter(earlier_keys=earlier_keys)
     if ancestor and ancestor.heads is not None:
-        signatures = template.admissions[members[0].name].signatures
+        signatures = trust.raised_signatures(template.admissions[members[0].name].signatures, ancestor.endorsed)
         charter = trust.Charter.of(signatures, earlier_keys, ancestor.heads, ancestor.node_names)
     write_file(root / trust.FILE, trust.encode(signing_key, charter))
     configs = [_write_node(root, template, member, seeds[member.name]) for member in members]

@@ -52,6 +52,14 @@ class Charter(Struct, frozen=True):
         return any(self.roots.startswith(wanted, at) for at in range(0, len(self.roots), ROOT_BYTES))
 
 
+def raised_signatures(needed: int, endorsed: Iterable[int]) -> int:
+    """A charter asks for more than one only if some node's endorsement asks too few.
+
+    Otherwise it would only refuse the certificates of a cluster that is later restored on fewer nodes.
+    """
+    return needed if min(endorsed, default=1) < needed else 1
+
+
 @dataclass(frozen=True)
 class Trust:
     key: bytes
