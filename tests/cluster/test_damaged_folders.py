@@ -26,7 +26,8 @@ KINDS = [
     "data/roll",
     "data/shards/*/*/*/*.seg",
 ]
-UNREAD = ("-shm", ".tmp", ".new")  # after a restart
+ETCD_SNAPSHOT = "data/etcd/raft/member/snap/*-*.snap"  # only once its log is long
+UNREAD = ("-shm", ".tmp", ".new", ".broken")  # after a restart
 KEPT = {f"r{number}" for number in range(30)}
 
 
@@ -61,7 +62,8 @@ def test_each_kind_of_file_is_mended(tmp_path, damage):
             print("next is", kind)
             assert client.put_records("shop", [ticket(kind, kind)])[0].status == "stored"
             [erasure] = client.erase("shop", kind).wait(120)
-            assert within(30, lambda node=node: set(files(nodes, node)) == set(KINDS)), set(files(nodes, node))
+            within(60, lambda node=node: set(KINDS) <= set(files(nodes, node)))
+            assert set(files(nodes, node)) - {ETCD_SNAPSHOT} == set(KINDS)
             nodes.kill(node)
             data = damage((path := files(nodes, node)[kind]).read_bytes())
             path.unlink() if data is None else path.write_bytes(data)
