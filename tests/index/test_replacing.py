@@ -7,6 +7,7 @@ import pytest
 
 from efface.engine.index import reader
 from efface.engine.index.kernel import lib
+from efface.engine.index.part import Part
 from efface.engine.index.reader import merge
 from efface.engine.index.rows import Rows
 from tests.index.harness import TENANT, clustered, digest, numbered, query
@@ -81,3 +82,33 @@ async def test_no_purge_takes_a_row_that_a_search_counts_on(node, items, monkeyp
     reply = node.reader._search(entries, lives, query(**fields, k=1000), 0)
     assert node.reader._leave(pin) and ids(reply) == EVERYONE
     await purging
+
+
+@pytest.mark.parametrize("moment", ["add_hidden", "hide", "show"])
+@pytest.mark.parametrize("fields", [{}, {"subject": digest("u7")}], ids=["plain", "filtered"])
+def test_a_replacement_by_equal_rows_changes_no_score(node, items, monkeypatch, fields, moment):
+    """The kernel runs just after one of the writer's steps."""
+    asked, owner = query(text="common row7", **fields), Part if moment == "add_hidden" else Rows
+    before, step = node.reader.search(SLICES, asked), getattr(owner, moment)
+
+    class Overlapped:
+        def __getattr__(self, name):
+            return getattr(lib, name)
+
+        def search(self, *arguments):
+            with monkeypatch.context() as patch:
+                patch.setattr(owner, moment, lambda *given: (step(*given), lib.search(*arguments))[0])
+                node.add(items[:64])
+
+    monkeypatch.setattr(reader, "lib", Overlapped())
+    assert node.reader.search(SLICES, asked) == before
+
+
+def test_rows_that_are_not_yet_shown_count_for_no_score(node, items, monkeypatch):
+    asked, add_hidden, during = query(text="common row7"), Part.add_hidden, []
+    before = node.reader.search(SLICES, asked)
+    monkeypatch.setattr(
+        Part, "add_hidden", lambda *given: (add_hidden(*given), during.append(node.reader.search(SLICES, asked)))[0]
+    )
+    node.add(items[:64])
+    assert during == [before]

@@ -1,6 +1,8 @@
 """A tenant on many shards and nodes: few calls, each hit once, and a quick way round a node that does not answer."""
 
 import asyncio
+import itertools
+import random
 from collections import Counter
 
 import pytest
@@ -13,6 +15,8 @@ from efface.gate.gate import Gate, Verdict
 from efface.server import scatter, search
 from efface.server.http.exchange import Exchange
 from efface.server.scatter import Gather
+from efface.shard.calls import Replicate, TakeRecords
+from efface.shard.spread import moving
 from tests.simulation.clients import Clients, vector_of
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape, World
@@ -138,3 +142,59 @@ def test_a_crowd_of_large_searches_that_waited_for_the_gate_is_answered_over_sev
         assert turns == [1, 2, 3, 4, 5]
 
     assert not simulate(0, script, Shape(shards=1)).failure
+
+
+async def store_texts(world: World, texts: list[str]) -> None:
+    for start in range(0, len(texts), 500):
+        numbered = enumerate(texts[start : start + 500], start)
+        await world.ask(
+            "write_records", "t", s.WriteRecords([s.Record(f"r{n}", ["p"], [s.Chunk(t)]) for n, t in numbered])
+        )
+    await asyncio.sleep(1)
+
+
+async def scores(world: World, text: str, node: str, **fields) -> list[tuple[str, float]]:
+    found = await world.ask("search", "t", s.Search(text=text, **fields), node=node)
+    assert not found.partial
+    return [(hit.record, round(hit.score, 4)) for hit in found.hits]
+
+
+@pytest.mark.parametrize("nodes", [1, 3, 5])
+def test_a_move_changes_no_score(nodes, monkeypatch):
+    monkeypatch.setattr(moving, "RANGE_CHUNKS", 100)
+    monkeypatch.setattr("efface.server.cache.ResultCache.get", lambda *_: None)
+    rng = random.Random(1)
+    texts = [" ".join(f"w{rng.randrange(50)}" for _ in range(rng.randint(1, 9))) for _ in range(600)]
+
+    async def script(clients: Clients) -> None:
+        world = clients.world
+        await store_texts(world, texts)
+        before, stages = await scores(world, "w1 w2 w3", "n1"), set()
+        world.wires.taps.append(lambda _, __, call: 0.02 if isinstance(call, TakeRecords | Replicate) else None)
+        await world.ask("put_tenant", "t", s.TenantSettings(shards=4))
+        tenant = world.etcd.state.tenants[world.digests.tenant("t")]
+        while world.etcd.state.spreading:
+            stages.add(tenant.move and tenant.has_flipped)
+            await asyncio.sleep(0.001)
+            node, fields = rng.choice(list(world.machines)), rng.choice([{}, {"kinds": ["chunk", "note"]}])
+            assert await scores(world, "w1 w2 w3", node, **fields) == before
+        assert stages == {None, False, True}
+
+    assert simulate(1, script, Shape(nodes=nodes, shards=5, encrypt=False)).failure is None
+
+
+@pytest.mark.parametrize("fields", [{}, {"candidates": 10}, {"k": 100}], ids=str)
+def test_every_node_gives_the_best_matches_of_the_whole_tenant(fields):
+    """Many tie, and each shard has another idea of which word is rarer."""
+    rng = random.Random(1)
+    texts = [f"w{rng.randrange(4)}" for _ in range(3000)]
+
+    async def script(clients: Clients) -> None:
+        world, holders = clients.world, Counter(texts)
+        await world.ask("put_tenant", "t", s.TenantSettings(shards=7))
+        await store_texts(world, texts)
+        for words in itertools.combinations(sorted(holders), 2):
+            [hits] = {tuple(await scores(world, " ".join(words), node, **fields)) for node in world.machines}
+            assert {holders[texts[int(name[1:])]] for name, _ in hits} == {min(map(holders.__getitem__, words))}
+
+    assert simulate(1, script, SHAPE).failure is None

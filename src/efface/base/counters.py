@@ -99,7 +99,7 @@ class SharedCounters:
         self._cells[_SERVING + shard] += 2
 
     def flipped(self, shard: int) -> int:
-        """A reader whose state is older than this position may look in the shard for records that have left it."""
+        """A reader whose state is older than this position may be wrong about which records the shard owns."""
         return self._cells[_FLIPPED + shard]
 
     def set_flipped(self, shard: int, position: int) -> None:

@@ -5,6 +5,22 @@ from typing import Any
 from msgspec import Struct
 
 
+class Statistics(Struct, array_like=True):
+    """What BM25 needs to know of all the rows that are searched."""
+
+    rows: int
+    words: int
+    rows_by_term: list[int]
+
+
+class Guests(Struct):
+    """Records that a shard holds only for a move, by their slots. Their owner answers for them, and counts them."""
+
+    shard: int
+    first: int
+    end: int
+
+
 class Query(Struct, array_like=True):
     vector: bytes | None = None  # little-endian float32 of length 1
     text: str | None = None
@@ -13,14 +29,13 @@ class Query(Struct, array_like=True):
     kinds: list[str] | None = None
     subject: bytes | None = None  # a digest
     meta: dict[str, Any] | None = None
+    statistics: Statistics | None = None  # the whole tenant's, for a search of only some of its shards
 
 
 class Matches(Struct, array_like=True):
     """One node's best keyword matches, with what is needed to score them again under a whole tenant's statistics."""
 
-    rows: int
-    words: int
-    rows_by_term: list[int]
+    statistics: Statistics
     hits: list[bytes]  # JSON objects with no score
     ties: list[int]  # what orders hits of equal score
     counts: bytes  # uint16, for each hit and term: how often it holds the term << 8 | a code for its length

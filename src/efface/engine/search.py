@@ -11,10 +11,12 @@ from efface.base.read_index import ReadIndex
 from efface.cluster.control.model import Tenant
 from efface.engine.index import filters
 from efface.engine.index.kernel import lib
-from efface.engine.index.merging import merge
+from efface.engine.index.merging import merge, statistics_wanted
 from efface.engine.index.reader import IndexReader
-from efface.engine.query import Gathered, Query
+from efface.engine.query import Gathered, Guests, Query
 from efface.gate.gate import Gate
+
+__all__ = ["LocalIndex", "SearchView", "merged", "passes", "squared_length", "statistics_wanted"]
 
 squared_length = lib.squared_length  # of packed float32s; a quarter of what numpy takes to get started
 passes = filters.passes
@@ -27,6 +29,11 @@ class SearchView(Struct, gc=False):
     shards: Sequence[int]
     opened: int  # changes if one of them ever closes
     erased_at: int
+    guests: Guests | None = None
+
+    def left_out(self, query: Query) -> Guests | None:
+        """A second copy changes the scores of words. Among the nearest vectors it is merely passed over."""
+        return self.guests if query.text else None
 
 
 class LocalIndex:
@@ -35,22 +42,31 @@ class LocalIndex:
 
     def view(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
         opened = self.gate.opened(at, tenant, shards)
-        return SearchView(key, shards, opened, tenant.erased_at) if opened else None
+        guests = (
+            Guests(host, move.first, move.end)
+            if (move := tenant.move) and (host := tenant.host_of(move)) in shards
+            else None
+        )
+        return SearchView(key, shards, opened, tenant.erased_at, guests) if opened else None
 
     def search_plain(self, searches: Sequence[tuple[SearchView, Query]]) -> list[bytes]:
         """The hits of many searches in one call. Empty for each that needs `search` after all."""
-        found = self._reader.search_plain([(view.shards, view.key, query) for view, query in searches])
+        found = self._reader.search_plain(
+            [(() if v.guests and v.left_out(query) else v.shards, v.key, query) for v, query in searches]
+        )
         stayed = self.gate.stayed
         return [hits if stayed(v.shards, v.opened) else b"" for hits, (v, _) in zip(found, searches, strict=True)]
 
     def search(self, view: SearchView, query: Query) -> bytes:
         """The JSON array of hits. Empty if a shard has closed meanwhile, or a row could not be read."""
-        hits, is_partial = self._reader.search([(shard, view.key) for shard in view.shards], query)
+        hits, is_partial = self._reader.search(
+            [(shard, view.key) for shard in view.shards], query, view.left_out(query)
+        )
         return hits if not is_partial and self.gate.stayed(view.shards, view.opened) else b""
 
     def gather(self, view: SearchView, query: Query) -> Gathered | None:
         """This node's part of a search of several. None where `search` would be empty."""
-        found = self._reader.gather([(shard, view.key) for shard in view.shards], query)
+        found = self._reader.gather([(shard, view.key) for shard in view.shards], query, view.left_out(query))
         return found if not found.partial and self.gate.stayed(view.shards, view.opened) else None
 
     def writes(self, view: SearchView) -> int:

@@ -401,7 +401,7 @@ class Slice:
         """The range whose records are here only for a move: their owner answers for them."""
         tenant = self.context.state.tenants[self.tenant]
         move = tenant.move
-        return move if move and self.shard == (move.source if tenant.has_flipped else move.target) else None
+        return move if move and self.shard == tenant.host_of(move) else None
 
     def guests(self) -> set[bytes]:
         return set(self.catalog.records_in(move)) if (move := self.hosted()) else set()

@@ -62,7 +62,7 @@ class Gate:
     def stayed(self, shards: Sequence[int], opened: int) -> bool:
         """Whether what was read from the index since `opened` gave this number may be shown, and is whole."""
         for shard in shards:
-            if self._board.flipped(shard) > self._state.position:  # it gave up records to a shard that was not asked
+            if self._board.flipped(shard) > self._state.position:  # records have left it, or come to it as guests
                 return False
             opened -= self._board.serving(shard)
         return not opened

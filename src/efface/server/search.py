@@ -16,8 +16,8 @@ from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
-from efface.engine.query import Gathered, Query
-from efface.engine.search import LocalIndex, SearchView, merged
+from efface.engine.query import Gathered, Query, Statistics
+from efface.engine.search import LocalIndex, SearchView, merged, statistics_wanted
 from efface.gate.gate import Verdict, carried
 from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import ResultCache
@@ -53,9 +53,14 @@ class _Search(msgspec.Struct, gc=False):
     may_recall: bool  # whether a cached result will do
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
+    statistics: Statistics | None = None  # of the whole tenant, once a first round has not settled the best matches
     # As they were when it passed the gate:
     shards: tuple[int, ...] = ()
     flipped_at: int = 0
+
+    @property
+    def wide_query(self) -> Query:
+        return msgspec.structs.replace(self.query, statistics=self.statistics) if self.statistics else self.query
 
 
 class Searcher:
@@ -196,10 +201,10 @@ class Searcher:
     def _search_widely(self, search: _Search) -> None:
         if self._holding.is_full():
             raise Overloaded(NO_ROOM)
-        own = self._share(search.at, search.key, search.tenant, search.shards, search.query, whole=False)
+        own = self._share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
-        Scatter(self._front, search.key, elsewhere, search.query, own, self._holding, done)
+        Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, done)
 
     def _merge(self, search: _Search, shares: list[Share] | Unavailable) -> bytes | None:
         if isinstance(shares, Unavailable):
@@ -213,7 +218,11 @@ class Searcher:
             self._report_omission()
         if omitted == len(search.shards):
             raise Unavailable("no replica of this tenant may answer now")
-        hits = shares[-1].hits or merged([share.found for share in shares if share.found], search.query)
+        found, query = [share.found for share in shares if share.found], search.wide_query
+        if not omitted and (statistics := statistics_wanted(found, query)):
+            search.statistics = statistics
+            return self._begin(search)
+        hits = shares[-1].hits or merged(found, query)
         return (_PARTIAL if omitted else _REPLY) % hits
 
     def _report_omission(self) -> None:

@@ -64,6 +64,7 @@ class Store:
         mirror.on_command.append(self._apply)
         mirror.on_entry.append(self._publish)
         flipped_at = max((tenant.flipped_at for tenant in self.state.tenants.values()), default=0)
+        flipped_at = max([flipped_at, *(t.shaped_at for t in self.state.tenants.values() if t.move)])
         for number in numbers:
             env.board.set_flipped(number, flipped_at)
         self._publish()
@@ -117,6 +118,8 @@ class Store:
                         slice_.erase(unpack(debt.tombstones(command.tenant)))
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
             self.env.board.set_flipped(command.move.source, self.state.position)
+        elif isinstance(command, c.BeginMove) and command.move.target in self.replicas:
+            self.env.board.set_flipped(command.move.target, self.state.position)
 
     def _publish(self) -> None:
         for number, replica in self.replicas.items():

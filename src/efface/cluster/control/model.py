@@ -134,6 +134,10 @@ class Tenant(Struct, array_like=True, gc=False):
         """Whether the range that is being moved belongs to its target already."""
         return self.move is not None and self.owners[bisect_right(self.starts, self.move.first) - 1] == self.move.target
 
+    def host_of(self, move: Move) -> int:
+        """The shard that may hold the records of the move that is under way, and does not own them."""
+        return move.source if self.has_flipped else move.target
+
     def writer_of(self, record: bytes) -> int | None:
         """The shard that may change this record now: none while it is being moved."""
         return None if self.move and self.move.covers(record) else self.shard_of(record)

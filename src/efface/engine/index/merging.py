@@ -5,19 +5,44 @@ from collections.abc import Sequence
 import numpy as np
 
 from efface.engine.index.hits import encode_reply
-from efface.engine.index.kernel import ffi, i32, lib
-from efface.engine.query import Gathered, Matches, Query
+from efface.engine.index.kernel import Array, ffi, i32, lib, u16
+from efface.engine.query import Gathered, Matches, Query, Statistics
 
 Ranking = list[tuple[int, bytes]]  # each rank is a score in fixed point << 32 | what breaks ties on every replica
 
 PRECISE = 1 << 30  # a cosine or a fused score of 1
+_ROUNDING = 1.005  # the kernel rounds a row's damping, by under a thousandth
 
 
 def merge(parts: Sequence[Gathered], query: Query) -> tuple[bytes, bool]:
     """The JSON array of hits, and whether anything was left out."""
     nearest = best_first([ranked for part in parts for ranked in part.nearest])
-    matches, scale = _score_together([matches for part in parts for matches in part.matches])
+    matches, scale = _score_together([matches for part in parts for matches in part.matches], query)
     return final_reply(nearest, matches, scale, query), any(part.partial for part in parts)
+
+
+def statistics_wanted(parts: Sequence[Gathered], query: Query) -> Statistics | None:
+    """Those that the nodes must search by again, if one may have kept back a match that belongs in the answer.
+
+    Each has sent its best under its own statistics, and a term may be rare on one and common in the tenant.
+    """
+    nodes, deep = [matches for part in parts for matches in part.matches], max(query.k, query.candidates)
+    cut = [matches for matches in nodes if len(matches.hits) >= deep]
+    if query.statistics or len(nodes) < 2 or not cut:
+        return None
+    whole = _summed(nodes)
+    scores, weights, _ = _scores(whole, b"".join(matches.counts for matches in nodes))
+    last = np.sort(scores)[-(deep if query.vector else query.k)]
+    return whole if any(_most_kept_back(matches, whole, weights) >= last for matches in cut) else None
+
+
+def _most_kept_back(matches: Matches, whole: Statistics, weights: list[float]) -> float:
+    """No match that the node has not sent can score more under the whole's statistics."""
+    own, terms = matches.statistics, len(weights)
+    [last], own_weights, _ = _scores(own, matches.counts[-2 * terms :])
+    by_term = max(weight / its for weight, its in zip(weights, own_weights, strict=True))
+    by_length = max(1, own.rows * max(whole.words, 1) / max(whole.rows * own.words, 1))
+    return (int(last) + terms) * by_term * by_length * _ROUNDING + terms
 
 
 def best_first(ranking: Ranking) -> Ranking:
@@ -38,19 +63,27 @@ def final_reply(nearest: Ranking, matches: Ranking, word_scale: float, query: Qu
     return encode_reply(((found.rank >> 32) / PRECISE, hits[found.origin]) for found in fused.found[0 : fused.count])
 
 
-def _score_together(nodes: Sequence[Matches]) -> tuple[Ranking, float]:
-    """Under the statistics of all the nodes, since a term may be rare on one and common in the tenant."""
+def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, float]:
+    """Under the statistics of all the nodes."""
     hits = [hit for matches in nodes for hit in matches.hits]
     if not hits:
         return [], 1
-    holders = map(sum, zip(*[matches.rows_by_term for matches in nodes], strict=True))
-    weights, scores = ffi.new("Weight[]", [(0, rows) for rows in holders]), np.zeros(len(hits), np.int32)
-    counts = np.frombuffer(b"".join(matches.counts for matches in nodes), np.uint16).reshape(len(hits), len(weights))
-    totals = sum(matches.rows for matches in nodes), sum(matches.words for matches in nodes)
-    scale = lib.score_counts(
-        weights, len(weights), *totals, ffi.from_buffer("uint16_t[]", counts), len(hits), i32(scores)
-    )
+    scores, _, scale = _scores(query.statistics or _summed(nodes), b"".join(matches.counts for matches in nodes))
     # A hit whose row could not be read is empty.
     ties = [tie for matches in nodes for tie in matches.ties]
     ranked = [(score << 32 | tie, hit) for score, tie, hit in zip(scores.tolist(), ties, hits, strict=True) if hit]
     return best_first(ranked), scale
+
+
+def _summed(nodes: Sequence[Matches]) -> Statistics:
+    all_ = [matches.statistics for matches in nodes]
+    rows_by_term = list(map(sum, zip(*[each.rows_by_term for each in all_], strict=True)))
+    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term)
+
+
+def _scores(statistics: Statistics, counts: bytes) -> tuple[Array, list[float], float]:
+    """Each hit's score, the most that each term can add to one, and what a score of 1 becomes."""
+    weights = ffi.new("Weight[]", [(0, rows) for rows in statistics.rows_by_term])
+    scores, totals = np.zeros(len(counts) // 2 // len(weights), np.int32), (statistics.rows, statistics.words)
+    scale = lib.score_counts(weights, len(weights), *totals, u16(counts), len(scores), i32(scores))
+    return scores, [weight.bound for weight in weights], scale

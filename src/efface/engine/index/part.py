@@ -114,8 +114,14 @@ class Part:
         words[entry + THINNED] = (rows.live_count < many) << ANY_KIND | (tally[RECORD] < many) << RECORD
         arena.publish(entry + GENERATION, generation)
 
-    def count_swap(self) -> None:
-        self._blocks.arena.publish(self.entry + SWAPS, self._blocks.arena.words[self.entry + SWAPS] + 1)
+    def count_swap(self, halves: int = 1) -> None:
+        self._blocks.arena.publish(self.entry + SWAPS, self._blocks.arena.words[self.entry + SWAPS] + halves)
+
+    def expect_replacements(self) -> None:
+        """A search that counts every posting would count the new rows beside the old, so it has to start again."""
+        if not self._blocks.arena.words[self.entry + HAS_HIDDEN]:
+            self._blocks.arena.words[self.entry + HAS_HIDDEN] = True
+            self.count_swap(2)
 
     # Rows
 

@@ -7,6 +7,7 @@ memory budget. One reader serves one thread.
 import math
 import os
 import struct
+from array import array
 from bisect import insort
 from collections.abc import Sequence
 from functools import lru_cache
@@ -16,8 +17,8 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from efface.api.limits import HITS
-from efface.engine.index.arena import ANY_TENANT, GENERATION, ROOT, SWAPS, Arena, scope_of
-from efface.engine.index.batch import ANY_KIND
+from efface.engine.index.arena import ANY_TENANT, GENERATION, LIVE, ROOT, SWAPS, WORDS, Arena, scope_of
+from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.filters import Filter, plain_kinds
 from efface.engine.index.hits import encode_hit, make_hit
 from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16
@@ -25,7 +26,7 @@ from efface.engine.index.merging import PRECISE, Ranking, final_reply, merge
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.runs import RUN_FORMAT
 from efface.engine.index.terms import query_words
-from efface.engine.query import Gathered, Matches, Query
+from efface.engine.query import Gathered, Guests, Matches, Query, Statistics
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
@@ -39,7 +40,7 @@ _ROWS_A_HIT = 16
 _LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
 _SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
 
-_REQUEST, _SOURCE = struct.Struct("7If2If2I"), struct.Struct("3Q2I")  # as in native/api.h
+_REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("6Q2I")  # as in native/api.h
 _SKIPPED = bytes(_REQUEST.size)
 _PART_BYTES, _TIE = ffi.sizeof("Part"), 0xFFFFFFFF
 
@@ -75,6 +76,14 @@ class _Row(NamedTuple):
     hit: bytes  # empty for a row on disk
     folder: bytes
     locator: int
+
+
+class _Live(NamedTuple):
+    """A part's live rows at one moment."""
+
+    marks: bytearray  # a byte for each row
+    rows: int
+    words: int
 
 
 class _Found(NamedTuple):
@@ -121,7 +130,7 @@ class IndexReader:
                 sources = sources or b"".join([self._sources_of((shard, tenant)) for shard in shards])
                 vector, text = query.vector or b"", query_words(query.text) if query.text else b""
                 packed += (
-                    _head(len(sources), len(vector), len(text), query.k, query.candidates, 0, kinds),
+                    _head(len(sources), len(vector), len(text), 0, query.k, query.candidates, 0, kinds),
                     sources,
                     vector,
                     text,
@@ -135,10 +144,10 @@ class IndexReader:
         written = self._written
         return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
 
-    def search(self, slices: Sequence[Name], query: Query) -> tuple[bytes, bool]:
+    def search(self, slices: Sequence[Name], query: Query, guests: Guests | None = None) -> tuple[bytes, bool]:
         """The JSON array of hits, and whether any may be missing, as when a row could not be read."""
         for _ in range(_TRIES):
-            if (found := self._pinned(slices, query, 0)) is None:
+            if (found := self._pinned(slices, query, 0, guests)) is None:
                 return b"[]", True
             if isinstance(found, bytes):
                 self._on_disk.discard(slices[0][1] if slices else b"")
@@ -152,10 +161,10 @@ class IndexReader:
                 break
         return final_reply(nearest, matches, self._work.word_scale, query), self._missed
 
-    def gather(self, slices: Sequence[Name], query: Query) -> Gathered:
+    def gather(self, slices: Sequence[Name], query: Query, guests: Guests | None = None) -> Gathered:
         """This node's contribution to `merge`."""
         for _ in range(_TRIES):
-            if not isinstance(found := self._pinned(slices, query, lib.FOR_MERGE), _Found):
+            if not isinstance(found := self._pinned(slices, query, lib.FOR_MERGE, guests), _Found):
                 return Gathered([], [], found is None)
             self._missed, work, counts = False, self._work, found.counts
             nearest, hits = self._nearest(found, query), self._read_hits(found.matches)
@@ -163,7 +172,7 @@ class IndexReader:
                 break
         holders = [weight.holders for weight in work.weights[0 : work.terms]]
         ties = [rank & _TIE for rank, _ in hits]
-        matches = Matches(work.rows, work.words, holders, [hit for _, hit in hits], ties, counts)
+        matches = Matches(Statistics(work.rows, work.words, holders), [hit for _, hit in hits], ties, counts)
         return Gathered(nearest, [matches] if holders else [], self._missed)
 
     def generation(self, shard: int, tenant: bytes) -> int:
@@ -218,23 +227,31 @@ class IndexReader:
         return entries
 
     def _sources_of(self, name: Name) -> bytes:
-        sources = self._sources.get(name) or b"".join([_SOURCE.pack(at, 0, 0, 0, 0) for at in self._entries_of(name)])
+        sources = self._sources.get(name) or b"".join(map(_shared_source, self._entries_of(name)))
         if sources:
             self._sources[name] = sources
         return sources
 
-    def _pinned(self, slices: Sequence[Name], query: Query, flags: int) -> bytes | _Found | None:
+    def _pinned(self, slices: Sequence[Name], query: Query, flags: int, guests: Guests | None) -> bytes | _Found | None:
         """A search that overlaps a replacement could see both versions, or neither. So it is made again, of the rows
         that were live at one moment between two. None if the writer leaves no such moment."""
         arena, scopes = self._arena, {scope_of(tenant) for _, tenant in slices}
-        is_steady = not plain_kinds(query)  # a filter works on a copy anyway
+        is_steady = guests is not None or not plain_kinds(query)  # these work on a copy anyway
         while True:
             pin = self._enter(min(scopes) if len(scopes) == 1 else ANY_TENANT)
             try:
                 entries = [entry for name in slices for entry in self._entries_of(name)]
+                hosts = {
+                    at: guests for name in slices if guests and name[0] == guests.shard for at in self._entries_of(name)
+                }
                 if arena.changes != self._changes:
                     continue
                 swaps, lives = self._swaps(entries), self._live_between_swaps(entries) if is_steady else None
+                if lives and hosts:
+                    lives = [
+                        self._without(hosts[at], at, live) if at in hosts else live
+                        for at, live in zip(entries, lives, strict=True)
+                    ]
                 found = None if is_steady and lives is None else self._search(entries, lives, query, flags)
                 is_whole = arena.changes == self._changes and (is_steady or self._is_calm(entries, swaps))
             finally:
@@ -250,18 +267,29 @@ class IndexReader:
         """Whether no replacement has been under way since those counts were read."""
         return self._is_held and not any(count % 2 for count in swaps) and swaps == self._swaps(entries)
 
-    def _live_between_swaps(self, entries: list[int]) -> list[bytearray] | None:
-        """Each part's bytes of live rows. No purge takes a row that is set there while the pin is held."""
+    def _live_between_swaps(self, entries: list[int]) -> list[_Live] | None:
+        """Of each part. No purge takes a row that is set there while the pin is held."""
         for _ in range(_TRIES_BETWEEN_SWAPS):
             swaps = self._swaps(entries)
-            parts = (self._part(entry)[0] for entry in entries)
-            lives = [bytearray(self._arena.bytes[part.live : part.live + part.capacity]) for part in parts]
+            lives = list(map(self._live, entries))
             if self._is_calm(entries, swaps):
                 return lives
             if not self._is_held:
                 break
             os.sched_yield()
         return None
+
+    def _live(self, entry: int) -> _Live:
+        arena, (part, _) = self._arena, self._part(entry)
+        marks = bytearray(arena.bytes[part.live : part.live + part.capacity])
+        return _Live(marks, arena.words[entry // 8 + LIVE], arena.words[entry // 8 + WORDS])
+
+    def _without(self, guests: Guests, entry: int, live: _Live) -> _Live:
+        """It is counted anew, since guests come and go while nothing changes for the tenant."""
+        (part, _), tally = self._part(entry), ffi.new("uint64_t[2]")
+        rows, count = ffi.cast("Row *", self._arena.base + part.rows), min(len(live.marks), part.capacity)
+        lib.leave_out(rows, u8(live.marks), count, RECORD, guests.first, guests.end, tally)
+        return _Live(live.marks, *tally)
 
     def _part(self, entry: int) -> tuple[Pointer, int]:
         """A copy of it, and where its runs are."""
@@ -279,20 +307,22 @@ class IndexReader:
 
     # One search
 
-    def _search(self, entries: list[int], lives: list[bytearray] | None, query: Query, flags: int) -> bytes | _Found:
+    def _search(self, entries: list[int], lives: list[_Live] | None, query: Query, flags: int) -> bytes | _Found:
         if not entries:
             return b"[]"
         kinds, kept = plain_kinds(query), list[Pointer]()
         filter_ = None if kinds else Filter(query)
         if lives is None:
-            sources = [_SOURCE.pack(at, 0, 0, 0, 0) for at in entries]
+            sources = list(map(_shared_source, entries))
         else:
             sources = [self._source(*each, kinds, filter_, kept) for each in zip(entries, lives, strict=True)]
         vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+        given = query.statistics
+        statistics = array("Q", [given.rows, given.words, *given.rows_by_term]).tobytes() if given else b""
         asked = query.k, query.candidates, flags | lib.DESPITE_SWAPS, kinds or ANY_KIND
-        head = _head(len(entries) * _SOURCE.size, len(vector), len(text), *asked)
+        head = _head(len(entries) * _SOURCE.size, len(vector), len(text), len(statistics), *asked)
         end, work = ffi.new("uint32_t *"), self._work
-        request = b"".join([head, *sources, vector, text])
+        request = b"".join([head, *sources, vector, text, statistics])
         lib.search(self._reader, request, 1, self._replies, _REPLY_BYTES, end)
         if end[0]:
             return bytes(self._written[: end[0]])
@@ -305,18 +335,20 @@ class IndexReader:
         nearest, matches = (self._rows(best, entries) for best in (work.nearest, work.matches))
         return _Found(nearest, estimates, folders, matches, counts.tobytes())
 
-    def _source(self, entry: int, live: bytearray, kinds: int, filter_: Filter | None, kept: list[Pointer]) -> bytes:
+    def _source(self, entry: int, live: _Live, kinds: int, filter_: Filter | None, kept: list[Pointer]) -> bytes:
         """`kept` keeps the arrays that the source points to."""
+        marks = live.marks
+        kept.append(u8(marks))
+        counted = _address(kept[-1]), live.rows, live.words, len(marks)
         if filter_ is None:
-            count = len(live) - live.count(0) if kinds == ANY_KIND else live.count(kinds)
-            kept.append(u8(live))
-            return _SOURCE.pack(entry, _address(kept[-1]), 0, len(live), count)
+            count = len(marks) - marks.count(0) if kinds == ANY_KIND else marks.count(kinds)
+            return _SOURCE.pack(entry, _address(kept[-1]), 0, *counted, count)
         part, runs_at = self._part(entry)
-        allowed, count, few = filter_.allowed(self._arena, live, self._copy_held(runs_at, part.runs * RUN_FORMAT.size))
+        allowed, count, few = filter_.allowed(self._arena, marks, self._copy_held(runs_at, part.runs * RUN_FORMAT.size))
         kept += allowed, few
         scanned = min(1, max(part.rule.usual_rows, _LEAST_THINNED_ROWS) / (count + 1)) * part.capacity
         is_exact = few and not part.on_disk and count * _SCANS_A_RESCORING < scanned
-        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, len(live), count)
+        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, *counted, count)
 
     def _rows(self, best: Pointer, entries: list[int]) -> list[_Row]:
         if not best.count:
@@ -364,7 +396,14 @@ class IndexReader:
 
 @lru_cache(1024)
 def _head(
-    source_bytes: int, vector_bytes: int, text_bytes: int, k: int, candidates: int, flags: int, kinds: int
+    source_bytes: int,
+    vector_bytes: int,
+    text_bytes: int,
+    statistics_bytes: int,
+    k: int,
+    candidates: int,
+    flags: int,
+    kinds: int,
 ) -> bytes:
     """How many rows a search keeps, and the least that it scans: as a share of the usual, and in rows."""
     k, deep = max(k, 1), max(k, candidates, 1)
@@ -375,8 +414,13 @@ def _head(
     usual = (0.25, rows, False) if effort <= 1 else (1.5 * effort, rows, True)
     thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * k), True
     depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k
-    sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes
+    sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes
     return _REQUEST.pack(*sizes, k, depth, flags, kinds, *usual, *thinned)
+
+
+def _shared_source(entry: int) -> bytes:
+    """The kernel reads all else from the arena."""
+    return _SOURCE.pack(entry, 0, 0, 0, 0, 0, 0, 0)
 
 
 def _address(pointer: Pointer) -> int:

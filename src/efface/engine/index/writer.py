@@ -158,18 +158,17 @@ class SliceIndex:
                 break
         else:
             part = self._add_part()
-        firsts, replaced = part.add_hidden(batch), []
-        for other in self._parts:
-            if old := other.rows.find(batch.keys):
-                replaced.append((other, old))
+        if replaced := [(other, old) for other in self._parts if (old := other.rows.find(batch.keys))]:
+            part.expect_replacements()
+        firsts = part.add_hidden(batch)
         if replaced:
             part.count_swap()
         for other, old in replaced:
             other.rows.hide(old, scratch)
         part.rows.show(firsts, batch.kinds, scratch)
+        self._announce()
         if replaced:
             part.count_swap()
-        self._announce()
 
     def hide(self, keys: Iterable[bytes]) -> None:
         if self._published:

@@ -30,12 +30,20 @@ typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has
 
 typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
-    uint32_t sources, vector_bytes, text_bytes, k, depth, flags, kinds;
+    uint32_t sources, vector_bytes, text_bytes, statistics_bytes, k, depth, flags, kinds;
     Effort usual, thinned;
 } Request;
 /* With a filter, `allowed` has a byte for each of `rows` rows, of which `count` are set. If `few` lists those, nothing
-   is scanned. A byte must share a bit with the request's `kinds`. */
-typedef struct { Offset entry; const uint8_t *allowed; const uint32_t *few; uint32_t rows, count; } Source;
+   is scanned. A byte must share a bit with the request's `kinds`. `counted` then has a byte for each row too, and
+   BM25's statistics are of the `live` rows that are set there, which have `words` in all. */
+typedef struct {
+    Offset entry;
+    const uint8_t *allowed;
+    const uint32_t *few;
+    const uint8_t *counted;
+    uint64_t live, words;
+    uint32_t rows, count;
+} Source;
 
 typedef struct { int64_t rank; uint64_t row, place, origin; } Found; /* score << 32 | tie; source << 48 | offset */
 typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
@@ -67,6 +75,7 @@ typedef struct { const uint8_t *live, *excused; uint32_t rows; } Known;
 
 /* codes.c */
 int cpu_level(void);
+uint32_t api_checksum(void);
 float squared_length(const char *vector, uint32_t bytes);
 void score_rows(const char *arena, const Offset *rows, uint32_t count, uint32_t dim, uint32_t bits, const Lanes *blocks,
                 uint32_t block_count, int32_t *scores);
@@ -91,6 +100,8 @@ uint32_t find_items(const Row *rows, const uint8_t *live, const uint32_t *slots,
                     uint32_t count, uint32_t *firsts);
 void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32_t count, const char *values,
                   uint32_t *switched, int64_t *tally);
+void leave_out(const Row *rows, uint8_t *live, uint32_t count, uint8_t kind, uint32_t first, uint32_t end,
+               uint64_t *tally);
 void copy_spans(char *arena, const Offset *from, const Offset *to, const uint64_t *sizes, uint32_t count);
 uint64_t wipe_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t count, uint32_t dim);
 uint64_t check_rows(const Row *rows, uint32_t from, uint32_t to, const Known *known, char *keys);

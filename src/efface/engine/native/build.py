@@ -10,6 +10,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -34,8 +35,12 @@ def system_compiler() -> list[str] | None:
     return next(([path] for path in map(shutil.which, ("cc", "gcc", "clang")) if path), None)
 
 
+def api_checksum() -> int:
+    return zlib.crc32((FOLDER / "api.h").read_bytes())
+
+
 def kernel_flags(level: int) -> list[str]:
-    return [*_MATH, *_STRICT, *_FLAGS_BY_LEVEL[level]]
+    return [*_MATH, *_STRICT, *_FLAGS_BY_LEVEL[level], f"-DAPI_CHECKSUM={api_checksum()}u"]
 
 
 def build() -> list[Path]:

@@ -27,6 +27,8 @@ typedef float Floats __attribute__((vector_size(4 * WIDE)));
 typedef int16_t Fine __attribute__((aligned(1)));
 static const int32_t LANE_BITS[LANES] = {1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192, 16384, 32768};
 
+uint32_t api_checksum(void) { return API_CHECKSUM; }
+
 int cpu_level(void) {
 #ifdef __x86_64__
 #define HAS(feature) __builtin_cpu_supports(feature)

@@ -102,6 +102,18 @@ void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32
         }
 }
 
+/* Clears the bytes of one kind's rows whose keys begin with 16 bits from `first` to before `end`. `tally` gains the rows
+   that are left, and their words. */
+void leave_out(const Row *rows, uint8_t *live, uint32_t count, uint8_t kind, uint32_t first, uint32_t end,
+               uint64_t *tally) {
+    uint64_t left = 0, words = 0;
+    FOR(i, count) {
+        bool stays = (live[i] != kind) | (__builtin_bswap16(rows[i].key[0]) - first >= end - first);
+        live[i] *= stays, left += live[i] != 0, words += (live[i] != 0) * rows[i].words;
+    }
+    tally[0] += left, tally[1] += words;
+}
+
 void copy_spans(char *arena, const Offset *from, const Offset *to, const uint64_t *sizes, uint32_t count) {
     FOR(i, count) memcpy(arena + to[i], arena + from[i], sizes[i]);
 }

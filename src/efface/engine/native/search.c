@@ -329,7 +329,11 @@ static View view_of(const Reader *reader, const char *sources, size_t number, ui
     view.runs = root + sizeof(Part),
     view.thinned = view.source.allowed ? view.source.count < entry->many : entry->thinned >> kinds & 1;
     view.source.rows = view.source.allowed ? MIN(view.source.rows, view.part.capacity) : view.part.capacity;
-    if (!view.source.allowed) view.source.allowed = (const uint8_t *)reader->arena + view.part.live;
+    if (view.source.allowed) view.only_live = true;
+    else {
+        view.source.allowed = view.source.counted = (const uint8_t *)reader->arena + view.part.live;
+        view.source.live = entry->live, view.source.words = entry->words;
+    }
     return view;
 }
 
@@ -354,11 +358,16 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     matches->count = nearest->count = work->on_disk_count = 0;
     matches->room = nearest->room = asked.depth;
     read_terms(reader, vector + asked.vector_bytes, asked.text_bytes);
-    FOR(s, work->terms ? asked.sources : 0) {
-        View view = view_of(reader, sources, s, asked.kinds, &entry);
-        work->rows += entry.live, work->words += entry.words;
-        count_holders(reader, &view);
-    }
+    if (asked.statistics_bytes == 8 * (2 + work->terms)) {
+        const char *given = vector + asked.vector_bytes + asked.text_bytes;
+        work->rows = eight(given), work->words = eight(given + 8);
+        FOR(t, work->terms) work->weights[t].holders = eight(given + 16 + 8 * t);
+    } else
+        FOR(s, work->terms ? asked.sources : 0) {
+            View view = view_of(reader, sources, s, asked.kinds, &entry);
+            work->rows += view.source.live, work->words += view.source.words;
+            count_holders(reader, &view);
+        }
     if (work->terms) weigh_terms(work);
     if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
     Scan scan = {reader, .k = MAX(asked.k, REHEARSED), .floor = LOWEST};
@@ -395,10 +404,12 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
 INLINE const char *read_request(const char *at, Request *asked, const char *arena, const Entry **first) {
     memcpy(asked, at, sizeof *asked);
     *first = (const Entry *)(arena + (asked->sources ? eight(at + sizeof *asked) : 0));
-    return at + sizeof *asked + asked->sources * sizeof(Source) + asked->vector_bytes + asked->text_bytes;
+    return at + sizeof *asked + asked->sources * sizeof(Source) + asked->vector_bytes + asked->text_bytes +
+           asked->statistics_bytes;
 }
 
-/* Each request is followed by its sources, its vector and its words. An empty reply is left for Python to finish. */
+/* Each request is followed by its sources, its vector, its words, and any statistics to score by in place of
+   the sources' own: rows, words, and each term's rows. An empty reply is left for Python to finish. */
 void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends) {
     const char *at = requests;
     const Entry *entry;

@@ -241,7 +241,6 @@ INLINE Run open_run(const Reader *reader, const View *view, size_t index) {
 
 void count_holders(const Reader *reader, const View *view) {
     Work *work = reader->work;
-    const uint8_t *live = (const uint8_t *)reader->arena + view->part.live;
     FOR(steps, work->terms <= 16 ? 3 : 0)
         FOR(r, MIN(view->part.runs, 32)) { /* so that the waits for memory overlap */
             Run run = open_run(reader, view, r);
@@ -259,7 +258,7 @@ void count_holders(const Reader *reader, const View *view) {
             uint32_t holders = view->only_live ? 0 : all.to - all.from;
             if (all.from) fetch((const char *)all.from, MIN(4 * (all.to - all.from) + LINE, 6 * LINE));
             FOR(p, view->only_live ? all.to - all.from : 0)
-                holders += is_set(live, view->part.capacity,
+                holders += is_set(view->source.counted, view->source.rows,
                                   documents[MIN(LOAD(all.from[p]) >> 16, run.documents)].row & ~CONTINUES);
             work->weights[t].holders += holders;
         }

@@ -60,7 +60,7 @@ class Match(msgspec.Struct, frozen=True, gc=False):
 class Router:
     def __init__(self, pages: Mapping[str, Response]) -> None:
         self._pages = {path.encode(): page for path, page in pages.items()}
-        self._decoders = {route: route.body and msgspec.json.Decoder(route.body) for route in ROUTES}
+        self._decoders = {route: msgspec.json.Decoder(route.body) if route.body else None for route in ROUTES}
         self._routes: dict[tuple[bytes, ...], dict[bytes, Route]] = {}
         for route in ROUTES:
             shape = tuple(re.sub(rb"\{\w+\}", b"{}", route.path.encode()).split(b"/"))
