@@ -32,7 +32,8 @@ def signed(fields: dict[str, Any], cluster_key: Ed25519PrivateKey = CLUSTER_KEY)
 
 def custodian(name: str, outcome: str = "verified", position: int = 9) -> dict[str, Any]:
     receipts = [signed({"position": position, "shards": [0]})] if outcome == "verified" else []
-    return {"name": name, "kind": "node", "outcome": outcome, "shards": [0], "receipts": receipts, "keepers": ["n2"]}
+    listed = {"name": name, "kind": "node", "outcome": outcome, "shards": [0], "receipts": receipts, "keepers": ["n2"]}
+    return listed | {"revoked_at": None if receipts else "before then"}
 
 
 def certificate(target: str, *custodians: dict[str, Any], root: str | None = None) -> dict[str, Any]:

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from efface.chaos import canaries, probes, requests
 from efface.chaos.checks import proof
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
+from efface.proof.completion import Entry
 from tests.chaos.story import A1, A2, ADA, BEN, R1, R2, Story, T, certificate, chunk, custodian, erasure_id, signed
 
 CY, R3 = "zqs000000007", "zqr000000008"
@@ -370,6 +371,10 @@ def test_a_forged_certificate_is_caught(forged):
     assert list(proof.certificates_verify(story.facts(), story.certify(ADA, forged)))
 
 
+def test_the_second_verifier_hashes_every_field_of_an_entry():
+    assert {*proof.ENTRY_FIELDS, "custodians", "format"} == set(Entry.__struct_fields__)
+
+
 @breaks("certificates_verify")
 def certificate_names_the_person(story, bad):
     story.erase(ADA)
@@ -453,6 +458,18 @@ def left_out_before_it_can_have_been_evicted(story, bad):
     story.now += 0 if bad else 10
     story.erase(BEN)
     story.certify(ADA, certificate(ADA, custodian("n1"), custodian("n2", "revoked")))
+    story.certify(BEN)
+
+
+@breaks("swapped_disks_are_revoked")
+def left_out_of_an_erasure_that_was_blocked_before_its_revocation(story, bad):
+    story.setup.encrypted = True
+    story.event("fault", "empty_disk", lasts_s=30, node=1)
+    story.erase(ADA)
+    story.now += 10
+    story.erase(BEN)
+    revoked = custodian("n2", "revoked") | {"revoked_at": "then, and a little later" if bad else "then"}
+    story.certify(ADA, certificate(ADA, custodian("n1"), revoked))
     story.certify(BEN)
 
 
@@ -674,6 +691,18 @@ def restore_loses_a_token(story, bad):
     use = story.call(requests.use_token(T, "id", "secret"), {})
     story.restore(use.end - 0.1)
     story.call(requests.use_token(T, "id", "secret"), {}, 401 if bad else 200)
+
+
+@breaks("no_500_and_no_false_refusal")
+def restore_loses_a_workers_token(story, bad):
+    story.restore(0)
+    story.call(requests.call("lease", "POST /", tenant=T), {"jobs": []}, 401 if bad else 200)
+
+
+@breaks("no_500_and_no_false_refusal")
+def restore_loses_a_token_that_is_then_revoked(story, bad):
+    story.restore(0)
+    story.call(requests.revoke_token("id"), {}, 404 if bad else 200)
 
 
 @breaks("closed_nodes_serve_nothing")

@@ -19,7 +19,10 @@ from efface.chaos.history import STAMP_LOST, Call, Event
 
 Json = dict[str, Any]
 Span = tuple[float, float]
-_ENTRY_FIELDS = "cluster erasure target position blocked_at completed_at reference shards removed records subject_match"
+ENTRY_FIELDS = (
+    *("cluster", "erasure", "target", "position", "blocked_at", "completed_at", "reference", "shards", "removed"),
+    *("records", "at_least", "subject_match"),
+)
 # A cluster counts a node's absence from its last heartbeat, which is a little before the clients can.
 _AWAY_SHARE = 0.8
 _AWAY_WITH_UNKNOWN_LIMIT_S = 1.0
@@ -56,7 +59,7 @@ def _is_signed(signed: Json, cluster: str, cluster_key: bytes) -> bool:
 
 
 def leaf(certificate: Json) -> bytes:
-    entry = {field: certificate[field] for field in _ENTRY_FIELDS.split() if field in certificate}
+    entry = {field: certificate[field] for field in ENTRY_FIELDS if field in certificate}
     entry |= {
         "format": "efface-entry-1",
         "custodians": hashlib.sha256(canonical(certificate["custodians"])).hexdigest(),
@@ -244,14 +247,17 @@ def erased_during_swaps(facts: Facts) -> Iterator[tuple[Event, float, Call]]:
 def swapped_disks_are_revoked(facts: Facts) -> Iterator[str]:
     """Nobody could inspect the disk that was taken out, so its key has to be destroyed.
 
-    If it was out until its eviction, and an earlier certificate shows that done, it is no custodian of later erasures.
+    If it was out until its eviction, and an earlier certificate shows that done before an erasure was blocked, it is no
+    custodian of that one.
     """
-    revoked_in: set[float] = set()
+    revoked_at: dict[float, str] = {}
+    is_skewed = bool(facts.faults("clock"))  # then the times in certificates cannot be compared
     evicted_after_s = _AWAY_SHARE * (facts.setup.evict_after_s or NEVER)
     for swap, out_s, call in sorted(erased_during_swaps(facts), key=lambda found: found[2].json()["position"]):
         certificate, name = call.json(), f"n{swap.nodes[0] + 1}"
-        outcomes = [custodian["outcome"] for custodian in certificate["custodians"] if custodian["name"] == name]
-        if {"revoked", "abandoned"} & set(outcomes):
-            revoked_in.add(swap.start)
-        elif certificate["shards"] and not (swap.start in revoked_in and out_s >= evicted_after_s):
-            yield f"the disk of {name} was swapped, but it is called {outcomes}: {call}"
+        listed = [custodian for custodian in certificate["custodians"] if custodian["name"] == name]
+        was_revoked = swap.start in revoked_at and (is_skewed or revoked_at[swap.start] <= certificate["blocked_at"])
+        if times := [custodian["revoked_at"] for custodian in listed if custodian["outcome"] != "verified"]:
+            revoked_at.setdefault(swap.start, min(times))
+        elif certificate["shards"] and not (was_revoked and out_s >= evicted_after_s):
+            yield f"the disk of {name} was swapped, but it is called {[one['outcome'] for one in listed]}: {call}"

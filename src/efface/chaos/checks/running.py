@@ -28,18 +28,8 @@ def no_500_and_no_false_refusal(facts: Facts, call: Call) -> Iterator[str]:
 
 
 def _has_lost_its_token(facts: Facts, call: Call) -> bool:
-    """A worker's token is revoked with its tenant. One that was issued just before a restore may be unknown."""
-    is_restored = facts.restore is not None and not facts.is_lost(call)
-    if call.op == "revoke_token":
-        return call.status == 404 and is_restored
-    if call.op != "lease" or call.status != 401:
-        return False
-    if facts.asked.get(call.tenant, call.end) < call.end:
-        return True
-    return is_restored and not any(
-        earlier.tenant == call.tenant and facts.is_lost(earlier) and not facts.is_forfeit(earlier)
-        for earlier in facts.by_op["lease"]
-    )
+    """A worker's token is revoked with its tenant. No restore may lose it."""
+    return call.op == "lease" and call.status == 401 and facts.asked.get(call.tenant, NEVER) < call.end
 
 
 def nodes_keep_running(facts: Facts) -> Iterator[str]:

@@ -37,6 +37,7 @@ FAULTS = {
         Fault(brief.power_loss_all, 3, "all", "file system"),
         Fault(brief.pause, 10),
         Fault(brief.pause_child, 8),
+        Fault(brief.stutter, 4),
         Fault(brief.pause_etcd_leader, 5),
         Fault(brief.partition, 8, needs="network"),
         Fault(brief.partition_one_way, 6, needs="network"),

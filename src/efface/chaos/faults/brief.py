@@ -13,6 +13,8 @@ from efface.chaos.faults.scene import Scene
 from efface.chaos.load import NO_NODE
 from efface.chaos.wire import PATIENCE_S
 
+_NOTICED_S = 0.3  # a whole disk that is rolled back by under 200 ms may pass as current
+
 
 async def kill(scene: Scene) -> None:
     with scene.down([scene.victim]):
@@ -56,6 +58,16 @@ async def kill_etcd(scene: Scene) -> None:
 
 async def pause_child(scene: Scene) -> None:
     await _signal_child(scene, signal.SIGSTOP)
+
+
+async def stutter(scene: Scene) -> None:
+    """Each process in turn falls behind the node's others, and is then asked what it has yet to learn."""
+    with scene.recorded([scene.victim]):
+        for child in scene.lab.children(scene.victim):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.send_signal(signal.SIGSTOP)
+                await asyncio.sleep(scene.rng.uniform(0.1, 0.5))
+                child.resume()
 
 
 async def pause_etcd_leader(scene: Scene) -> None:
@@ -129,7 +141,7 @@ async def old_shards_at_start(scene: Scene) -> None:
 
 
 async def old_disk(scene: Scene) -> None:
-    disk = await _with_a_copy(scene, least_age_s=2)
+    disk = await _with_a_copy(scene, least_age_s=_NOTICED_S)
     with scene.down([scene.victim], reboot=scene.rng.random() < 0.5):
         await asyncio.to_thread(disk.put_back_copy)
         await scene.hold()
