@@ -101,6 +101,13 @@ def test_a_cancelled_dial_whose_peer_hangs_up_is_not_logged(caplog, turns):
     assert not caplog.records
 
 
+def test_a_reset_that_was_raised_outside_the_loop_and_never_awaited_is_logged(caplog):
+    with pytest.raises(ConnectionResetError) as raised:
+        raise ConnectionResetError
+    logs.log_loop_error(None, {"message": "Future exception was never retrieved", "exception": raised.value})
+    assert len(caplog.records) == 1
+
+
 def test_a_node_reports_when_its_certificate_expires(cluster):
     metrics = cluster._get(0, "/metrics").decode().splitlines()
     assert f"efface_tls_expiry_timestamp_seconds {pki.expiry(cluster.configs[0].folder).timestamp():.0f}" in metrics

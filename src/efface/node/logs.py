@@ -58,7 +58,9 @@ def _is_of_abandoned_handshake(message: str, error: object) -> bool:
     """uvloop may go on with the TLS handshake of a dial that was cancelled, and then reports how it ends."""
     if isinstance(error, RuntimeError):
         return message == "Fatal error on SSL protocol" and str(error).endswith("the handler is closed")
-    return message == "Future exception was never retrieved" and isinstance(error, ConnectionResetError)
+    if message != "Future exception was never retrieved" or not isinstance(error, ConnectionResetError):
+        return False
+    return all(frame.f_code.co_filename.startswith("uvloop/") for frame, _ in traceback.walk_tb(error.__traceback__))
 
 
 def _describe(first: BaseException) -> list[dict[str, Any]]:
