@@ -102,7 +102,10 @@ def test_when_many_nodes_fall_silent_one_erasure_finds_out_and_does_not_wait_out
     assert sum(len(each.requests) for each in zone) == 1
 
 
-def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, connect, monkeypatch):
+@pytest.mark.parametrize("tenant", ["new", "t"])
+def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, connect, monkeypatch, tenant):
+    """The route of `t` is asked for, which may find the silence first. A new tenant's is not."""
+
     def answer(request):
         return stored(request) if "records" in request.path else (200, HITS)
 
@@ -112,9 +115,12 @@ def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, c
     search_until(client, lambda: all(each.requests for each in nodes))
     silent.requests.clear()
     silent.frozen = True
-    for name in "abcd":  # in a tenant too new for its route to be asked for, which would find the silence first
-        assert [result.status for result in client.put_records("new", records(name))] == ["stored"]
-    assert ["seen" in request.body for request in silent.requests] == [True]
+    for name in "abcd":
+        assert [result.status for result in client.put_records(tenant, records(name))] == ["stored"]
+    if tenant == "new":
+        assert ["seen" in request.body for request in silent.requests] == [True]
+    else:
+        assert ["seen" in request.body for request in silent.requests if "records" in request.path] in ([], [True])
 
 
 def test_a_slow_call_is_not_sent_again_while_its_node_answers_probes(node, connect, monkeypatch):

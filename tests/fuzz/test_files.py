@@ -129,6 +129,8 @@ def test_snapshots_and_the_bundle(saved, data):
     with in_memory_of(), contextlib.suppress(ArchiveError):
         found, kept = asyncio.run(read()), {name: text for name, text in texts.items() if name != "c"}
         assert found == kept or world.losses  # nothing is left out without a word
+        assert {loss.name for loss in world.losses} <= {name}
+        assert len(kept) - len(found) <= sum(loss.items or len(kept) for loss in world.losses)  # 0 is for unknown
         assert all(text in (kept[name], []) for name, text in found.items())
 
 

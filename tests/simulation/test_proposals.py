@@ -95,7 +95,9 @@ async def test_a_snapshot_stays_whose_deletion_was_refused_while_the_hub_was_pau
     world = clients.world
     await write(clients)
     snapshot = (await world.ask("create_snapshot")).id
-    while (await world.ask("get_snapshot", id=snapshot, node="n2")).state == "running":
+    deadline_s = world.loop.now_s + 60
+    while (await world.ask("get_snapshot", id=snapshot, node="n2")).state != "ready":
+        assert world.loop.now_s < deadline_s
         await asyncio.sleep(0.1)
     delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Propose") and c.RebuiltShard in map(type, call.commands))
     rebuild = (await world.ask("rebuild", id=snapshot, node="n2")).operation

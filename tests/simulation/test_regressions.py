@@ -1,6 +1,7 @@
 """One short scenario for each bug that the simulation has found. The clients' own checks judge every reply."""
 
 import asyncio
+from functools import partial
 from unittest.mock import patch
 
 import apsw
@@ -14,6 +15,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.segment_store import SegmentStore
 from efface.snapshots.worker import LOAD_S
 from tests.simulation.faults import Faults
+from tests.simulation.inspection import items_on
 from tests.simulation.scenarios import (
     NEVER_S,
     TENANT,
@@ -239,32 +241,41 @@ async def test_unsynced_writes_that_a_failed_fsync_loses_are_not_called_corrupti
 
 @scenario(nodes=5, shrunk=("SWEEP_S",))
 async def test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_replica(clients):
-    world, faults = clients.world, Faults(clients)
+    """The deletion fails in one tenant's files, and does not get to the other's."""
+    world, history, faults = clients.world, clients.history, Faults(clients)
+    records = {tenant: history.word("r", tenant) for tenant in (TENANT, "another")}
+    await clients.put_tenant("another", 1)
 
     async def keep_erasing(is_done):
         """The sweep leaves a tenant alone while erasures come."""
         while not is_done():
             assert world.loop.now_s < 60
-            await attempt(clients.erase(clients.history.word("u", TENANT)))
+            for tenant in records:
+                await attempt(clients.erase(history.word("u", tenant)))
             await asyncio.sleep(0.2)
 
     async with faults.down(world.machines["n3"]):
-        record = await write(clients)
+        for tenant, record in records.items():
+            await insist(partial(clients.write, [clients.draft(record, [history.word("u", tenant)])]))
         await asyncio.sleep(2)
         [spare] = set(world.etcd.state.shards[0].members) - {"n1", "n2"}
         drive = world.machines[spare].disk
         shred_file = drive.shred_file
         drive.shred_file = lambda path: setattr(drive, "failing_syncs", 1) or shred_file(path)
         delay(clients, 20, lambda _, __, call: is_a(call, "DropReplica") and drive.slices_destroyed)
-        await clients.erase(clients.history.word("u", TENANT))
+        await clients.erase(history.word("u", TENANT))
     await keep_erasing(lambda: drive.slices_destroyed)
     drive.failing_syncs, reopened_s = 0, world.loop.now_s + 3
     drive.shred_file = shred_file
     await keep_erasing(lambda: world.loop.now_s > reopened_s)
+    reopened = len(world.notes)
     async with faults.down(world.machines["n3"]):
         await keep_erasing(lambda: spare in world.etcd.state.shards[0].trusted)
         await asyncio.sleep(6)
-        assert await clients.get_record(record, spare)
+        for tenant, record in records.items():  # a get alone would be answered by another replica
+            assert items_on(world.machines[spare], 0, world.digests.tenant(tenant))
+            assert await clients.get_record(record, spare)
+        assert [note for note in world.notes[reopened:] if "may have lost items" in note] == []
     assert [note for note in world.notes if "verification" in note] == []
 
 
