@@ -97,6 +97,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Measuring the peers](peers.md)
 - [The simulation](simulation.md)
 - [Checking from outside](chaos.md)
+- [Checks that had been loosened](loosened-checks.md)
 - [Bugs found by testing](bugs.md)
 - [A reading of the server against its invariants](review.md)
 
