@@ -33,7 +33,7 @@ A store that restarts between the two counts by the ranges at its start, and can
 
 A cursor was a row number, which means another row after a restore from an older bundle. Naming the cluster would not catch
 that, and naming the generation would refuse cursors after a restore that lost nothing. A cursor instead carries a
-hash of the row that it stands on. A bare number from an earlier release is accepted if its row exists.
+hash of the row that it stands on. A bare number from an earlier release [is refused](bugs/bare_cursor.md).
 
 ## Tenants in URLs
 

@@ -110,10 +110,10 @@ def test_a_cursor_from_another_history_is_refused(tmp_path):
                 await completed(plain, (await plain.ask("erase", s.Erase(subjects(person)))).erasures[0])
             for name, page in {"events": s.Page, "list_erasures": s.ErasureQuery, "audit": s.Page}.items():
                 own = (await plain.ask(name, page(limit=2))).next
-                assert await plain.ask(name, page(own)) == await plain.ask(name, page(own.partition("-")[0]))
+                assert await plain.ask(name, page(own))
                 earlier = [path.read_text() for path in tmp_path.glob(name)]
                 (tmp_path / name).write_text(own)
-                for foreign in *earlier, "99999999", "99999999-" + own[-16:]:
+                for foreign in *earlier, own.partition("-")[0], "99999999", "99999999-" + own[-16:]:
                     assert await refusal(plain.ask(name, page(foreign))) == (409, "foreign_cursor")
                 with pytest.raises(Refused, match="`next` of an earlier page"):
                     await plain.ask(name, page("-1"))

@@ -10,7 +10,7 @@ import msgspec
 
 from efface.base.errors import Refused
 
-_CURSOR = re.compile(r"([0-9]{1,18})(?:-([0-9a-f]{16}))?")  # earlier releases gave the bare number
+_CURSOR = re.compile(r"([0-9]{1,18})(?:-([0-9a-f]{16}))?")  # a bare number, from an earlier release, is foreign
 
 
 class Cursors:
@@ -26,7 +26,7 @@ class Cursors:
         if not (parts := _CURSOR.fullmatch(cursor or "0")):
             raise bad_cursor()
         number, mark = int(parts[1]), parts[2]
-        if number and ((row := self._row_at(number)) is None or mark not in (None, self._mark(row))):
+        if number and ((row := self._row_at(number)) is None or mark != self._mark(row)):
             raise foreign_cursor()
         return number
 
