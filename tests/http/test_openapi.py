@@ -13,6 +13,7 @@ from schemathesis.specs.openapi import checks
 
 from efface.api.routes import ROUTES
 from efface.node.local import LocalCluster
+from efface.server.http.openapi import describe
 from tests.http.live import PATIENCE_S, Caller
 
 EXAMPLES = int(os.environ.get("EFFACE_FUZZ_EXAMPLES", "20"))  # for each endpoint
@@ -92,3 +93,14 @@ def test_the_manual_lists_every_endpoint_with_its_roles():
         return "no token" if route.roles is None else ", ".join(route.roles)
 
     assert listed == {route.line: roles(route) or "admin" for route in ROUTES}
+
+
+def test_a_generated_client_may_leave_out_optional_fields_and_fill_open_objects():
+    """openapi-typescript requires a field with a `default`, and lets an object with no named fields have none."""
+    described = describe()
+    schemas = described["components"]["schemas"]
+    for name in "Record", "Chunk", "Search", "Target", "Erase", "Artifact", "Lease":
+        assert not [field for field in schemas[name]["properties"].values() if "default" in field]
+    assert schemas["Search"]["properties"]["k"]["description"].endswith("Default: 10.")
+    assert schemas["Record"]["properties"]["meta"]["additionalProperties"] is True
+    assert "{'type': 'object'}" not in str(described)

@@ -23,6 +23,10 @@ def describe() -> dict[str, Any]:
     types = [schemas.Failure, *(kind for route in ROUTES for kind in (route.reply, route.body) if kind)]
     references, components = msgspec.json.schema_components(types, ref_template=_REF)
     schema_of = dict(zip(types, references, strict=True))
+    for name in _reachable([schema_of[route.body] for route in ROUTES if route.body], components):
+        for field in components[name].get("properties", {}).values():
+            _put_default_in_words(field)
+    _open_objects([components, references])
     paths: dict[str, dict[str, Any]] = {}
     for section, routes in SECTIONS.items():
         for route in routes:
@@ -43,6 +47,30 @@ def describe() -> dict[str, Any]:
             "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
         },
     }
+
+
+def _reachable(schemas_: object, components: dict[str, Any]) -> set[str]:
+    """The names of the components that these refer to, directly or not."""
+    names: set[str] = set()
+    while more := set(re.findall(_REF.format(name=r"(\w+)"), str([schemas_, *map(components.get, names)]))) - names:
+        names |= more
+    return names
+
+
+def _put_default_in_words(field: dict[str, Any]) -> None:
+    """Generators of clients take a field with a `default` for one that is always there, and so make it required."""
+    if (default := field.pop("default", None)) is not None:
+        field["description"] = (
+            f"{field.get('description', '')} Default: {msgspec.json.encode(default).decode()}.".strip()
+        )
+
+
+def _open_objects(schema: object) -> None:
+    """They also take an object with no fields named for one that can have none."""
+    if isinstance(schema, dict) and schema.get("type") == "object" and "properties" not in schema:
+        schema.setdefault("additionalProperties", True)
+    for inner in schema.values() if isinstance(schema, dict) else schema if isinstance(schema, list | tuple) else ():
+        _open_objects(inner)
 
 
 def _operation(route: Route, section: str, schema_of: dict[Any, dict[str, Any]]) -> dict[str, Any]:
