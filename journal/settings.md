@@ -19,8 +19,8 @@ cluster. Editing `stores`, `encrypt` or `tls` on one node gave crash loops that 
   settings the safer value wins. Nodes that are added later get none.
 - **The log cannot tell a node that its `tls` is wrong,** since it then reaches no peer. So a node copies the fixed settings
   to its data folder, and the supervisor checks them before each boot. It copies the log's values and not its file's: copying
-  the file would lock a new node into its own typo. The same file names the folder's node. One case is left: a wrong `tls`
-  on an empty folder only shows as peers that cannot be reached.
+  the file would lock a new node into its own typo. The same file names the folder's node. On an empty folder
+  it [asks its peers under the other setting](bugs/wrong_tls_on_empty_folder.md).
 - **Places are stored as written.** An absolute path in the log would break a cluster whose folder is moved, as the upgrade
   tests do.
 - **A change names the position of the one before,** because a proposal that timed out can be appended after a later one.

@@ -14,6 +14,7 @@ from efface.cluster.etcd.member import EraEnded, EtcdMember
 from efface.cluster.etcd.vigil import Vigil
 from efface.node import enrolment
 from efface.node.calls import Usage
+from efface.node.tls_check import WrongTls, require_peers_tls
 from efface.node.usage import Meter
 
 
@@ -36,8 +37,8 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
 
     try:
         member = EtcdMember(config, network)
-        await together(tend(), enrolment.leave_once_withdrawn(network, config))
-    except NoEtcd as error:
+        await together(tend(), enrolment.leave_once_withdrawn(network, config), require_peers_tls(network, config))
+    except (NoEtcd, WrongTls) as error:
         parent.send(str(error))
     except EraEnded:
         pass

@@ -57,6 +57,11 @@ def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value])
     return list(edited)
 
 
+def knows_fixed(disk: Disk, config: NodeConfig) -> bool:
+    owner = _read(disk, config)
+    return bool(owner and owner.fixed)
+
+
 def check(disk: Disk, config: NodeConfig) -> None:
     """Takes a folder that has no owner yet."""
     if (owner := _read(disk, config)) is None:
