@@ -10,8 +10,9 @@ from pathlib import Path
 
 import pytest
 
+from efface.base.errors import Refused
 from efface.cli.exits import Exit
-from efface.client import Chunk, Record
+from efface.client import Chunk, Client, Record
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -203,3 +204,32 @@ def test_an_interrupted_demo_cleans_up(tmp_path):
 )
 def test_an_option_that_takes_one_value_is_refused_twice(efface, arguments):
     assert "is given 2 times, and takes one value" in efface(*arguments.split(), code=2)
+
+
+def test_a_dry_run_prints_the_four_counts(efface):
+    seen = efface("import", uuid.uuid4().hex, EXAMPLES / "tickets.jsonl", "--dry-run", "--json")
+    assert seen.items() >= {"stored": 0, "erased": 0, "has_erased_subject": [], "bad_rows": []}.items()
+
+
+def test_each_line_of_a_list_has_its_erasure_though_an_id_is_repeated(efface, client):
+    client.put_records(tenant := uuid.uuid4().hex, [Record("a", ["ada"]), Record("b", ["ben"])])
+    Path("list.csv").write_text("subject\nada\nada\nben\n")
+    first, again, other = efface("erase", tenant, "--list", "list.csv", "--yes", "--json")["targets"]
+    assert [first["line"], again["line"], other["line"]] == [2, 3, 4]
+    assert first["erasure"] == again["erasure"] != other["erasure"]
+
+
+def test_an_unknown_setting_is_a_wrong_option(efface):
+    assert "foo" in efface("settings", "foo=1", code=Exit.BAD_INPUT)
+
+
+def test_an_empty_token_is_named(cluster):
+    with pytest.raises(ValueError, match="the token is empty"):
+        Client(cluster.client_toml, token="")
+
+
+def test_the_client_widens_no_search_and_parts_no_id(client, tenant):
+    with pytest.raises(Refused, match="empty"):
+        client.search(tenant, "the", meta={})
+    with pytest.raises(TypeError, match="lists of ids"):
+        client.retry_jobs(tenant, records="T-1")

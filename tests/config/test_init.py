@@ -106,7 +106,7 @@ def test_control_nodes_are_spread_over_zones(tmp_path, zones, control):
 )
 def test_bad_input_is_named_in_one_line_and_nothing_is_written(tmp_path, arguments, cause):
     result = efface("init", tmp_path / "c", "--node", "127.0.0.1:7700", *arguments)
-    assert result.exit_code == 1 and cause in result.output and result.output.count("\n") == 1
+    assert result.exit_code == 2 and cause in result.output and result.output.count("\n") == 1
     assert not (tmp_path / "c").exists()
 
 
@@ -129,13 +129,13 @@ def test_a_badly_edited_node_file_is_refused(tmp_path, old, new, cause):
     path = init_cluster(tmp_path, THREE)[0].folder / "node.toml"
     path.write_text(path.read_text().replace(old, new))
     result = efface("node", path.parent)
-    assert result.exit_code == 1 and cause in result.output
+    assert result.exit_code == 2 and cause in result.output
 
 
 def test_up_refuses_options_that_the_existing_cluster_does_not_have(tmp_path):
     init_cluster(tmp_path, THREE)
     result = efface("up", tmp_path, "--set", "encrypt=false")
-    assert result.exit_code == 1 and "encrypt is True" in result.output
+    assert result.exit_code == 2 and "encrypt is True" in result.output
 
 
 def test_an_added_node_is_no_founder(tmp_path):

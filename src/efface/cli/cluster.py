@@ -9,6 +9,7 @@ from efface.base.config import layout, pki
 from efface.base.config.exposure import unencrypted
 from efface.base.config.places import unshared_places
 from efface.base.config.settings import ConfigError, load, parse_settings
+from efface.cli.exits import reading_input
 
 DEFAULT_NODES = 3
 DEFAULT_PORT = 7700
@@ -29,7 +30,8 @@ _settings = click.option(
 @_settings
 def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tuple[str, ...]) -> None:
     """Write a new cluster's settings and credentials to DIR. Starts nothing."""
-    configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
+    with reading_input():
+        configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
     for text in unencrypted(configs[0].settings, configs[0].founders):
         click.echo(f"Warning: {text}.", err=True)
     if text := unshared_places(configs[0].founders, configs[0].written_places):
@@ -53,7 +55,8 @@ def node(folder: Path, data: Path | None, trust_disk: bool, parent: int | None) 
     """Run one node in the foreground. DIR is a node's folder, such as cluster/n1."""
     # numpy's BLAS reads these when it is first imported, and a node already has a process for each core.
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
-    config = load(folder, data)
+    with reading_input():
+        config = load(folder, data)
     from efface.node import processes, supervisor
 
     supervisor.run_node(config, processes.run, trust_disk=trust_disk, parent=parent)
@@ -71,7 +74,13 @@ def up(folder: Path, nodes: int | None, port: int | None, shards: int | None, pa
     """Run a whole cluster on this machine until interrupted, making DIR first if needed."""
     from efface.node.local import run_all
 
-    settings = split_settings(pairs)
+    with reading_input():
+        _provide(folder, nodes, port, shards, split_settings(pairs))
+    run_all(folder, click.echo)
+
+
+def _provide(folder: Path, nodes: int | None, port: int | None, shards: int | None, settings: dict[str, str]) -> None:
+    """Makes such a cluster, or checks that the one which is there fits."""
     if not (folder / layout.CLIENT_FILE).exists():
         addresses = layout.loopback_addresses(DEFAULT_PORT if port is None else port, nodes or DEFAULT_NODES)
         layout.init_cluster(folder, addresses, shards, settings)
@@ -82,7 +91,6 @@ def up(folder: Path, nodes: int | None, port: int | None, shards: int | None, pa
     for name, wanted, found in wishes:
         if wanted not in (None, found):
             raise ConfigError(f"{folder} already holds a cluster, whose {name} is {found} and not {wanted}")
-    run_all(folder, click.echo)
 
 
 @click.group()

@@ -1,5 +1,7 @@
 """`efface erase`: preview, confirm, block and, if asked, wait. Nothing is erased until the whole request is sound."""
 
+import dataclasses
+import math
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -14,7 +16,7 @@ from efface.cli.options import ID, confirm, encoding_option, json_option, tenant
 from efface.cli.output import counted, print_json, printable, progress_bar, remark, table
 from efface.cli.preview import Item, Preview, is_known
 from efface.client import Client, Erasing
-from efface.importing.erasure_list import Entry, read_list
+from efface.importing.erasure_list import Entry, ErasureList, read_list
 
 
 @click.command()
@@ -78,9 +80,10 @@ def erase(
     def target(name: str) -> Target:
         return Target(record=name) if records else Target(subject=name)
 
-    entries = [Entry(None, name) for name in dict.fromkeys(ids)]
+    listed = ErasureList([Entry(None, name) for name in dict.fromkeys(ids)])
     if list_path:
-        entries = _read(client, tenant, list_path, encoding, None if no_header else column or kind, target)
+        listed = _read(client, tenant, list_path, encoding, None if no_header else column or kind, target)
+    entries = listed.entries
     targets = [Target(everything=True)] if everything else [target(entry.id) for entry in entries]
     lines = [entry.line for entry in entries] or [None]
     preview = Preview(client, tenant, list(zip(targets, lines, strict=True)))
@@ -89,7 +92,7 @@ def erase(
     preview.show(err=as_json or not dry_run)
     if dry_run:
         if as_json:
-            _show_result(preview, as_json)
+            _show_result(preview, listed.repeats, as_json)
         return
     unasked = yes or typed_name is not None
     if near is None and preview.near:
@@ -110,13 +113,13 @@ def erase(
         if wait or timeout_s is not None:
             _wait(erasing, items, timeout_s)
     finally:  # the ids are printed even if the wait is cut short
-        _show_result(preview, as_json)
+        _show_result(preview, listed.repeats, as_json)
         _show_caveats(preview)
 
 
 def _read(
     client: Client, tenant: str, path: Path, encoding: str, column: str | None, target: Callable[[str], Target]
-) -> list[Entry]:
+) -> ErasureList:
     def known(names: Sequence[str]) -> list[bool]:
         asked = [name for name in names if not names_several(name)]  # a title may list addresses, and is then no id
         found = dict(zip(asked, map(is_known, client.preview(tenant, *map(target, asked))), strict=True))
@@ -127,7 +130,7 @@ def _read(
         listed.settle(known)
     if listed.title_lines:
         remark(f"Read as a title, not as ids: line {', '.join(map(str, listed.title_lines))}.")
-    return listed.entries
+    return listed
 
 
 def _settle_near(preview: Preview, unasked: bool) -> None:
@@ -185,13 +188,15 @@ def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> N
         remark("Complete: every copy of those records is gone. `efface erasure certificate ID` gives the proof.")
 
 
-def _show_result(preview: Preview, as_json: bool) -> None:
+def _show_result(preview: Preview, repeats: Sequence[Entry], as_json: bool) -> None:
     if as_json:
+        by_name = {item.target.name: item for item in preview.items}
+        items = [*preview.items, *(dataclasses.replace(by_name[name], line=line) for line, name in repeats)]
         targets = [
             {"kind": item.target.kind, "id": item.target.name or None, "line": item.line}
             | msgspec.structs.asdict(item.reach)
             | {"erasure": item.erasure, "state": item.state, "found": item.found}
-            for item in preview.items
+            for item in sorted(items, key=lambda item: item.line or math.inf)
         ]
         about = {"tenant": preview.tenant, "unknown_tenant": preview.unknown_tenant, "total": preview.total}
         print_json(about | {"targets": targets})

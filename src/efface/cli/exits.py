@@ -1,9 +1,12 @@
-"""The exit codes of the commands that talk to a cluster. docs/cli.md promises them to scripts."""
+"""The commands' exit codes. docs/cli.md promises them to scripts."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import IntEnum
 
 import click
 
+from efface.base.config.settings import ConfigError
 from efface.cli.output import printable
 
 
@@ -22,3 +25,12 @@ class Stop(click.ClickException):
     def __init__(self, code: Exit, *lines: str) -> None:
         super().__init__("\n".join(map(printable, lines)))
         self.exit_code = code  # type: ignore[misc]
+
+
+@contextmanager
+def reading_input() -> Iterator[None]:
+    """Around work whose `ConfigError` means that the options or a file are wrong."""
+    try:
+        yield
+    except ConfigError as error:
+        raise Stop(Exit.BAD_INPUT, str(error)) from error

@@ -164,7 +164,7 @@ def _rehearse(batches: Iterable[Batch], tally: Tally, as_json: bool) -> int:
         for line, record in batch[: SAMPLE_ROWS - len(sample)]:
             sample.append({"line": line, "id": record.id, "subjects": record.subjects, "chunks": len(record.chunks)})
     if as_json:
-        print_json({"records": count, "people": len(people), "sample": sample, "bad_rows": tally.bad_rows})
+        print_json({"records": count, "people": len(people), "sample": sample} | asdict(tally))
     elif count:
         rows = [[repr(value) if isinstance(value, list) else value for value in row.values()] for row in sample]
         click.echo(table(["LINE", "ID", "SUBJECTS", "CHUNKS"], rows))

@@ -70,7 +70,7 @@ def search(
         raise click.UsageError("give words to search for, a --vector or both")
     text = " ".join(words) if words else None
     found = client.search(
-        tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta, with_meta=with_meta
+        tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta or None, with_meta=with_meta
     )
     if not found.hits and client.get_tenant(tenant) is None:
         remark(f"The tenant {tenant} is unknown or erased.")

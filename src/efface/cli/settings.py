@@ -4,9 +4,9 @@ import json
 
 import click
 
-from efface.base.config.settings import ConfigError
+from efface.base.errors import Refused
 from efface.cli.cluster import split_settings
-from efface.cli.exits import Exit, Stop
+from efface.cli.exits import Exit, Stop, reading_input
 from efface.cli.options import json_option, with_client
 from efface.cli.output import print_json, table
 from efface.client import Client
@@ -18,11 +18,14 @@ from efface.client import Client
 @with_client
 def settings(client: Client, pairs: tuple[str, ...], as_json: bool) -> None:
     """Show the settings that all nodes share, after changing those that are given. No node needs a restart."""
-    try:
+    with reading_input():
         changes = split_settings(pairs)
-    except ConfigError as error:
-        raise Stop(Exit.BAD_INPUT, str(error)) from error
-    now = client.put_settings({**changes}) if changes else client.settings()
+    try:
+        now = client.put_settings({**changes}) if changes else client.settings()
+    except Refused as refusal:
+        if refusal.code == "bad_setting":
+            raise Stop(Exit.BAD_INPUT, f"{refusal.message} ({refusal.status} {refusal.code})") from refusal
+        raise
     if as_json:
         print_json(now)
     else:

@@ -45,6 +45,8 @@ def find_nodes(config: StrPath | None, urls: Sequence[str] | None, token: str | 
             ca = path.parent / file.ca
     if isinstance(urls, str):
         urls = [urls]
+    if token == "":
+        raise ValueError("the token is empty")
     if not urls or not token:
         raise ValueError("give the path of a client.toml, or both urls and a token")
     if not (token.isascii() and token.isprintable()):

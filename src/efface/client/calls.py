@@ -141,8 +141,8 @@ class AsyncClient:
             query["kinds"] = kinds
         if with_meta:
             query["with_meta"] = True
-        if subject is not None or meta:
-            query["filter"] = ({} if subject is None else {"subject": subject}) | ({"meta": meta} if meta else {})
+        if given := {name: value for name, value in (("subject", subject), ("meta", meta)) if value is not None}:
+            query["filter"] = given
         return await self._session.call(
             b"POST",
             tenant_path(tenant, "/search"),
@@ -340,6 +340,8 @@ class AsyncClient:
         self, tenant: str | None = None, *, records: Sequence[str] | None = None, artifacts: Sequence[str] | None = None
     ) -> int:
         """Queues again what is set aside: all, a tenant's, or that of some of its ids. Returns how many."""
+        if isinstance(records, str) or isinstance(artifacts, str):
+            raise TypeError("`records` and `artifacts` are lists of ids, not one id")
         body = encode(schemas.RetryJobs(tenant, *(None if ids is None else list(ids) for ids in (records, artifacts))))
         return (await self._session.call(b"POST", "/v1/jobs/retry", schemas.Queued, body)).queued
 

@@ -35,6 +35,7 @@ class Doubt(NamedTuple):
 @dataclass
 class ErasureList:
     entries: list[Entry] = field(default_factory=list)
+    repeats: list[Entry] = field(default_factory=list)  # of ids that an earlier line has
     doubts: list[Doubt] = field(default_factory=list)
     title_lines: list[int] = field(default_factory=list)
 
@@ -78,7 +79,8 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureL
             problems.append((row.line, problem))
             continue
         name = row.cells[index].strip()
-        entries.setdefault(name, Entry(row.line, name))
+        if entries.setdefault(name, entry := Entry(row.line, name)) is not entry:
+            found.repeats.append(entry)
         found.doubts += _doubts(sheet, row, index)
     _refuse(problems)
     for row in sheet.repeats:
