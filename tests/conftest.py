@@ -1,6 +1,7 @@
 """Fixtures that tests of several packages share."""
 
 import shutil
+from collections import Counter
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -8,6 +9,14 @@ import pytest
 
 if TYPE_CHECKING:
     from efface.node.local import LocalCluster
+
+LONG_AND_IDLE = ("test_damaged_folders.py",)
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Files that mostly wait go first, and then those with the most tests. So the schedules' load comes late."""
+    counts = Counter(item.path for item in items)
+    items.sort(key=lambda item: (item.path.name not in LONG_AND_IDLE, -counts[item.path]))
 
 
 @pytest.fixture(scope="session")
