@@ -2,6 +2,7 @@ import json
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from efface.engine.index.reader import Gathered, merge
 from tests.index.harness import TENANT, artifact, clustered, digest, plain_bm25, query, record
@@ -164,3 +165,22 @@ async def test_a_filter_keeps_every_chunk_of_a_record_and_costs_once(node, value
     await node.index.purge()
     assert node.ids(text="ticket", meta={"field7": value(7e300)}, k=1000) == ["r3"] * 103
     assert node.heap.used_bytes < most_bytes
+
+
+@pytest.mark.parametrize("memory_mb", [1024, 0], ids=["in memory", "on disk"])
+@pytest.mark.parametrize(
+    "asked", [{"text": "same"}, {"vector": [1.0, 0.0]}, {"text": "same", "vector": [1.0, 0.0]}], ids=str
+)
+def test_tied_hits_whose_keys_share_32_bits_come_in_one_order(make_node, rng, asked, memory_mb):
+    items = [record(str(n), ("same", [1.0, 0.0])) for n in range(40)]
+    items = [replace(item, head=replace(item.head, key=b"same" + item.head.key[4:])) for item in items]
+    replies, asked = set(), query(**asked, k=5, candidates=8)
+    for _ in range(4):
+        shuffled = [items[at] for at in rng.permutation(len(items))]
+        whole, *halves = (make_node(memory_mb=memory_mb) for _ in range(3))
+        for node, some in zip([whole, *halves], [shuffled, shuffled[:20], shuffled[20:]], strict=True):
+            node.add(some)
+        parts = [node.reader.gather([(0, TENANT)], asked) for node in halves]
+        for reply, _ in whole.reader.search([(0, TENANT)], asked), merge(parts, asked):
+            replies.add(tuple(hit["record"] for hit in json.loads(reply)))
+    assert list(map(len, replies)) == [5]

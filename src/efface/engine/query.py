@@ -4,6 +4,10 @@ from typing import Any
 
 from msgspec import Struct
 
+# Each has a rank, the row's id and a JSON object. A rank is a score in fixed point << 32 | the id's lower half.
+Ranking = list[tuple[int, int, bytes]]
+TIE = 0xFFFFFFFF
+
 
 class Statistics(Struct, array_like=True):
     """What BM25 needs to know of all the rows that are searched."""
@@ -37,11 +41,11 @@ class Matches(Struct, array_like=True):
 
     statistics: Statistics
     hits: list[bytes]  # JSON objects with no score
-    ties: list[int]  # what orders hits of equal score
+    ids: list[int]  # what orders hits of equal score
     counts: bytes  # uint16, for each hit and term: how often it holds the term << 8 | a code for its length
 
 
 class Gathered(Struct, array_like=True):
-    nearest: list[tuple[int, bytes]]  # the cosine in fixed point << 32 | what breaks ties, and a JSON object
+    nearest: Ranking  # by cosine
     matches: list[Matches]
     partial: bool

@@ -32,7 +32,7 @@ class Share(Struct, array_like=True):
         if self.found is None:
             return len(self.hits)
         matches = sum([sum(map(len, each.hits)) for each in self.found.matches])
-        return matches + sum([len(hit) for _, hit in self.found.nearest])
+        return matches + sum([len(hit) for _, _, hit in self.found.nearest])
 
 
 class Holding:

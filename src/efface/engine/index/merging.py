@@ -6,9 +6,7 @@ import numpy as np
 
 from efface.engine.index.hits import encode_reply
 from efface.engine.index.kernel import Array, ffi, i32, lib, u16
-from efface.engine.query import Gathered, Matches, Query, Statistics
-
-Ranking = list[tuple[int, bytes]]  # each rank is a score in fixed point << 32 | what breaks ties on every replica
+from efface.engine.query import TIE, Gathered, Matches, Query, Ranking, Statistics
 
 PRECISE = 1 << 30  # a cosine or a fused score of 1
 _ROUNDING = 1.005  # the kernel rounds a row's damping, by under a thousandth
@@ -47,17 +45,16 @@ def _most_kept_back(matches: Matches, whole: Statistics, weights: list[float]) -
 
 def best_first(ranking: Ranking) -> Ranking:
     """Each hit once: two slices hold the same record while it moves between them."""
-    ranks = {hit: rank for rank, hit in sorted(ranking)}
-    return sorted(zip(ranks.values(), ranks, strict=True), reverse=True)
+    return sorted({ranked[2]: ranked for ranked in sorted(ranking)}.values(), reverse=True)
 
 
 def final_reply(nearest: Ranking, matches: Ranking, word_scale: float, query: Query) -> bytes:
     if not (query.vector and query.text):
         ranking, scale = (nearest, PRECISE) if query.vector else (matches, word_scale)
-        return encode_reply(((rank >> 32) / scale, hit) for rank, hit in ranking[: query.k])
+        return encode_reply(((rank >> 32) / scale, hit) for rank, _, hit in ranking[: query.k])
     deep = max(query.k, query.candidates)
     matches, nearest, fused = matches[:deep], nearest[:deep], ffi.new("Best *")
-    hits = [hit for _, hit in matches + nearest]
+    hits = [hit for _, _, hit in matches + nearest]
     ids = {hit: number for number, hit in enumerate(hits)}
     lib.fuse([ids[hit] for hit in hits], len(matches), len(nearest), query.k, fused)
     return encode_reply(((found.rank >> 32) / PRECISE, hits[found.origin]) for found in fused.found[0 : fused.count])
@@ -70,8 +67,10 @@ def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, fl
         return [], 1
     scores, _, scale = _scores(query.statistics or _summed(nodes), b"".join(matches.counts for matches in nodes))
     # A hit whose row could not be read is empty.
-    ties = [tie for matches in nodes for tie in matches.ties]
-    ranked = [(score << 32 | tie, hit) for score, tie, hit in zip(scores.tolist(), ties, hits, strict=True) if hit]
+    ids = [id_ for matches in nodes for id_ in matches.ids]
+    ranked = [
+        (score << 32 | id_ & TIE, id_, hit) for score, id_, hit in zip(scores.tolist(), ids, hits, strict=True) if hit
+    ]
     return best_first(ranked), scale
 
 

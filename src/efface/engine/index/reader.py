@@ -22,11 +22,11 @@ from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.filters import Filter, plain_kinds
 from efface.engine.index.hits import encode_hit, make_hit
 from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16
-from efface.engine.index.merging import PRECISE, Ranking, final_reply, merge
+from efface.engine.index.merging import PRECISE, final_reply, merge
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.runs import RUN_FORMAT
 from efface.engine.index.terms import query_words
-from efface.engine.query import Gathered, Guests, Matches, Query, Statistics
+from efface.engine.query import TIE, Gathered, Guests, Matches, Query, Ranking, Statistics
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
@@ -42,7 +42,8 @@ _SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
 
 _REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("6Q2I")  # as in native/api.h
 _SKIPPED = bytes(_REQUEST.size)
-_PART_BYTES, _TIE = ffi.sizeof("Part"), 0xFFFFFFFF
+_PART_BYTES = ffi.sizeof("Part")
+_FOUND = np.dtype([("rank", "i8"), *((name, "u8") for name in ("row", "place", "origin", "id"))])
 
 
 class StoredChunk(Protocol):
@@ -73,6 +74,7 @@ class Chunks(Protocol):
 
 class _Row(NamedTuple):
     rank: int
+    id: int
     hit: bytes  # empty for a row on disk
     folder: bytes
     locator: int
@@ -90,7 +92,7 @@ class _Found(NamedTuple):
     """Copied out of the arena, so that the disk is read with no pin held."""
 
     nearest: list[_Row]
-    estimates: Array  # the rank, source and locator of each row on disk, best first
+    estimates: Array  # the rows on disk as the kernel found them, best first
     folders: list[bytes]  # by source
     matches: list[_Row]
     counts: bytes
@@ -156,7 +158,7 @@ class IndexReader:
                 self._on_disk.add(slices[0][1])
             self._missed = False
             nearest = self._nearest(found, query)
-            matches = [ranked for ranked in self._read_hits(found.matches) if ranked[1]]
+            matches = [ranked for ranked in self._read_hits(found.matches) if ranked[2]]
             if not self._missed:
                 break
         return final_reply(nearest, matches, self._work.word_scale, query), self._missed
@@ -171,8 +173,8 @@ class IndexReader:
             if not self._missed:
                 break
         holders = [weight.holders for weight in work.weights[0 : work.terms]]
-        ties = [rank & _TIE for rank, _ in hits]
-        matches = Matches(Statistics(work.rows, work.words, holders), [hit for _, hit in hits], ties, counts)
+        ids = [id_ for _, id_, _ in hits]
+        matches = Matches(Statistics(work.rows, work.words, holders), [hit for _, _, hit in hits], ids, counts)
         return Gathered(nearest, [matches] if holders else [], self._missed)
 
     def generation(self, shard: int, tenant: bytes) -> int:
@@ -329,8 +331,8 @@ class IndexReader:
         counts = np.empty(work.matches.count * work.terms if flags else 0, np.uint16)
         if len(counts):
             lib.read_counts(self._reader, u16(counts))
-        on_disk = np.frombuffer(ffi.buffer(work.on_disk, 32 * work.on_disk_count), np.int64).reshape(-1, 4)
-        estimates = on_disk[np.argsort(-on_disk[:, 0], kind="stable"), :3] >> [0, 48, 0] & [-1, -1, ON_DISK - 1]
+        on_disk = _found(work.on_disk, work.on_disk_count)
+        estimates = on_disk[np.argsort(-on_disk["rank"], kind="stable")]
         folders = [self._arena.folder(entry) for entry in entries] if len(estimates) else []
         nearest, matches = (self._rows(best, entries) for best in (work.nearest, work.matches))
         return _Found(nearest, estimates, folders, matches, counts.tobytes())
@@ -354,37 +356,38 @@ class IndexReader:
         if not best.count:
             return []
         arena, rows = self._arena, []
-        found = np.frombuffer(ffi.buffer(best.found, 32 * best.count), np.int64).reshape(-1, 4)
-        for rank, row, place, _ in found.tolist():
-            place = place % (1 << 64) or arena.words[row % (1 << 48) // 8 + 2]
+        for rank, row, place, _, id_ in _found(best.found, best.count).tolist():
+            place = place or arena.words[row % (1 << 48) // 8 + 2]
             if place >= ON_DISK:
-                rows.append(_Row(rank, b"", arena.folder(entries[row >> 48]), place - ON_DISK))
+                rows.append(_Row(rank, id_, b"", arena.folder(entries[row >> 48]), place - ON_DISK))
             elif arena.words[self._pin] == self._reader.mine:
                 start, size = divmod(place, 1 << lib.HIT_BITS)
-                rows.append(_Row(rank, bytes(arena.bytes[start : start + size]), b"", 0))
+                rows.append(_Row(rank, id_, bytes(arena.bytes[start : start + size]), b"", 0))
         return rows
 
     # The disk
 
     def _read_hits(self, rows: list[_Row]) -> Ranking:
         """A row that cannot be read has an empty hit."""
-        return [(row.rank, row.hit or _encode(self._read(row))) for row in rows]
+        return [(row.rank, row.id, row.hit or _encode(self._read(row))) for row in rows]
 
     def _nearest(self, found: _Found, query: Query) -> Ranking:
         """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
         nearest, work = self._read_hits(found.nearest), self._work
         wanted = work.nearest.room
-        for rank, source, locator in map(np.ndarray.tolist, found.estimates):
-            row = _Row(rank, b"", found.folders[source], locator)
+        for rank, source, place, _, id_ in (estimate.item() for estimate in found.estimates):
+            row = _Row(rank, id_, b"", found.folders[source >> 48], place - ON_DISK)
             last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
             if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
                 break
             chunk = self._read(row)
             if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):
                 score = lib.score_vector(self._reader, chunk.vector, len(chunk.vector) // 4)
-                rank = score << 32 | rank & _TIE
-                if (last is None or rank > nearest[-1][0]) and (ranked := (rank, _encode(chunk))) not in nearest:
-                    insort(nearest, ranked, key=lambda each: -each[0])
+                rank = score << 32 | rank & TIE
+                if (last is None or (rank, id_) > nearest[-1][:2]) and (
+                    ranked := (rank, id_, _encode(chunk))
+                ) not in nearest:
+                    insort(nearest, ranked, key=lambda each: (-each[0], -each[1]))
                     del nearest[wanted:]
         return nearest
 
@@ -416,6 +419,10 @@ def _head(
     depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k
     sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes
     return _REQUEST.pack(*sizes, k, depth, flags, kinds, *usual, *thinned)
+
+
+def _found(found: Pointer, count: int) -> Array:
+    return np.frombuffer(ffi.buffer(found, _FOUND.itemsize * count), _FOUND)
 
 
 def _shared_source(entry: int) -> bytes:

@@ -45,7 +45,8 @@ typedef struct {
     uint32_t rows, count;
 } Source;
 
-typedef struct { int64_t rank; uint64_t row, place, origin; } Found; /* score << 32 | tie; source << 48 | offset */
+/* `rank` is a score << 32 | a tie, which is half of the `id`. `row` is a source << 48 | an offset. */
+typedef struct { int64_t rank; uint64_t row, place, origin, id; } Found;
 typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
 typedef struct { float scale; int32_t sum; int8_t values[MAX_DIM]; } Probe;
 typedef struct { uint64_t hash, holders; float bound; uint32_t order; } Weight;

@@ -15,7 +15,7 @@ typedef struct {
 } Scan;
 
 INLINE const Row *row_of(const Reader *reader, uint64_t row) { return (const Row *)(reader->arena + OFFSET(row)); }
-INLINE uint64_t id_of(const Row *row) { return row->key[0] - row->chunk % HAS_VECTOR; }
+INLINE bool beats(Found a, Found b) { return (a.rank > b.rank) | ((a.rank == b.rank) & (a.id > b.id)); }
 INLINE uint32_t tag_at(const char *arena, const Lanes *blocks, uint32_t place) {
     return LOAD(((const uint32_t *)(arena + (blocks[place / LANES] >> 16)))[place % LANES]);
 }
@@ -45,26 +45,24 @@ int32_t floor_for(const int32_t *values, size_t count, uint32_t least, uint32_t 
 /* Once it is full, `best` is a heap with the worst on top. */
 INLINE void sink(Found *heap, size_t count, size_t place, Found found) {
     for (size_t child; (child = 2 * place + 1) < count; place = child) {
-        child += heap[MIN(child + 1, count - 1)].rank < heap[child].rank;
-        if (heap[child].rank >= found.rank) break;
+        child += beats(heap[child], heap[MIN(child + 1, count - 1)]);
+        if (!beats(found, heap[child])) break;
         heap[place] = heap[child];
     }
     heap[place] = found;
 }
 
 static void keep(Found *heap, uint32_t *count, uint32_t room, Found found) {
-    if (*count == room) return found.rank > heap->rank ? sink(heap, room, 0, found) : (void)0;
+    if (*count == room) return beats(found, *heap) ? sink(heap, room, 0, found) : (void)0;
     heap[(*count)++] = found;
     for (size_t place = *count == room ? room / 2 : 0; place--;) sink(heap, room, place, heap[place]);
 }
 
 void offer(const Reader *reader, Best *best, Found found) {
-    if (found.rank <= bar(best)) return;
+    if (found.rank < bar(best)) return;
     FOR(i, reader && reader->work->sources > 1 ? best->count
                                                : 0) /* two slices hold the same record while it moves between them */
-        if (best->found[i].rank == found.rank &&
-            id_of(row_of(reader, best->found[i].row)) == id_of(row_of(reader, found.row)))
-            return;
+        if (best->found[i].rank == found.rank && best->found[i].id == found.id) return;
     keep(best->found, &best->count, best->room, found);
 }
 
@@ -76,8 +74,13 @@ static void sort(Best *best) {
     FOR(i, best->count) {
         size_t place = 0;
         FOR(j, best->count) place += ranks[j] > ranks[i];
-        while (best->found[place].row != UINT64_MAX) place++;
-        best->found[place] = unsorted[i];
+        Found moving = unsorted[i];
+        for (; best->found[place].row != UINT64_MAX; place++) /* these have the same rank */
+            if (beats(moving, best->found[place])) {
+                Found lower = best->found[place];
+                best->found[place] = moving, moving = lower;
+            }
+        best->found[place] = moving;
     }
 }
 
@@ -154,7 +157,8 @@ static void rescore(Scan *scan, int32_t low, uint32_t dim) {
         if (i < lead) continue;
         uint32_t at = places[i - lead];
         const Row *row = row_of(reader, work->candidates[at]);
-        Found found = {rank_of(work->estimates[at], tie_of(row)), work->candidates[at], LOAD(row->place), 0};
+        uint64_t id = id_of(row);
+        Found found = {rank_of(work->estimates[at], id), work->candidates[at], LOAD(row->place), .id = id};
         work->estimates[at] = NOTHING;
         if (!(row->chunk & HAS_VECTOR) || !held(reader)) continue;
         if (found.place < ON_DISK) {

@@ -369,7 +369,7 @@ void find_matches(const Reader *reader, const View *view) {
                 FOR(i, found) {
                     size_t at = from + (places[passed] = places[i]);
                     __builtin_prefetch(view->source.allowed + (documents[work->touched[at]].row & ~CONTINUES));
-                    passed += rank_of(work->scores[at], documents[work->touched[at]].tie) > bar(best);
+                    passed += rank_of(work->scores[at], documents[work->touched[at]].tie) >= bar(best);
                 }
                 FOR(i, passed) {
                     uint32_t number = work->touched[from + places[i]], row = LOAD(documents[number].row) & ~CONTINUES;
@@ -377,7 +377,8 @@ void find_matches(const Reader *reader, const View *view) {
                     offer(reader, best,
                           (Found){rank_of(work->scores[from + places[i]], documents[number].tie),
                                   view->number << 48 | (view->part.rows + row * sizeof(Row)), 0,
-                                  (view->runs + r * sizeof run) << 16 | number});
+                                  (view->runs + r * sizeof run) << 16 | number,
+                                  id_of((const Row *)(reader->arena + view->part.rows) + row)});
                 }
                 above = low, least = MAX(least, bar(best) >> 32);
             }
