@@ -18,3 +18,5 @@ again.
 
 **Cost.** A filtered search of words always counts its words' rows one by one, as it did only between an update and the next
 purge.
+
+With 200,000 chunks, such a search took 101 to 166 us, against 92 to 141 us before. The machine was too busy to tell more.

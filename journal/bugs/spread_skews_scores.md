@@ -17,3 +17,5 @@ very moment of the flip.
 
 **Cost.** While a range moves, a search of words reads the row table of the shard with the guests, 32 bytes a chunk, and is
 not batched. The kernel's requests have changed, so a kernel that was built from other sources is now refused at import.
+
+With 200,000 chunks on that shard, a search of three words took 0.4 to 0.5 ms, against 0.02 to 0.04 ms at rest.
