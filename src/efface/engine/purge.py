@@ -40,8 +40,13 @@ async def _write_stubs(slice_: Slice) -> None:
             await asyncio.sleep(0)
 
 
-def needs_compaction(slice_: Slice) -> bool:
-    return bool(slice_.catalog.hidden or slice_.segment_store.dirty or slice_.segment_store.sparse_keys(1))
+def needs_purge(slice_: Slice) -> bool:
+    return bool(slice_.catalog.hidden or slice_.segment_store.dirty)
+
+
+def is_sparse(slice_: Slice) -> bool:
+    """Whether a file is mostly dead. A purge only overwrites what is dead, so such a file needs `compact`."""
+    return bool(slice_.segment_store.sparse_keys(1))
 
 
 async def compact(slice_: Slice) -> None:

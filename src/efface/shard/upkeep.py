@@ -5,7 +5,7 @@ from typing import NoReturn
 
 from efface.base.tasks import attempt, every
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.purge import compact, needs_compaction
+from efface.engine.purge import compact, is_sparse, needs_purge
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
@@ -36,10 +36,10 @@ async def sweep(store: Store) -> NoReturn:
 
     async def step() -> None:
         for replica, slice_ in store.slices():
-            erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will ask
+            erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will purge
             # A compaction strikes missing files from the manifest, and a restart would then forget that they are.
             is_emptied = slice_.lacks_files and store.env.node not in replica.shard.trusted
-            if replica.open and not erased_since and not is_emptied and needs_compaction(slice_):
+            if replica.open and not is_emptied and (is_sparse(slice_) or (needs_purge(slice_) and not erased_since)):
                 await attempt(store.env.pace.run(compact(slice_)))
         for replica in store.replicas.values():
             for tenant in replica.tenants(departed=True):
