@@ -1,15 +1,18 @@
 """The lease API of outside workers."""
 
 import asyncio
+import io
 from collections.abc import Callable, Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
+
+import msgspec
 
 from efface.api import schemas as s
 from efface.base.errors import Internal, Refused, Unavailable
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
 from efface.base.rota import Rota
-from efface.base.tasks import attempt_for_client, now_s
+from efface.base.tasks import attempt_for_client, now_s, paced_by
 from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front, group
 from efface.server.reading import numbers
@@ -21,6 +24,9 @@ T = TypeVar("T")
 
 LEASE_CALL_S = 10.0
 SLOW_S = 0.1
+STEP_BYTES = 256 << 10  # of inputs that are written as JSON
+INPUT_BYTES = 128  # what one costs apart from its text and vector
+_GAP = b"\0"  # no JSON holds it
 
 
 class Working(Front):
@@ -28,7 +34,7 @@ class Working(Front):
         super().__init__(mirror)
         self._rota = Rota()
 
-    async def lease_jobs(self, grant: s.Grant, request: s.Lease) -> s.Jobs:
+    async def lease_jobs(self, grant: s.Grant, request: s.Lease) -> bytes:
         """Asks the primaries' processes in turn, starting at another each time, until it has enough."""
         state, env = self.state, self.env
         key = self.tenant_key(grant.tenant) if grant.tenant else None
@@ -60,11 +66,24 @@ class Working(Front):
                     self.readers.shun(store.node)
         if bug and not leased:  # jobs that are leased must reach their worker, or they would count as failed
             raise bug
-        return s.Jobs([self._job(one) for one in leased])
+        return await self._as_json(leased)
 
-    def _job(self, leased: calls.Leased) -> s.Job:
+    async def _as_json(self, leased: list[calls.Leased]) -> bytes:
+        """A few inputs at a time: as a list, a vector takes eight times its bytes, and a job may have thousands."""
+        first, *after_each = msgspec.json.encode(s.Jobs(list(map(self._job_with_gap, leased)))).split(_GAP)
+        reply = io.BytesIO()
+        reply.write(first)
+        for one, after in zip(leased, after_each, strict=True):
+            comma = b""
+            async for some in paced_by(one.inputs, STEP_BYTES, _bytes_of):
+                reply.write(comma + msgspec.json.encode(list(map(_job_input, some)))[1:-1])
+                comma = b","
+            reply.write(after)
+        return reply.getvalue()
+
+    def _job_with_gap(self, leased: calls.Leased) -> s.Job:
         tenant = self.sealer.open_name(self.state.tenants[leased.ticket.tenant].sealed_name)
-        inputs = list(map(_job_input, leased.inputs))
+        inputs = [cast(s.JobInput, msgspec.Raw(_GAP))]
         return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated)
 
     async def extend_leases(self, grant: s.Grant, request: s.ExtendLeases) -> s.LeaseOutcomes:
@@ -129,6 +148,10 @@ def _check_outputs(at: int, ticket: calls.Ticket, result: s.JobResult) -> None:
         raise Refused(400, "bad_outputs", f"result {at} has {len(result.outputs)} outputs, and needs {ticket.outputs}")
     if ticket.embeds and any(output.vector is None for output in result.outputs):
         raise Refused(400, "bad_outputs", f"each output of result {at} needs a `vector`, since its recipe is embed")
+
+
+def _bytes_of(given: calls.Input) -> int:
+    return INPUT_BYTES + len(given.text) + len(given.vector or b"")
 
 
 def _job_input(given: calls.Input) -> s.JobInput:
