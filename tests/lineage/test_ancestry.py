@@ -5,7 +5,7 @@ from types import FrameType
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from efface.engine.lineage.ancestry import Ancestry
+from efface.engine.lineage.ancestry import LARGE, Ancestry
 from efface.engine.lineage.encoding import encode
 
 numbers = st.builds(lambda term, n: (term << 32) + n, st.sampled_from([0, 1, 2**32 - 1]), st.integers(4080, 4110))
@@ -47,6 +47,48 @@ def test_it_stays_exact_and_small_through_long_churn() -> None:
     for key in model:
         ancestry.remove(key)
     assert ancestry.nbytes < 100_000
+
+
+def test_large_sets_agree_with_plain_sets() -> None:
+    """Dense and sparse, equal and nearly so, across terms, and as one key's set passes the size in either direction."""
+    rng, ancestry, model = random.Random(0), Ancestry(), {}
+    universe = [(term << 32) + n for term in (0, 1, 2**32 - 1) for n in range(70_000)]
+    for _ in range(200):
+        key, size = bytes([rng.randrange(12)]), rng.choice([5, LARGE, LARGE + 1, 13_000, 50_000])
+        first, parent = rng.randrange(len(universe) - size), model.get(bytes([rng.randrange(12)]), set())
+        few, run = rng.sample(universe, 2), universe[first : first + size]
+        old = model.pop(key, set())
+        if sources := set(rng.choice([[], parent, [*parent, *few], run, rng.sample(universe, size)])):
+            model[key] = sources
+            ancestry.set(key, encode(list(sources)))
+        else:
+            ancestry.remove(key)
+        edges = [rng.choice([0, 1 << 32]) + 32_768 * rng.randrange(1, 3) - rng.randrange(2)]
+        for asked in [], few[:1], few, run[:1], run[-1:], edges, list(old)[:1], rng.sample(universe, 30):
+            assert ancestry.reached(asked) == reached_in(model, asked)
+    for key in model:
+        ancestry.remove(key)
+    assert not ancestry.reached(universe)
+    assert ancestry.nbytes < 10_000
+
+
+def test_a_chain_takes_memory_by_its_length() -> None:
+    ancestry, sizes = Ancestry(), []
+    for link in range(1, 501):
+        ancestry.set(link.to_bytes(16), encode(range(200 * link)))
+        sizes.append(ancestry.nbytes)
+    assert sizes[499] - sizes[399] < 1.5 * (sizes[199] - sizes[99]) < 1_000_000
+    assert ancestry.reached([200 * 300]) == {link.to_bytes(16) for link in range(301, 501)}
+
+
+def test_the_children_of_a_rollup_share_its_memory() -> None:
+    ancestry, sources = Ancestry(), random.Random(0).sample(range(1_000_000), 50_000)
+    ancestry.set(b"top", encode(sources))
+    alone = ancestry.nbytes
+    for child in range(100):
+        ancestry.set(bytes([child]), encode([*sources, child * 10_000]))
+    assert ancestry.nbytes < 8 * alone
+    assert len(ancestry.reached(sources[:1])) == 101
 
 
 def test_more_artifacts_than_tags() -> None:

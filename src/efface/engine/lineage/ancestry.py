@@ -2,6 +2,7 @@
 
 An artifact gets a 16-bit tag, and each record number lists the tags of its artifacts, so a link costs one or two bytes.
 The lists are kept in pages of consecutive numbers. No call rewrites more than a few pages, however large the tenant.
+A set of more than `LARGE` sources goes to `SharedBlocks` instead.
 """
 
 import sys
@@ -11,10 +12,12 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from efface.engine.lineage.blocks import SharedBlocks
 from efface.engine.lineage.encoding import Numbers, decode
 
 Keys = set[bytes]
 
+LARGE = 8192
 _TAG_BITS = 16
 _TAGS = 1 << _TAG_BITS
 _PAGE_BITS = 12
@@ -179,17 +182,20 @@ class _Bank:
 
 
 class Ancestry:
-    __slots__ = ("_banks", "_tags")
+    __slots__ = ("_banks", "_large", "_tags")
 
     def __init__(self) -> None:
         self._banks: list[_Bank] = []
         self._tags: dict[bytes, int] = {}  # bank and tag
+        self._large = SharedBlocks()
 
     def set(self, key: bytes, sources: bytes) -> None:
         """Replaces what `key` was made from. The encoded `sources` are not kept."""
         numbers = decode(sources)
         self.remove(key)
-        if len(numbers):
+        if len(numbers) > LARGE:
+            self._large.add(key, numbers)
+        elif len(numbers):
             index = next((index for index, bank in enumerate(self._banks) if bank.has_room), len(self._banks))
             if index == len(self._banks):
                 self._banks.append(_Bank())
@@ -197,6 +203,7 @@ class Ancestry:
 
     def remove(self, key: bytes) -> None:
         """Unknown keys are ignored."""
+        self._large.remove(key)
         if key in self._tags:
             index, tag = divmod(self._tags.pop(key), _TAGS)
             self._banks[index].remove(tag)
@@ -208,10 +215,12 @@ class Ancestry:
         places_by_page: dict[int, list[int]] = {}
         for number in numbers.tolist() if isinstance(numbers, np.ndarray) else numbers:
             places_by_page.setdefault(number >> _PAGE_BITS, []).append(number & _IN_PAGE)
-        return {key for bank in self._banks for key in bank.find(places_by_page)}
+        small = {key for bank in self._banks for key in bank.find(places_by_page)}
+        return small | self._large.reached(np.asarray(numbers, np.uint64))
 
     @property
     def nbytes(self) -> int:
         """Its memory, apart from the keys themselves, which the caller holds anyway."""
         tags = sys.getsizeof(self._tags) + len(self._tags) * _INT_BYTES
-        return sys.getsizeof(self) + sys.getsizeof(self._banks) + tags + sum(bank.nbytes for bank in self._banks)
+        banks = sys.getsizeof(self._banks) + sum(bank.nbytes for bank in self._banks)
+        return sys.getsizeof(self) + tags + banks + self._large.nbytes

@@ -66,6 +66,11 @@ def decode(encoded: bytes) -> Numbers:
     return steps.cumsum(out=steps)
 
 
+def count_of(encoded: bytes) -> int:
+    """How many numbers there are, without decoding them."""
+    return _HEADER.unpack_from(encoded)[2] if encoded else 0
+
+
 def union(sets: Iterable[bytes]) -> bytes:
     """Takes memory by the size of the result, however many sets there are and however much they overlap."""
     parts, gathered = [decode(b"")], 0

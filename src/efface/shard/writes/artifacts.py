@@ -6,6 +6,7 @@ at the versions that were read. Records of other shards take part through remote
 
 import asyncio
 from collections.abc import Iterable, Iterator
+from functools import cache
 from itertools import chain
 
 import numpy as np
@@ -17,7 +18,7 @@ from efface.base.errors import Overloaded, Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.engine.catalog import Catalog
 from efface.engine.effort import STEP_US, words_us
-from efface.engine.lineage.encoding import Numbers, decode, encode, union
+from efface.engine.lineage.encoding import Numbers, count_of, decode, encode, union
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.jobs import changes, states
@@ -30,6 +31,7 @@ from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
+SOURCES_A_US = 16  # that are inherited, screened and entered
 
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
@@ -75,6 +77,8 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         else:
             outcomes.append(_publish(primary, slice_, draft, remote, fence))
         stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
+        if draft.artifacts:
+            stint.spend(_count_sources(slice_, draft.key) // SOURCES_A_US)
         if await stint.ends_before(len(outcomes), may_end=not fenced):
             break
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
@@ -89,6 +93,7 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
     """Refuses the whole call before any of it is stored. A parent may be an earlier artifact of the same call."""
     parents = {key for draft in call.drafts for key, _ in draft.artifacts}
     posted: dict[bytes, bytes] = {}
+    count_stored = cache(lambda key: _count_sources(primary.slice(call.tenant), key))
     for at, draft in enumerate(call.drafts):
         if primary.state.tenants[call.tenant].gone:
             return
@@ -97,15 +102,20 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
         if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
             continue
         inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
-        stored = _sources_of(slice_, {key for key, _ in draft.artifacts if key in heads})
-        sources = union(
-            chain([encode([heads[key].number for key in draft.records if key in heads])], inherited, stored)
-        )
-        if len(decode(sources)) > SOURCES:
-            raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
-        if draft.key in parents:
-            posted[draft.key] = sources
+        stored = {key for key, _ in draft.artifacts if key in heads}
+        at_most = len(draft.records) + sum(map(count_of, inherited)) + sum(map(count_stored, stored))
+        if at_most > SOURCES or draft.key in parents:
+            own = encode([heads[key].number for key in draft.records if key in heads])
+            sources = union(chain([own], inherited, _sources_of(slice_, stored)))
+            if count_of(sources) > SOURCES:
+                raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
+            if draft.key in parents:
+                posted[draft.key] = sources
         await asyncio.sleep(0)
+
+
+def _count_sources(slice_: Slice, artifact: bytes) -> int:
+    return count_of(slice_.stored(artifact).head.sources) if artifact in slice_.catalog.heads else 0
 
 
 def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
