@@ -198,10 +198,10 @@ async def test_a_restarted_peer_fails_open_calls_and_is_found_again(rig):
 
 @on_uvloop
 async def test_a_silent_connection_is_reset_and_replaced(rig, monkeypatch):
-    monkeypatch.setattr(link, "SILENCE_S", 0.2)
     caller, _ = await rig.pair()
     stall = await rig.relay(caller)
     await eventually(caller)
+    monkeypatch.setattr(link, "SILENCE_S", 0.2)  # not before, or a busy machine has the first connection reset
     stall()
     stuck = caller.call(PEER, Ask(), 300)
     assert await eventually(caller) == 7

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
+from efface.base.errors import Unavailable
 from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
@@ -65,7 +66,11 @@ class ArchiveCustodian:
         return {shard: ledger.debt(shard, taken[-1].position, taken) for shard, taken in owed.items()}
 
     async def settle(self, debt: Debt) -> None:
-        """The caller holds the shard's turn."""
+        """The caller holds the shard's turn. A restore must know of every erasure that has taken a row."""
+        try:
+            await self._mirror.bundled(debt.position)
+        except Unavailable as failure:
+            raise Waiting(str(failure)) from failure
         done = await discharge(self._env, self, debt)
         receipt = sign(self._mirror, self._signer, CUSTODIAN, [done.clean])
         await hand_in(self._mirror, receipt, done.removed, {}, self._archive.committed())
