@@ -126,9 +126,8 @@ class History:
             posts = self.posts.get(name, [])
             if name in above or all(post.acknowledged == NEVER for post in posts):
                 return False
-            # A parent that was gone for a while may have taken its children with it for good.
-            was_never_gone = not above or len(self.attempts[name]) == 1
-            return was_never_gone and all(survives(post, above | {name}) for post in posts)
+            # A parent that was gone under an earlier post may have taken its children with it for good.
+            return all(survives(post, above | {name}) for post in (self.attempts[name] if above else posts))
 
         return exists(artifact, frozenset())
 

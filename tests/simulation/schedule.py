@@ -26,7 +26,7 @@ from tests.simulation.edits import await_refresh
 from tests.simulation.faults import Faults
 from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
-from tests.simulation.settling import settle, unwhole
+from tests.simulation.settling import RECOVERY_S, settle, unwhole
 from tests.simulation.shrinking import TINY, shrink
 from tests.simulation.workload import Workload
 from tests.simulation.world import Shape, World
@@ -75,12 +75,12 @@ async def faults_then_calm(clients: Clients) -> None:
     for _ in range(clients.world.random.choice((1, 1, 2))):
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S))
         await workload.finish()
-        await settle(clients, workload.recipes)
+        await settle(clients, workload.recipes, RECOVERY_S)
         await await_refresh(clients)
     if clients.world.random.random() < DISASTERS:
         adopt_places(clients.world)
         await Disasters(clients, workload).run()
-        await settle(clients, workload.recipes)
+        await settle(clients, workload.recipes, RECOVERY_S)
 
 
 def simulate(

@@ -14,14 +14,18 @@ from tests.simulation.loop import Violation
 from tests.simulation.world import World
 
 PATIENCE_S = 400.0  # replicas that are level are compared again only every five minutes
+RECOVERY_S = 120.0  # as promised, for health and for the erasures
 
 
-async def settle(clients: Clients, recipes: list[str]) -> None:
+async def settle(clients: Clients, recipes: list[str], recovery_s: float = PATIENCE_S) -> None:
     """An outside worker with these recipes stays at work meanwhile."""
-    world, obstacle = clients.world, None
-    deadline_s = world.loop.now_s + PATIENCE_S
-    while world.loop.now_s < deadline_s:
+    world, obstacle, has_recovered = clients.world, None, False
+    began_s = world.loop.now_s
+    while (waited_s := world.loop.now_s - began_s) < (PATIENCE_S if has_recovered else recovery_s):
         try:
+            if waited_s > recovery_s / 2 and not has_recovered:
+                is_healthy = not unwhole(world) or (await world.ask("cluster")).healthy
+                has_recovered = is_healthy and not await _open_erasure(clients)
             while jobs := await clients.lease(recipes, 5):
                 for job in jobs:
                     await clients.complete(job)
