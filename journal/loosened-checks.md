@@ -40,6 +40,9 @@ The last was missed at first, and rightly: the dead node was evicted after 12 s,
 | No node leaves for good while another lags | **Stays.** The shard then waits for an operator, which is a known issue. |
 | One planted bug draws only swaps of disks | **As strict.** It tests the checker, and no other fault can show that bug. The schedules that test the product draw all faults. |
 
+With both stricter checks, 240 schedules were run. Two failed, and both failed without them too: seed 97 on a count at 42ff196, and seed 235 on
+a shard that regrouped without end at 29cc7f0.
+
 ## Other tests
 
 | Check | Outcome |

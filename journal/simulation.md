@@ -57,7 +57,7 @@ How many of the first 20 schedules catch each planted bug:
   been dealt its shares again uses one up, as did a replica that a rebuild emptied, until rebuilds stopped that. A node leaves for good only when
   no other has lost data: with one replica lagging, the shard otherwise waits for the one that will never return. That
   costs time and no data, but it needs an operator.
-- **Patience after the faults is 400 s,** since replicas that are level are compared again only every 300 s.
+- **Patience after the faults is 400 s,** since replicas that are level are compared again only every 300 s. Health and erasures get 120 s.
 - **A disk that has ever had a bit flipped is not called sound,** since the audit may reach that bit much later.
 - **An I/O error may end a process,** which the supervisor starts again. Any other exception fails the schedule.
 
