@@ -127,3 +127,16 @@ async def test_a_node_that_was_never_away_or_sick_is_not_revoked(shop):
             break
     revoked = [name for name, outcome in await shop.outcomes(erasure) if outcome == "revoked"]
     assert all(states[name] & {"away", "sick"} for name in revoked), (revoked, states)
+
+
+@pytest.mark.parametrize("after_s", [1 + n / 4 for n in range(8)])
+@simulated(evict_after_s=12.0)
+async def test_a_node_that_returns_is_not_revoked_again_for_the_same_absence(shop, after_s):
+    await shop.store(*ADAS)
+    (machine := shop.world.machines["n3"]).kill(power=True)
+    await reach("a revocation", lambda: shop.world.etcd.state.nodes["n3"].revoked_at, 0.05)
+    await asyncio.sleep(after_s)
+    machine.start()
+    await asyncio.sleep(10)
+    await shop.settle()
+    assert shop.world.etcd.state.nodes["n3"].incarnation == 2

@@ -63,6 +63,7 @@ class Health:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
+        self._rejoined_s: dict[str, float] = {}  # how long ago, while too recently for a new absence to count
         self._ticks = 0
         self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit)
         self._mute: list[str] = []
@@ -135,6 +136,7 @@ class Health:
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Rejoin):  # or the absence that it was revoked for would revoke it again
             self._heard(Heartbeat(command.node))
+            self._rejoined_s[command.node] = 0
             self.away_s.pop(command.node, None)
             self._sick_s.pop(command.node, None)
             self._ailments.pop(command.node, None)
@@ -151,6 +153,7 @@ class Health:
         watched = [name for name, node in state.nodes.items() if node.state != "removed"] if self._controls else []
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
+        self._rejoined_s = {node: s + BEAT_S for node, s in self._rejoined_s.items() if s + BEAT_S < limit_s}
         notices = {node: some for node in watched if (some := self._notices_of(node))}
         if self._mirror.booted and notices != self._bulletin.notices:
             self._bulletin = _bulletin(notices)
@@ -186,7 +189,8 @@ class Health:
         self._bulletins = {node: v.bulletin or known[node] for node, v in zip(control, answers, strict=True) if v}
         self.balanced_at = max([self.balanced_at, *(view.balanced_at for view in views)])
         if self.in_touch:
-            nodes = sorted({node for view in views for node in view.away_s})
+            # A view may be older than a rejoining: it waited for a slower one, or its node has yet to apply that.
+            nodes = sorted({node for view in views for node in view.away_s} - self._rejoined_s.keys())
             agreed = {node: sorted(view.away_s.get(node, 0) for view in views)[-needed] for node in nodes}
             self.away_s = {node: s for node, s in agreed.items() if s}
         else:
