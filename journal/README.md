@@ -105,6 +105,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 [bugs/](bugs) has a file for each bug of the last round: who found it, how it showed, its cause, its fix and its test.
 [bugs/open/](bugs/open) has those that were found in this round and are not fixed.
+[outcomes.md](outcomes.md) says what became of each limit that the manual or this journal had admitted.
 
 ## Not landed
 

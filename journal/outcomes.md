@@ -95,7 +95,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | D15 | With no majority, every call but three fails | Corrected | `recover` is a fourth |
 | D16 | Five lost voters take one command | Corrected | While a majority of all nodes is left |
 | D17 | A write is on two disks | Corrected | A lone node has one |
-| D18 | A revoked token works on no node | Not reached | A node that is cut off cannot know, and must still show its status and metrics. Refusing every token there was not weighed |
+| D18 | A revoked token works on no node | Not reached | A node that is cut off cannot know, and its status and metrics are promised to answer. Refusing every token there would fix it, at that price |
 | D19 | A restore takes back no link | Not reached | N9. The bundle's page now names it |
 | D20 | Rebuilds are held for two minutes at most | Corrected | Also while a purge runs |
 | D21 | Five nodes run etcd | Corrected | Up to nine |
@@ -136,7 +136,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
 | K32 | What a slow node does to the others | Not reached | As N54. Searches can fail, so it is more than speed |
-| K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: no erasure waited over 2.3 s. A crowded machine was not tried |
+| K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |
 | K34 | A replica's copy had not ended after five minutes | Not reached | It needs millions of items. Silence of 2 s still begins the comparison again |
 | K35 | Calls were held for 6 to 8 s, and an early 429 | Speed or scale | The cause is still not traced |
 | K36 | A node was revoked twice, and summaries came late | Partly fixed | `test_a_node_that_returns_is_not_revoked_again_for_the_same_absence`. The late summaries were not reached |
@@ -160,7 +160,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K54 | Limits that came with fixes | Partly fixed | It names N1, N6 to N9, N12, N34, N35 and N37. Of those, N7, N8 and N35 gained a fix. A removal still waits for all other nodes |
 | K55 | The checkers excuse a lost token, and N9 | Partly fixed | The token: `restore_loses_a_token` in `tests/chaos/test_checkers.py`. N9 is still excused |
 | K56 | The old `shards` folder was never young | Fixed | Any age in `tests/simulation/engine_faults.py`, and from 20 ms in the fault runs |
-| K57 | A swapped disk may be missing from certificates | Fixed | The checker now compares the times: `tests/chaos/test_checkers.py` |
+| K57 | A swapped disk may be missing from certificates | Fixed | The checker now compares the times: `left_out_of_an_erasure_that_was_blocked_before_its_revocation` in `tests/chaos/test_checkers.py` |
 | K58 | `--lost-disk` excuses the best absence | Not a bug | The judge is not told when the disk was lost, and fails if no one absence explains all |
 | K59 | The simulation lets summaries vanish | Fixed | Only if a parent can have been removed: `tests/simulation/history.py` |
 | K60 | Older concessions of the simulation | Partly fixed | It waits 120 s, not 400. It still avoids K25. The other two are as strict as their promises |
