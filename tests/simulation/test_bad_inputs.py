@@ -292,3 +292,18 @@ async def test_a_worker_whose_model_fails_every_second_call_gets_no_sound_input_
                 await plain.complete(job)
         await asyncio.sleep(0.2)
     assert not await plain.set_aside()
+
+
+@scenario(nodes=1, builtin_workers=False)
+async def test_a_worker_that_fails_every_second_call_gets_no_input_of_a_busy_tenant_set_aside(clients):
+    plain, calls = Plain(clients), itertools.count()
+    for turn in range(1200):
+        if turn % 2 == 0 and turn < 400:
+            await plain.store(record(f"r{turn}", "good", embedded=False))
+        jobs = await plain.lease(lease_s=1, worker="flaky")
+        if jobs and next(calls) % 2:
+            await plain.ask("fail_jobs", s.FailJobs([job.token for job in jobs]))
+        elif jobs:
+            await plain.complete(*jobs)
+        await asyncio.sleep(0.2)
+    assert not await plain.set_aside()

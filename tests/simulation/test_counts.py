@@ -5,12 +5,17 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from unittest import mock
 
+import apsw
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
 from efface.erasure import census
 from efface.erasure.custodian import NodeCustodian
+from efface.erasure.ledger import Ledger, Tally
+from efface.erasure.ledger_store import LedgerStore
 from tests.known_bugs.simulated import SlowLog, Tenant, reach, simulated
 from tests.simulation.plain import record
 
@@ -175,3 +180,20 @@ async def test_a_person_whose_tenant_has_gone_is_not_reported_as_unknown(shop):
     await shop.store(*ADAS)
     await shop.certificate(await shop.erase(everything=True))
     assert await told(shop, await shop.erase("ada")) == (None, 0, True)
+
+
+@simulated()
+async def test_the_count_of_an_erasure_that_was_open_at_the_upgrade_is_a_lower_bound(shop):
+    await shop.store(*ADAS)
+    with no_purge():
+        erasure = await shop.erase("ada")
+    entries = [c.decode(raw) for raw in shop.world.etcd.entries.raw]
+    await shop.certificate(erasure)
+    later = [c.decode(raw) for raw in shop.world.etcd.entries.raw][len(entries) :]
+    ledger = Ledger(state := ClusterState(), Tally(), LedgerStore(apsw.Connection(""), "cluster"))
+    for entry in [*(replace(entry, format=2) for entry in entries), *later]:
+        state.position = entry.position
+        for command in entry.commands:
+            state.apply(command)
+            ledger.apply(entry, command)
+    assert list(ledger.book.db.execute("SELECT at_least FROM erasures")) == [(1,)]

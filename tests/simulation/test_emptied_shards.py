@@ -6,8 +6,9 @@ from functools import partial
 import pytest
 
 from efface.api import schemas as s
+from efface.base.disk import RealDisk
 from efface.base.tasks import attempt, insist
-from efface.cluster.keys.replica_keys import FOLDER
+from efface.cluster.keys.replica_keys import FOLDER, has_lost_replicas, manifest_of
 from tests.simulation.settling import unwhole
 from tests.simulation.test_lost_shards import (
     a_tenant_on_each_shard,
@@ -63,3 +64,10 @@ async def test_such_a_shard_loses_nothing_if_one_of_its_disks_is_put_back(client
     machine.swap_disk(image)
     machine.start()
     assert await found(world, tenant) == ["ann's", "bob's", "late"]
+
+
+def test_a_node_whose_tenants_have_all_been_erased_has_lost_no_replica(tmp_path):
+    (disk := RealDisk(tmp_path)).write_file(manifest := manifest_of(f"{FOLDER}/1/0"), bytes(64))
+    assert not has_lost_replicas(disk)
+    disk.write(manifest, 32, b"a segment")
+    assert has_lost_replicas(disk)

@@ -8,6 +8,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.shard.calls import TakeRecords
+from efface.snapshots.calls import Load
 from tests.known_bugs.marks import need
 from tests.known_bugs.simulated import reach, simulated, within
 from tests.simulation.archive_faults import move, unmounted
@@ -72,3 +73,24 @@ async def test_a_shard_that_was_given_up_serves_once_the_snapshots_are_abandoned
         await asyncio.sleep(5)
         need(await move(shop.world, bundle=False, abandon=True), "a move")
         assert await within(120, lambda: shop.is_stored(*RECORDS)), (await shop.ask("cluster")).problems
+
+
+@simulated(evict_after_s=3600.0)
+async def test_a_restore_takes_back_a_node_that_it_has_left_out(shop):
+    def delay(_, __, call):
+        return 8.0 if isinstance(call, Load) else None
+
+    await shop.store(*RECORDS)
+    for name in "abcde":
+        await shop.other(name).store(*RECORDS)
+    await shop.restore(await shop.snapshot())
+    shop.world.wires.taps.append(delay)
+    await reach("a restore", lambda: shop.world.etcd.state.snapshots.restoring, 0.001)
+    *_, second, third = shop.shards[0].members
+    (away := shop.world.machines[third]).kill()
+    await reach("the node to be left out", lambda: third not in shop.shards[0].members)
+    away.start()
+    await asyncio.sleep(5)
+    need(shop.world.etcd.state.snapshots.restoring, "the load to last")
+    shop.lose(second)
+    assert await within(240, lambda: shop.once("get_record", id="r0"))

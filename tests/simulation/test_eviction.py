@@ -140,3 +140,18 @@ async def test_a_node_that_returns_is_not_revoked_again_for_the_same_absence(sho
     await asyncio.sleep(10)
     await shop.settle()
     assert shop.world.etcd.state.nodes["n3"].incarnation == 2
+
+
+@simulated(nodes=5, shards=5, encrypt=False, evict_after_s=30.0)
+async def test_rolling_restarts_do_not_put_off_the_abandonment_of_a_dead_node_that_is_removed(shop):
+    await shop.spread(5)
+    await shop.store(*ADAS)
+    *living, dead = shop.world.machines
+    shop.lose(dead)
+    await shop.ask("remove_node", id=dead)
+    erasure = await shop.erase("ada")
+    for name in 8 * living:
+        if (status := await shop.status_after(4, erasure)).state == "complete":
+            break
+        await restart(shop, name)
+    assert status.state == "complete", status.waiting_on

@@ -260,3 +260,14 @@ def test_results_for_long_records_do_not_pile_up_before_the_members(monkeypatch)
         assert stored_s[1] - stored_s[0] >= 0.5
 
     script()
+
+
+def test_a_batch_of_tickets_full_of_links_goes_in_short_calls():
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain, calls = Plain(clients), watch_calls(clients, "WriteRecords")
+        links = " ".join(f"a/b/c/d/e/f/g/h/{n}@x.y--a--b--c--d--e--f--g--h" for n in range(700))
+        await write_once(plain, *(record(name, links) for name in "abcd"))
+        assert len(calls) > 1
+
+    script()

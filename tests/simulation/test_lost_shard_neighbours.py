@@ -4,6 +4,7 @@ import asyncio
 
 from efface.api import schemas as s
 from efface.base.tasks import insist
+from efface.cluster.keys.replica_keys import FOLDER
 from tests.known_bugs.marks import need
 from tests.known_bugs.simulated import simulated
 from tests.simulation import test_lost_shards as lost
@@ -47,3 +48,21 @@ async def test_the_old_row_of_a_record_that_gained_its_subject_on_the_lost_shard
         machine.holds = 0
         machine.start()
     assert ("snapshots", "verified") in await shop.outcomes(erasure)
+
+
+@simulated(nodes=9, shards=3)
+async def test_a_shard_whose_replicas_came_back_empty_holds_up_no_other_tenant(shop):
+    await shop.store(*(record(name, "text", who=name) for name in NAMES))
+    await shop.snapshot()
+    await shop.spread(2)
+    for number in range(3):
+        await (neighbour := shop.other(f"t{number}")).store(record("r", "text", who="ann"))
+        if neighbour.shards[0] == shop.shards[0]:
+            break
+    need(neighbour.shards[0] == shop.shards[0], "a tenant on the first shard")
+    for machine in map(shop.world.machines.get, shop.shards[1].holders):
+        machine.kill(power=True)
+        machine.disk.remove_tree(FOLDER)
+        machine.start()
+    await shop.erase(NAMES[0])
+    assert (await neighbour.status_after(90, await neighbour.erase("ann"))).state == "complete"

@@ -239,3 +239,10 @@ async def test_capitals_are_doubted_however_many_of_their_letters_are_an_i(clien
         await plain.ask("erase", s.Erase(subjects(hers.upper())))
     await plain.erase("IBRAHIM.ISMAIL.YiLDIRIM@X.ORG")
     assert (await plain.text("hers"), await plain.text("his")) == ("text", None)
+
+
+@scenario()
+async def test_an_i_in_a_display_name_needs_no_shards_answer(clients):
+    await Plain(clients).store(record("hers", "text", who="ines@x.org"))
+    delay(clients, 10, lambda _, __, call: is_a(call, "ListNear"))
+    assert (await clients.world.ask("erase", TENANT, s.Erase(subjects("Ines Meyer <ines@x.org>")))).erasures

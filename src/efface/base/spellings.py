@@ -45,12 +45,18 @@ def address_of(subject: str) -> str | None:
     return address if text.count("@") == 1 or set(_addresses(text)) == {address} else None
 
 
+def parts_between_capital_is(subject: str) -> list[str]:
+    """Of the id's address, without its display name. None unless that has an `I`."""
+    if "I" not in subject or not address_of(subject) or not (mailbox := _MAILBOX.fullmatch(visible(subject).strip())):
+        return []
+    return parts if len(parts := (mailbox[1] or mailbox[2]).split("I")) > 1 else []
+
+
 def may_be_capitals_of(subject: str, address: str) -> bool:
     """Whether the id gives this folded address if some of its `I`s are read as dotless. `fold` takes all as dotted."""
-    if address == address_of(subject) or not (mailbox := _MAILBOX.fullmatch(visible(subject).strip())):
-        return False
-    parts = (re.escape(lower_case(part)) for part in (mailbox[1] or mailbox[2]).split("I"))
-    return bool(re.fullmatch("[i\N{LATIN SMALL LETTER DOTLESS I}]".join(parts), address))
+    parts = (re.escape(lower_case(part)) for part in parts_between_capital_is(subject))
+    pattern = "[i\N{LATIN SMALL LETTER DOTLESS I}]".join(parts)
+    return address != address_of(subject) and bool(re.fullmatch(pattern, address))
 
 
 def names_several(subject: str) -> bool:

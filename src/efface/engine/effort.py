@@ -7,7 +7,8 @@ from efface.base.mentions import count_marks
 
 STEP_US = 19_200
 HEAVY_US = 500_000  # a write ends after this much, so that no other's commit waits behind more
-_AN_ADDRESS_US = 10
+_AN_ADDRESS_US, _A_LINK_US = 10, 400  # an address in a link has up to 81 readings
+_FEW_ADDRESSES = 16  # in a chunk; more may be a list of links
 _FOREIGN_BYTES_A_US = 3
 
 
@@ -21,4 +22,5 @@ def parsing_us(item: Item) -> int:
     words = sum([words_us(chunk.text) for chunk in body.chunks])
     if item.head.kind is not Kind.RECORD:
         return words
-    return words + len(body.detail) + _AN_ADDRESS_US * sum([count_marks(chunk.text) for chunk in body.chunks])
+    marks = [count_marks(chunk.text) for chunk in body.chunks]
+    return words + len(body.detail) + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])

@@ -80,6 +80,7 @@ class Tally(Struct):
     steps: list[tuple[int, Step]] = []  # those that wait for the recovery bundle, each with its position
     counted: dict[bytes, dict[bytes, c.Counted]] = {}  # ahead of their receipts: by its signature, and first erasure
     ranges: dict[bytes, list[Ranges]] = {}  # by tenant with open erasures, oldest first
+    has_witnesses: bool = False  # from the first entry of format 3 on (census.py)
 
 
 class Ledger:
@@ -134,6 +135,8 @@ class Ledger:
 
     def apply(self, entry: c.Entry, command: c.Command) -> None:
         """The cluster state has already applied the command."""
+        if entry.format > 2 and not self.tally.has_witnesses:
+            self._begin_exact_counts()
         if isinstance(command, c.Erase) and command.by == c.BY_PROBE:
             return
         if self.state.admissions.is_forged(command):
@@ -173,10 +176,10 @@ class Ledger:
             case c.Swept():
                 self._swept()
             case c.ShareBundle() if not self.state.needs_bundle:
-                self._show(entry.position)
+                self.show(entry.position)
                 return
             case c.Bundled():
-                self._show(command.position)
+                self.show(command.position)
                 return
             case c.CloseArchive() if not self.state.snapshots.marker:
                 receipt = command.receipt
@@ -193,7 +196,7 @@ class Ledger:
                     ]
                 tally.receipts = {CUSTODIAN: tally.receipts.get(CUSTODIAN, {})}
                 tally.revoking.clear()
-                self._show(entry.position)
+                self.show(entry.position)
             case _:
                 return
         self._complete(entry, list(tally.open))
@@ -202,6 +205,13 @@ class Ledger:
         for signature, parts in list(tally.counted.items()):
             if all(part.position < oldest for part in parts.values()):  # its receipt never came, or came first
                 del tally.counted[signature]
+
+    def _begin_exact_counts(self) -> None:
+        """No replica was a witness of the erasures that an earlier release has left open."""
+        self.tally.has_witnesses = True
+        for tenant, batches in self.tally.open.items():
+            for batch in batches if self.state.tenants[tenant].shards else ():
+                batch.uncounted = (_NO_SHARD,)
 
     def _open(self, entry: c.Entry, batch: Batch) -> None:
         tenant, known = self.state.tenants[batch.tenant], self.tally.ranges.setdefault(batch.tenant, [])
@@ -287,9 +297,10 @@ class Ledger:
                 tally.ranges.pop(tenant, None)
         for (shards, _), batches in groups.items():
             tally.proven.append(Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
-        self._show(0 if self.state.snapshots.marker or self.state.bundle.shared else entry.position)
+        self.show(0 if self.state.snapshots.marker or self.state.bundle.shared else entry.position)
 
-    def _show(self, through: int) -> None:
+    def show(self, through: int) -> None:
+        """What was proven by this position can no longer be taken back, and joins the log of completions."""
         tally = self.tally
         while tally.steps and tally.steps[0][0] <= through:
             self.book.show(tally.steps.pop(0)[1])

@@ -198,8 +198,8 @@ class StatusQueries:
         if node.revoked_at or node.shed_at:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):
-            revocable = self._env.settings.encrypt
-            reason = "is away; it must come back" + (", or be revoked after evict_after_s" if revocable else "")
+            end = "revoked" if self._env.settings.encrypt else "removed, and is then abandoned"
+            reason = f"is away; it must come back, or be {end} after evict_after_s"
         elif node.stray_key:
             reason = "has a replaced disk, whose key is destroyed once the other replicas and the keepers are up"
         elif any(name not in self._state.shards[shard].trusted for shard in shards):

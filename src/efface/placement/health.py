@@ -113,12 +113,14 @@ class Health:
         """`evict_after_s`, as the node may know it."""
         return self._state.absences.limit_s(node, self._env.settings.evict_after_s)
 
+    def is_long_gone(self, node: str) -> bool:
+        logged_s = self._state.absences.mark(node).away_s
+        return node in self.away_s and max(self.away_s[node], logged_s) >= self.limit_s(node)
+
     def is_lost(self, node: str) -> bool:
         """Nobody waits for the return of a node that is being removed."""
-        return node in self.away_s and (
-            max(self.away_s[node], self._state.absences.mark(node).away_s) >= self.limit_s(node)
-            or (node in self._state.nodes and self._state.nodes[node].leaving)
-        )
+        is_leaving = node in self._state.nodes and self._state.nodes[node].leaving
+        return self.is_long_gone(node) or (is_leaving and node in self.away_s)
 
     @property
     def leader(self) -> str | None:

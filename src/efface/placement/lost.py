@@ -9,7 +9,7 @@ from efface.base.tasks import attempt, attempt_all, every
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS, Pool
-from efface.cluster.control.refills import is_lost
+from efface.cluster.control.refills import is_emptied, is_lost
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import LOSSES_KEPT, Refill, Snapshot
 from efface.erasure.ledger import Ledger
@@ -77,7 +77,7 @@ class LostShards:
             await env.net.call(env.store_of(node, number), Probe(number, state.position), PROBE_S)
             return node
 
-        if not have_all_writes(state, number, copies := self._copies(number)):
+        if is_emptied(state, number) or not have_all_writes(state, number, copies := self._copies(number)):
             return
         others = [name for name in self._homes() if name not in copies][: max(state.min_disks - len(copies), 0)]
         nodes = tuple(filter(None, await attempt_all(map(probe, [*copies, *others]))))

@@ -126,7 +126,7 @@ class Overseer:
         # An overdue node that has fallen silent would not hear of its revocation, so its lease must run out.
         lost = set(filter(self._health.is_lost, away)) | self._overdue().difference(self._health.silent)
         commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
-        long_gone = [name for name, away_s in away.items() if away_s >= settings.evict_after_s]
+        long_gone = list(filter(self._health.is_long_gone, away))
         for revoke in plan.revocations(state, away, lost, settings.encrypt, long_gone):
             log.warning("revoking %s", revoke.node)
             commands.append(revoke)

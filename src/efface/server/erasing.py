@@ -10,7 +10,7 @@ from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.spellings import address_of, may_be_capitals_of, names_several, near_forms
+from efface.base.spellings import may_be_capitals_of, names_several, near_forms, parts_between_capital_is
 from efface.base.tasks import attempt, attempt_all, paced
 from efface.cluster.control import commands as c
 from efface.erasure import calls
@@ -91,12 +91,12 @@ class Erasing(Previewing, Noting):
             return
         asked, questions = await self._digests_of(key, request), dict[int, Question]()
         async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
-            doubtful = {at: target.name for at, target in some if "I" in (target.subject or "")}
+            doubtful = {at: target.name for at, target in some if parts_between_capital_is(target.subject or "")}
             erased = self.tombstones.among([asked[at] for at in doubtful], self.state.position)
             questions |= {
                 at: Question(asked[at], sorted(near_forms(subject)))
                 for at, subject in doubtful.items()
-                if asked[at] not in erased and address_of(subject)
+                if asked[at] not in erased
             }
         problem, named = "may be the capitals of a stored address with a dotless i", set(asked)
 

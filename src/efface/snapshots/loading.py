@@ -7,18 +7,20 @@ import asyncio
 import math
 
 from efface.base.errors import Unavailable
-from efface.base.tasks import now_s, together
+from efface.base.tasks import attempt_all, now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import without
 from efface.cluster.control.snapshots import Refill
+from efface.shard.calls import Probe
 from efface.snapshots import calls
 from efface.snapshots.dispatch import Dispatcher
 
 GIVE_UP_S = 10.0  # of errors from the stores
 SILENT_S = 10.0  # then a restore goes on without the node
+PROBE_S = 2.0
 STUCK_S = 600.0
 PAUSE_S = 0.2
 
@@ -61,9 +63,16 @@ class Loader:
         """The snapshot has all that the node would bring to the merge. It stays a holder, and catches up later."""
         state, shard = self._state, self._state.shards[number]
         members = without(shard.members, node)
-        spares = (name for name in state.members if name not in shard.members and state.usable(name))
-        ready = sorted(spares, key=lambda name: -self._silent_s.get(name, math.inf))
-        members += tuple(name for name in ready if not self._is_silent(name))[: max(state.min_disks - len(members), 0)]
+        spares = [name for name in state.members if name not in shard.members and state.usable(name)]
+
+        async def probe(spare: str) -> str:
+            await self._env.net.call(self._env.store_of(spare, number), Probe(number, state.position), PROBE_S)
+            self._silent_s.pop(spare, None)  # it may have been left out itself
+            self._cursors.pop((number, spare), None)
+            return spare
+
+        if (lacking := state.min_disks - len(members)) > 0:
+            members += tuple(filter(None, await attempt_all(map(probe, spares))))[:lacking]
         if len(members) >= state.min_disks:
             await self._mirror.propose(c.Configure(number, shard.epoch, members[0], members, (), members))
 

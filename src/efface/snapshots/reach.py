@@ -83,7 +83,7 @@ class Reach:
         state, evict_after_s = self._state, self._env.settings.evict_after_s
         absences = state.absences
         gone = [node for node, mark in absences.marks.items() if mark.away_s >= absences.limit_s(node, evict_after_s)]
-        if lost := {shard for shard in shards if gone and is_lost(state, shard, gone)}:
+        if lost := {shard for shard in shards if is_lost(state, shard, gone)}:
             first = await self._env.net.call(Address(self._env.node, "log"), Follow(0, 0), ASK_S)
             return lost if c.decode(first[0]).format > 1 else set()
         return lost

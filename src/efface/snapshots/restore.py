@@ -247,6 +247,7 @@ def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:
             for command in entry.commands:
                 state.apply(command)
                 ledger.apply(entry, command)
+        ledger.show(state.position)  # the lost cluster may have, by an entry that the bundle lacks
         return ledger.book.heads()[0]
 
 

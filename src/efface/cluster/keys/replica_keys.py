@@ -38,8 +38,10 @@ def missing_replicas(disk: Disk, shards: int) -> tuple[int, ...]:
 
 
 def has_lost_replicas(disk: Disk) -> bool:
-    """Whether their manifests are here, and no replica is."""
-    return bool(disk.listdir(manifest_of(FOLDER))) and not disk.listdir(FOLDER)
+    """Whether a manifest lists a segment, and no replica is here. An entry that has been struck out is all zeros."""
+    folders = filter(disk.is_folder, (f"{manifest_of(FOLDER)}/{name}" for name in disk.listdir(manifest_of(FOLDER))))
+    manifests = (f"{folder}/{name}" for folder in folders for name in disk.listdir(folder))
+    return not disk.listdir(FOLDER) and any(any(disk.read_file(path) or b"") for path in manifests)
 
 
 def derive(node_key: bytes, shard: int) -> bytes:

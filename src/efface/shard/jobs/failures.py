@@ -47,6 +47,7 @@ class Standing:
     group: "Standing | None" = None  # the next wider one
     successes: int = 0  # since its last failure
     does_probes: bool = False  # it did the last one; a recipe may be unable to
+    failed_probes: int = 0  # since the last that it did
     results: int = 0  # ever
     is_named: bool = False
     has_succeeded: bool = False  # itself, and not only the group whose standing it began with
@@ -58,12 +59,17 @@ class Standing:
     def everyones_results(self) -> int:
         return self.with_groups()[-1].results
 
+    @property
+    def cannot_do_probes(self) -> bool:
+        return self.failed_probes >= STRIKES
+
     def succeeded(self, was_probe: bool) -> None:
         self.has_succeeded = True
         for standing in self.with_groups():
             standing.results += 1
             standing.successes += 1
             standing.does_probes |= was_probe
+            standing.failed_probes *= not was_probe
 
 
 @dataclass
@@ -104,7 +110,7 @@ class Failures:
     def is_fair_trial(self, job: JobId, worker: Standing) -> bool:
         """Whether it would count if this worker were given the job now, and failed."""
         trouble = self._troubles.get(job) or _Trouble()
-        run = 1 if worker.is_named and worker.has_succeeded and not worker.does_probes else trouble.strikes + 1
+        run = 1 if worker.is_named and worker.has_succeeded and worker.cannot_do_probes else trouble.strikes + 1
         return worker.successes >= run and worker.everyones_results != trouble.results
 
     def failed(self, job: JobId, worker: Standing, attempt: Attempt, was_alone: bool, counts: bool) -> float:
@@ -128,6 +134,7 @@ class Failures:
             trouble.probes = 0
             trouble.strikes *= not worker.does_probes
         for standing in worker.with_groups():
+            standing.failed_probes += 1
             if standing.does_probes:
                 standing.successes, standing.does_probes = 0, False
 
