@@ -11,7 +11,7 @@ name for a repeat without comparing `replaces`.
 
 **Fix.** After each change, `_bring_up_to_date` writes `removed.txt`, `client.toml` and `cluster.pub` from the cluster's list
 of outgoing nodes. An outgoing node keeps its URL unless a node that stays is active. A repeat with another `replaces` gets
-409, and so does replacing the last node that stays, for [the certificates' sake](former_nodes_sign_certificates.md).
+409. A later fix lets [one replacement wait at a time](two_replaces_hang_on_one_node.md).
 
 **Tests.** `tests/cluster/test_operators_folder.py`. Two of them allowed a refusal or a success, and now ask for the refusal.
 

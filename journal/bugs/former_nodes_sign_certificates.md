@@ -16,10 +16,10 @@ that never was, signed from the old folders, passed `efface verify` under DIR's 
 
 **Fix.** `remove`, `replace` and `restore` write a `cluster.pub` with the same key, the outgoing nodes, and the heads so far.
 `control/signers.py` says who is outgoing, for the file and for the notary, which has a node that stays sign beside one that
-does not. So the last node that stays cannot be replaced before a new one has started.
+does not. So [one replacement waits at a time](two_replaces_hang_on_one_node.md).
 
 **Tests.** `test_two_nodes_that_have_left_sign_no_certificate`, `test_a_node_that_stays_signs_every_certificate`,
-`test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token`. The last compared the two files whole, and now their keys.
+`test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token`. The last compares the two files whole, but for the outgoing nodes.
 
 **Cost.** `cluster.pub` grows by 22 bytes a head. Every restore replays the log once more. `remove` reads `signing.key`; without
 it the node is still removed, and the command says that the file is out of date.

@@ -3,10 +3,12 @@
 import tomllib
 
 import apsw
+import pytest
 from msgspec import UNSET
 
 from efface import Client
 from efface.base.config import layout
+from efface.base.errors import Unavailable
 from efface.cli import membership
 from efface.node.local import LocalCluster
 from efface.proof.certificate import head_at, issue
@@ -15,6 +17,7 @@ from efface.proof.merkle import MerkleLog
 from efface.proof.receipt import Signer
 from tests.cluster.test_identity import certify, verified
 from tests.cluster.test_membership import SMALL, admit, command, settled
+from tests.cluster.traffic import wait_for
 
 
 def listed_urls(cluster):
@@ -57,12 +60,42 @@ def test_replace_after_add_is_refused(tmp_path):
         assert listed_urls(cluster) >= set(cluster.urls) and len(layout.load_nodes(tmp_path)) == 4
 
 
-def test_the_client_file_keeps_a_running_node_while_all_are_replaced(tmp_path):
-    with LocalCluster(tmp_path, shards=1, **SMALL) as cluster:
-        for name in "n1", "n2":
-            command(cluster, "replace", name, cluster.reserve(), "--yes")
-        assert "start a new node first" in command(cluster, "replace", "n3", cluster.reserve(), "--yes", exit_code=1)
-        assert listed_urls(cluster) & set(cluster.urls)
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_the_client_file_keeps_two_running_nodes_while_all_are_replaced(tmp_path, nodes):
+    with LocalCluster(tmp_path, nodes=nodes, shards=1, **SMALL) as cluster:
+        command(cluster, "replace", "n1", cluster.reserve(), "--yes")
+        assert "one node is replaced at" in command(cluster, "replace", "n2", cluster.reserve(), "--yes", exit_code=3)
+        assert len(listed_urls(cluster) & set(cluster.urls)) == 2
+
+
+def test_remove_deletes_the_folder_of_an_add_that_got_no_clear_answer(tmp_path, monkeypatch):
+    def unavailable(*_):
+        raise Unavailable("n3 does not answer")
+
+    monkeypatch.setattr(Client, "add_node", unavailable)
+    with LocalCluster(tmp_path, nodes=1, shards=1, **SMALL) as cluster:
+        command(cluster, "add", cluster.reserve(), exit_code=3)
+        assert (tmp_path / "n2").exists()
+        assert "only its folder is deleted" in command(cluster, "remove", "n2", "--yes")
+        assert not (tmp_path / "n2").exists() and listed_urls(cluster) == set(cluster.urls)
+
+
+def test_remove_speaks_of_no_key_without_encryption(tmp_path):
+    with LocalCluster(tmp_path, nodes=4, shards=1, encrypt=False, **SMALL) as cluster:
+        told = command(cluster, "remove", "n4", "--yes", "--wait")
+        assert "destroy its disk" in told and "key is destroyed" not in told
+
+
+def test_add_says_why_the_second_node_is_kept_out(tmp_path, monkeypatch):
+    monkeypatch.setattr(membership, "START_S", 0.0)
+    with LocalCluster(tmp_path, nodes=1, shards=1, **SMALL) as cluster, Client(cluster.client_toml) as client:
+        certify(client, "first")
+        assert client.create_snapshot().state == "ready"
+        (tmp_path / "snapshots").rename(tmp_path / "unmounted")
+        admit(cluster, "add")
+        wait_for(lambda: "does not join" in " ".join(client.cluster().problems), "n2 to be kept out")
+        told = command(cluster, "add", cluster.reserve(), exit_code=1)
+        assert "n2: it does not join until it sees the snapshots" in told and "start n2" not in told
 
 
 def test_a_replace_that_is_called_off_keeps_the_old_node(tmp_path):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import Unavailable
 from tests.known_bugs.marks import need
 from tests.known_bugs.simulated import reach, simulated, within
 from tests.simulation.plain import record
@@ -90,12 +90,37 @@ async def signers(shop, erasure):
 async def test_a_node_that_stays_signs_every_certificate(shop):
     erasure = await shop.erase("ada")
     assert await signers(shop.through("n1"), erasure) == {"n1", "n2"}
+    await shop.admit(replaces="n1")
+    with pytest.raises(Unavailable, match="start n4 first"):
+        await shop.once("add_node", shop.world.new_node(shop.world.member(5), "n2"))
+    shop.lose("n3")
     for name in "n1", "n2":
-        await shop.admit(replaces=name)
-    for name in "n1", "n2", "n3":
-        assert "n3" in await signers(shop.through(name), erasure)
-    with pytest.raises(Refused, match="start a new node first"):
-        await shop.admit(replaces="n3")
+        assert await signers(shop.through(name), erasure) == {"n1", "n2"}
+
+
+@pytest.mark.parametrize("called_off", [False, True])
+def test_two_nodes_that_a_cluster_pub_has_listed_never_sign_together(called_off):
+    @simulated(nodes=4)
+    async def play(shop):
+        erasure = await shop.erase("ada")
+        await shop.certificate(erasure)
+        shop.lose("n4")  # so that n1 cannot hand over its replicas, and stays a member
+        await shop.admit(replaces="n2")
+        await shop.ask("remove_node", id="n1")
+        if called_off:
+            await shop.ask("remove_node", id="n5")
+        for name in "n1", "n2", "n3":
+            assert "n3" in await signers(shop.through(name), erasure)
+        assert shop.world.etcd.state.nodes["n1"].state == "leaving"
+
+    play()
+
+
+@simulated(nodes=2)
+async def test_one_node_of_two_signs_no_more_alone_once_a_cluster_pub_has_listed_it(shop):
+    await shop.admit(replaces="n1")
+    await shop.ask("remove_node", id="n3")
+    assert await signers(shop.through("n1"), await shop.erase("ada")) == {"n1", "n2"}
 
 
 @simulated(nodes=2)

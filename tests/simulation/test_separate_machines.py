@@ -123,6 +123,25 @@ def test_a_cluster_whose_snapshots_are_on_one_machine_grows_only_once_they_are_m
     play(script, nodes=1, **shape)
 
 
+def test_a_node_that_sees_the_bundle_and_not_the_snapshots_joins_only_once_they_are_moved():
+    async def script(clients):
+        world, record = clients.world, await write(clients)
+        await take_snapshot(clients)
+        place = world.config.settings.snapshot_dir
+        for name in "n2", "n3":
+            await admit(world)
+            world.machines[name].mounts[place] = SlowStore(place, world.random)
+        await asyncio.sleep(30)
+        assert world.etcd.state.members == ("n1",) and "until it sees the snapshots" in await problems(world)
+        await share_places(clients)
+        await world.until(lambda: len(world.etcd.state.control) < 3, 120)
+        await asyncio.sleep(30)
+        leave_for_good(clients, world.machines["n1"])
+        await erase(clients, record)
+
+    play(script, nodes=1, shares_bundle=True)
+
+
 def test_no_first_snapshot_is_taken_to_a_place_that_one_node_of_two_cannot_see():
     """That node may be about to replace the other."""
 

@@ -191,6 +191,8 @@ def test_deleting_every_snapshot_abandons_an_archive_that_is_destroyed(tmp_path)
 
 def test_init_says_when_separate_machines_are_given_no_place_for_backups(tmp_path):
     nodes = [f"--node=192.0.2.{number}:7700" for number in (1, 2, 3)]
-    assert "there are no backups" in efface("init", tmp_path / "a", *nodes).output
+    assert "the cluster will take no data" in efface("init", tmp_path / "a", *nodes).output
+    for name, setting in ("c", "require_bundle=false"), ("d", "bundle_path=/mnt/bundle"):
+        assert "there are no backups" in efface("init", tmp_path / name, *nodes, "--set", setting).output
     places = ["--set=snapshot_dir=s3://backups/snapshots", "--set=bundle_path=/mnt/bundle"]
     assert "backups" not in efface("init", tmp_path / "b", *nodes, *places).output

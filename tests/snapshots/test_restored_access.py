@@ -55,7 +55,8 @@ def test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token(tmp_path):
         for certificate in (first, client.certificate(first["erasure"]), certify(client, "second")):
             assert verified(tmp_path, certificate, key).exit_code == 0
             assert verified(tmp_path, certificate, tmp_path / "new/cluster.pub").exit_code == 0
-        assert trust.decode((tmp_path / "new/cluster.pub").read_bytes()).key == trust.decode(key.read_bytes()).key
+        before, after = (trust.decode(path.read_bytes()) for path in (key, tmp_path / "new/cluster.pub"))
+        assert (after.key, after.charter) == (before.key, replace(before.charter, outgoing=("n1", "n2", "n3")))
         assert verified(tmp_path, forged, key).exit_code == 0
         assert "only nodes that have left" in verified(tmp_path, forged, tmp_path / "new/cluster.pub").output
         assert [entry.token for entry in client.audit() if entry.action == "restore"] == ["recovery.key"]

@@ -34,7 +34,7 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
         configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
     for text in unencrypted(configs[0].settings, configs[0].founders):
         click.echo(f"Warning: {text}.", err=True)
-    if text := unshared_places(configs[0].founders, configs[0].written_places):
+    if text := unshared_places(configs[0].founders, configs[0].written_places, configs[0].settings.require_bundle):
         click.echo(f"Warning: {text}.", err=True)
     for config in configs:
         click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")

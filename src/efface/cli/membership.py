@@ -11,6 +11,7 @@ import click
 
 from efface.api import schemas as s
 from efface.base.config import layout
+from efface.base.config.places import DOES_NOT_JOIN
 from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
 from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
@@ -53,6 +54,12 @@ def add(folder: Path, address: str, wait: bool) -> None:
 def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
     """Move a node's replicas to the others, then destroy its key. The node stops by itself."""
     with _client(folder) as client:
+        if _was_never_admitted(client.keys(), folder, name):
+            if not yes:
+                confirm(f"The cluster has not admitted {name}. Delete {folder / name}?")
+            shutil.rmtree(folder / name)
+            say(f"The cluster has not admitted {name}, so only its folder is deleted.")
+            return
         # The cluster no longer lists a node that it has removed, and DIR may not know that yet.
         url = _written_url(folder, name) or _find(client.cluster(), folder, name).url
         if not yes:
@@ -181,16 +188,17 @@ def _await_second_signer(client: Client, asked: Member) -> None:
     """With a third node, cluster.pub asks for two signatures, which a lone node could not give."""
     end_s, told = time.monotonic() + START_S, False
     while (keys := client.keys()).authority and keys.signatures < 2:
-        staying = [node for node in client.cluster().nodes if not _is_outgoing(keys, node.name)]
+        now = client.cluster()
+        staying = [node for node in now.nodes if not _is_outgoing(keys, node.name)]
         added = [node for node in staying if node.state == "added"]
         if len(staying) - len(added) > 1 or not (others := [n.name for n in added if not _is_at(_member(n), asked)]):
             return
         if time.monotonic() > end_s:
-            raise ConfigError(
-                f"certificates need two signatures once there is a third node: start {others[0]} first, or remove it"
-            )
+            kept_out = [problem for problem in now.problems if DOES_NOT_JOIN in problem]
+            cure = "; ".join(kept_out) or f"start {others[0]} first, or remove it"
+            raise ConfigError(f"certificates need two signatures once there is a third node: {cure}")
         if not told:
-            remark(f"waiting for {others[0]} to start")
+            remark(f"waiting for {others[0]} to start and join")
         told = True
         time.sleep(POLL_S)
 
@@ -216,16 +224,23 @@ def _written_url(folder: Path, name: str) -> str | None:
     return config.me.url(config.settings.tls) if config else None
 
 
+def _was_never_admitted(keys: s.Keys, folder: Path, name: str) -> bool:
+    """An `add` that got no clear answer keeps the folder that it wrote, so that it can be run again."""
+    written = [config for config in layout.load_nodes(folder) if config.me.name == name and name not in keys.nodes]
+    return any(config.cluster_id == keys.cluster and not config.data.exists() for config in written)
+
+
 def _bring_up_to_date(client: Client, folder: Path) -> None:
     """Makes DIR say what the cluster says of who is to leave, so that a change which is called off leaves no trace."""
     keys, listed = client.keys(), {node.name: node for node in client.cluster().nodes}
     staying = [node for node in listed.values() if not _is_outgoing(keys, node.name)]
     back = layout.mark_removed(folder, {name: node.outgoing for name, node in keys.nodes.items()})
-    has_way_in = any(node.state == "active" for node in staying)
+    ways_in = sum(node.state == "active" for node in staying)
+    may_stay = {name for name, node in listed.items() if node.state != "leaving"}  # and must outlast another's crash
     gone = {
         listed[name].url if name in listed else _written_url(folder, name)
         for name, node in keys.nodes.items()
-        if node.removed or (node.outgoing and has_way_in)
+        if node.removed or (node.outgoing and ways_in > (name in may_stay))
     } - {node.url for node in staying}
     if urls := [url for url in _urls(folder) if url not in gone] + [one.url for one in staying if one.name in back]:
         layout.set_urls(folder, urls)
@@ -234,7 +249,10 @@ def _bring_up_to_date(client: Client, folder: Path) -> None:
 
 def _follow_removal(folder: Path, name: str) -> None:
     _follow(folder, lambda nodes: name not in nodes)
-    say(f"{name} is removed, and its key is destroyed.")
+    if layout.load_nodes(folder)[0].settings.encrypt:
+        say(f"{name} is removed, and its key is destroyed.")
+    else:
+        say(f"{name} is removed. Its replicas were not encrypted, so destroy its disk.")
 
 
 def _follow(folder: Path, is_done: Callable[[dict[str, s.Node]], bool]) -> None:

@@ -50,8 +50,7 @@ class Notary:
 
     def _unfit(self) -> set[str]:
         """Those whose signature would not be enough beside this node's. Keys that all nodes held name no signer."""
-        outgoing = signers.outgoing(self._state)
-        return outgoing if self._env.node in outgoing and self._state.admissions.authority else set()
+        return signers.unfit_beside(self._state, self._env.node) if self._state.admissions.authority else set()
 
     def _agrees(self, head: SignedHead, size: int) -> bool:
         admission = self._state.admissions.members.get(str(head.node))

@@ -113,14 +113,9 @@ class Operating(Front):
             raise not_found("node")
         if nodes[name].leaving or any(other.replaces == name and not other.leaving for other in nodes.values()):
             raise Refused(409, "node_leaving", f"{name} is being removed or replaced already")
-        self._check_another_stays(name)
-
-    def _check_another_stays(self, name: str) -> None:
-        if self.state.size > 1 and set(self.state.members) - signers.outgoing(self.state) == {name}:
-            raise Refused(
-                409,
-                "too_few_nodes",
-                f"all other nodes are being replaced, and {name} must sign the certificates; start a new node first",
+        for old, new in signers.successors(self.state).items():  # every majority must have a node that stays
+            raise Unavailable(
+                f"one node is replaced at a time, and {new} is to replace {old}: start {new} first, or remove it"
             )
 
     async def give_up_shard(self, grant: s.Grant, shard: str) -> s.GivenUp:
@@ -132,7 +127,6 @@ class Operating(Front):
         if (node := self.state.nodes.get(name)) is None:
             raise not_found("node")
         if name not in self.state.members or self.state.size > REPLICAS:
-            self._check_another_stays(name)
             await self.decide(c.Retire(name, grant.id, leaves=REPLICAS))
         if not node.leaving:
             raise Refused(409, "too_few_nodes", "the nodes left could not hold every replica; add one first")

@@ -9,6 +9,7 @@ import asyncio
 import os
 from typing import NoReturn
 
+from efface.base.config.places import DOES_NOT_JOIN
 from efface.base.config.settings import Settings
 from efface.base.config.voters import MOST_VOTERS
 from efface.base.environment import Environment
@@ -77,23 +78,34 @@ class Sharing:
             return False
         if node.started or (state.size >= MOST_VOTERS and node.replaces not in state.control):  # it gets no vote
             return True
-        reason = "the nodes share none"
+        unseen, reason = "the recovery bundle", "the nodes share none"
         if known.shared:
             try:
                 async with self._site.within(AGAIN_S):
-                    if await self._sees(calls.SeesBundle(known.origin)):
-                        return True
+                    sees_bundle = await self._sees(calls.SeesBundle(known.origin))
                 reason = f"it is missing from {env.settings.bundle_path}"
+                if sees_bundle:
+                    unseen, reason = "the snapshots", f"they are missing from {env.settings.snapshot_dir}"
+                    if await self._sees_snapshots():
+                        return True
             except Unavailable as failure:
                 reason = str(failure)
         if state.snapshots.marker or self._must_share():
             cure = SHARE if state.snapshots.marker else OR_DO_WITHOUT
-            env.notices.problem(KEPT_OUT, f"it does not join until it sees the recovery bundle ({reason}). {cure}")
+            env.notices.problem(KEPT_OUT, f"{DOES_NOT_JOIN} {unseen} ({reason}). {cure}")
             return False
         if known.shared and state.size == 1:  # the only node that sees it may be about to leave
             await self._decide([c.ShareBundle(known.decided_at, "", ())])
             return False
         return True
+
+    async def _sees_snapshots(self) -> bool:
+        """Every erasure waits for a control node that does. A restored cluster has yet to leave its marker."""
+        snapshots, place = self._state.snapshots, self._env.settings.snapshot_dir
+        if not snapshots.marker or snapshots.restoring:
+            return True
+        async with self._site.within(AGAIN_S, place):
+            return await self._site.open_store(place).get(snapshots.marker) is not None
 
     def _must_share(self) -> bool:
         nodes, me = self._state.nodes, self._env.node

@@ -31,13 +31,13 @@ class Site:
         return self._log.booted
 
     @contextlib.asynccontextmanager
-    async def within(self, timeout_s: float) -> AsyncIterator[None]:
+    async def within(self, timeout_s: float, place: str = "") -> AsyncIterator[None]:
         """A mount that hangs gives no error."""
         try:
             async with asyncio.timeout(timeout_s):
                 yield
         except TimeoutError:
-            raise ArchiveError(f"{self._env.settings.bundle_path} does not answer") from None
+            raise ArchiveError(f"{place or self._env.settings.bundle_path} does not answer") from None
 
     async def find(self) -> tuple[Bundle, Tail | None]:
         first = Bundle.of(self._env.config, self.open_store(self._env.settings.bundle_path))

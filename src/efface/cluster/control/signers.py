@@ -23,6 +23,29 @@ def outgoing(state: ClusterState) -> set[str]:
 
     The only node is not among them until its successor has started, since nobody else could sign.
     """
-    nodes = state.nodes
-    replaced = {node.replaces for node in nodes.values() if node.replaces and not node.started and not node.leaving}
-    return {name for name, node in nodes.items() if node.leaving or (name in replaced and state.size > 1)}
+    return _leaving(state) | (set(successors(state)) if state.size > 1 else set())
+
+
+def successors(state: ClusterState) -> dict[str, str]:
+    """By each node that is to be replaced, the new one that has yet to start. Until then that can be called off."""
+    waiting = {node.replaces: name for name, node in state.nodes.items() if not node.started and not node.leaving}
+    return {old: new for old, new in waiting.items() if old in state.nodes and not state.nodes[old].leaving}
+
+
+def unfit_beside(state: ClusterState, signer: str) -> set[str]:
+    """Those with whom some cluster.pub may list `signer` as outgoing, itself included. It needs another beside it.
+
+    Auditors may keep one from before a replacement was called off. One replacement waits at a time, so that file
+    lists no second node that has stayed.
+    """
+    leaving, now = _leaving(state), outgoing(state)
+    ever = now | {node.replaces for node in state.nodes.values() if node.replaces and state.size > 1}
+    if signer in leaving:
+        return ever
+    if signer in now:
+        return now
+    return leaving | {signer} if signer in ever else set()
+
+
+def _leaving(state: ClusterState) -> set[str]:
+    return {name for name, node in state.nodes.items() if node.leaving}
