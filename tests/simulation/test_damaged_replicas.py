@@ -7,7 +7,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from tests.damage import deleted, emptied, flipped, zeroed
-from tests.known_bugs.simulated import PATIENCE_S, simulated, within
+from tests.known_bugs.simulated import PATIENCE_S, reach, simulated, within
 from tests.simulation.plain import record
 
 NAMES = sorted(f"r{number}" for number in range(60))
@@ -19,14 +19,15 @@ async def fill(shop):
     await shop.settle()
 
 
-def restart_all(shop, damage=None):
-    for machine in shop.world.machines.values():
+def restart_all(shop, damage=None, names=()):
+    machines = [shop.world.machines[name] for name in names or shop.world.machines]
+    for machine in machines:
         machine.kill()
         if damage:
             [path] = [path for path in machine.disk.paths() if shop.world.digests.tenant(shop.name).hex() in path]
             data = damage(machine.disk.read_file(path))
             machine.disk.shred_file(path) if data is None else machine.disk.write_file(path, data)
-    for machine in shop.world.machines.values():
+    for machine in machines:
         machine.start()
 
 
@@ -66,3 +67,54 @@ def test_a_shard_that_lacks_a_file_on_every_replica_is_lost_until_it_is_given_up
             restart_all(shop)
 
     run()
+
+
+async def is_lost(shop):
+    return any(problem.startswith("lost: ") for problem in (await shop.ask("cluster")).problems)
+
+
+@simulated(nodes=5, evict_after_s=5.0)
+async def test_a_shard_that_lacks_files_stays_lost_though_a_node_leaves_and_another_restarts(shop):
+    await fill(shop)
+    await shop.snapshot()
+    restart_all(shop, deleted, shop.shards[0].members)
+    await reach("the shard to be lost", lambda: is_lost(shop))
+    _, second, third = shop.shards[0].members
+    await shop.ask("remove_node", id=third)
+    await asyncio.sleep(10)
+    shop.world.wires.taps.append(lambda sender, _, call: 3.0 * (sender.node == second and "Suspect(" in repr(call)))
+    restart_all(shop, names=[second])
+    await asyncio.sleep(30)
+    assert await is_lost(shop)
+    await shop.give_up_first_shard()
+    assert await reach("a search", lambda: shop.found("words")) == NAMES
+
+
+@pytest.mark.parametrize("damage", [deleted, zeroed])
+@simulated()
+async def test_a_sound_replica_that_had_fallen_behind_is_not_overwritten(shop, damage):
+    await fill(shop)
+    *others, behind = map(shop.world.machines.get, shop.shards[0].members)
+    behind.kill()
+    await shop.store(record("late", "text"))
+    restart_all(shop, damage, [machine.name for machine in others])
+    behind.start()
+    await asyncio.sleep(30)
+    if await is_lost(shop):
+        await shop.give_up_first_shard()
+    await shop.settle()
+    assert await shop.found("words") == NAMES
+
+
+@simulated()
+async def test_a_shard_that_is_whole_again_is_not_lost_at_the_next_start(shop):
+    await fill(shop)
+    await shop.snapshot()
+    restart_all(shop, deleted)
+    await asyncio.sleep(5)
+    await shop.give_up_first_shard()
+    await shop.settle()
+    await asyncio.sleep(1)
+    restart_all(shop)
+    await asyncio.sleep(15)
+    assert not await is_lost(shop) and await shop.found("words") == NAMES

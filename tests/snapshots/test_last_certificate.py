@@ -1,6 +1,6 @@
 """The `cluster.pub` that a restore writes vouches for every certificate that the lost cluster may have given."""
 
-import io
+import tempfile
 
 from efface.cluster.control import commands as c
 from efface.snapshots import restore, seed
@@ -14,7 +14,8 @@ async def test_a_certificate_is_vouched_for_though_the_bundle_lacks_the_entry_th
     head = (await shop.certificate(await shop.erase("ada")))["log"]["head"]
     entries = list(shop.world.etcd.entries.raw)
     shown = max(at for at, raw in enumerate(entries) if any(type(one) is c.Bundled for one in c.decode(raw).commands))
-    seed.begin_log(log_file := io.BytesIO())
-    seed.write_page(log_file, entries[:shown])
-    heads = restore._heads(shop.world.config.cluster_id, log_file)
+    with tempfile.TemporaryFile() as log_file:
+        seed.begin_log(log_file)
+        seed.write_page(log_file, entries[:shown])
+        heads = restore._heads(shop.world.config.cluster_id, log_file)
     assert (head["size"], bytes.fromhex(head["root"])) in heads

@@ -48,6 +48,7 @@ class Replica:
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
+        self.incomplete: list[Slice] = []  # those whose manifest lists a file that is gone
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self._compared = 0
@@ -167,10 +168,12 @@ class Replica:
             loaded += [self._slices[tenant]] if tenant in self._slices else []
         if any(slice_.is_outdated for slice_ in loaded):
             log.error("this node's folder of shard %d is older than the rest of its disk, or lacks files", self.number)
-        lacks_files = any(slice_.lacks_files for slice_ in loaded)
-        if lacks_files or (any(slice_.is_damaged for slice_ in loaded) and not suspect):
+        self.incomplete = [each for each in self.incomplete if not each.closed]
+        self.incomplete += [slice_ for slice_ in loaded if slice_.lacks_files]
+        if is_news := any(slice_.lacks_files or (slice_.is_damaged and not suspect) for slice_ in loaded):
             self.env.metrics["efface_corruption_total"] += 1
-            await self._declare_suspect(synced=True, lacks_files=lacks_files)
+        if is_news or self.env.node in self.state.losses.incomplete.get(self.number, ()):  # the files may be back
+            await self._declare_suspect(synced=True, lacks_files=bool(self.incomplete))
         self.open, self.has_loaded = not self._broken, True
         self.publish()
 
@@ -220,7 +223,7 @@ class Replica:
         self.condemn(tenant, lost=False)
         return Unavailable(f"the disk of {self.env.node} failed for shard {self.number}")
 
-    async def _declare_suspect(self, synced: bool, lacks_files: bool = False) -> None:
+    async def _declare_suspect(self, synced: bool, lacks_files: bool | None = None) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
         await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced, lacks_files)))
 

@@ -3,12 +3,13 @@
 import asyncio
 from typing import NoReturn
 
-from efface.base.tasks import attempt, every
+from efface.base.tasks import attempt, every, together
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.purge import compact, is_sparse, needs_purge
+from efface.engine.purge import compact, is_sparse, needs_purge, purge
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
+MENDED_S = 0.2
 LONG_STEP_S = 1.0
 
 
@@ -47,9 +48,18 @@ async def sweep(store: Store) -> NoReturn:
                     await replica.destroy_departed(tenant)
         positions[0] = store.state.position
 
+    async def forget_missing_files() -> None:
+        """As soon as a replica is whole again, or its next start would report them anew."""
+        for replica in store.replicas.values():
+            while replica.incomplete and replica.open and store.env.node in replica.shard.trusted:
+                if not (slice_ := replica.incomplete[0]).closed:
+                    await purge(slice_)
+                replica.incomplete = [each for each in replica.incomplete if each is not slice_]
+
     positions = [store.state.position]
     await asyncio.sleep(1.0)
-    await every(SWEEP_S, step)
+    await together(every(SWEEP_S, step), every(MENDED_S, forget_missing_files))
+    raise AssertionError("unreachable")
 
 
 def gauges(store: Store) -> dict[str, float]:

@@ -18,13 +18,14 @@ class Losses(Struct):
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
-    emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that lost whole files, and are not whole again
+    emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that came back with nothing, and are not whole again
+    incomplete: dict[int, tuple[str, ...]] = {}  # the same of those that lack files. No start ends this, but a load
 
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard] = position
-            for by_shard in self.unmerged, self.write_sets, self.emptied:
+            for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete:
                 by_shard.pop(shard, None)
 
     def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
@@ -42,17 +43,23 @@ class Losses(Struct):
         lacks = set(start.lacks)
         for number, shard in enumerate(shards):
             if number not in lacks:
-                self.filled(number, [start.node])
+                _note(self.emptied, number, start.node, False)
             elif start.is_blank and start.node in shard.holders:
-                self.empty(number, start.node)
+                _note(self.emptied, number, start.node, True)
 
-    def empty(self, shard: int, node: str) -> None:
-        self.emptied[shard] = (*without(self.emptied.get(shard, ()), node), node)
+    def note_files(self, shard: int, node: str, lacks_files: bool) -> None:
+        _note(self.incomplete, shard, node, lacks_files)
 
     def filled(self, shard: int, nodes: Sequence[str]) -> None:
-        if left := tuple(node for node in self.emptied.pop(shard, ()) if node not in nodes):
-            self.emptied[shard] = left
+        for node in nodes:
+            _note(self.emptied, shard, node, False)
+            _note(self.incomplete, shard, node, False)
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):
             self.unmerged[shard] = left
+
+
+def _note(by_shard: dict[int, tuple[str, ...]], shard: int, node: str, is_listed: bool) -> None:
+    if nodes := without(by_shard.pop(shard, ()), node) + (node,) * is_listed:
+        by_shard[shard] = nodes

@@ -19,8 +19,10 @@ if TYPE_CHECKING:
 
 def is_emptied(state: "ClusterState", number: int) -> bool:
     """Whether all its replicas have come back with nothing, or lack files. A merge would pass for a repair."""
-    shard, emptied = state.shards[number], state.losses.emptied.get(number, ())
-    replicas = (name for name in shard.holders if name in shard.in_sync or name in shard.wanted)  # no mere spare
+    shard, losses = state.shards[number], state.losses
+    emptied = losses.emptied.get(number, ()) + losses.incomplete.get(number, ())
+    merged = merged_from(shard, state.min_disks)
+    replicas = (name for name in merged if name in shard.in_sync or name in shard.wanted)  # no mere spare
     if shard.trusted or not emptied or not all(name in emptied for name in replicas):
         return False
     return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())

@@ -83,8 +83,8 @@ class ClusterState(Keyring, Struct):
                 spared = len(self.shards[command.shard].trusted) > 2
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
                 regrouping.strike(self, command.node, [command.shard])
-                if command.lacks_files:
-                    self.losses.empty(command.shard, command.node)
+                if command.lacks_files is not None:
+                    self._note_load(command.shard, command.node, command.lacks_files)
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):
@@ -342,6 +342,13 @@ class ClusterState(Keyring, Struct):
         node.boot, node.started, node.stopping, node.speaks = command.boot, True, False, command.speaks
         self.awaited = without(self.awaited, command.node)
         self.absences.present(command.node, self.position)
+
+    def _note_load(self, number: int, node: str, lacks_files: bool) -> None:
+        """If no member is whole, a replica that had fallen behind may have what they all have lost."""
+        self.losses.note_files(number, node, lacks_files)
+        shard = self.shards[number]
+        if not shard.trusted and (behind := [name for name in shard.wanted if name not in shard.in_sync]):
+            self.losses.owe_merge(number, shard, behind)
 
     def _note_disk(self, command: c.Restarted) -> None:
         self.losses.note_disk(command, self.shards)
