@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from efface.api import schemas as s
+from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from tests.known_bugs.simulated import reach, simulated, within
@@ -113,3 +114,13 @@ async def test_damage_to_another_shards_part_of_the_newest_snapshot_costs_a_give
     await reach("the damage to be found", lambda: shop.world.etcd.state.snapshots.by_id[newest].damage)
     await give_up(shop, 0)
     assert await first_whole_search(shop) == NAMES
+
+
+@simulated(nodes=7)
+async def test_a_give_up_does_not_ask_for_the_writes_of_the_leak_probe(shop):
+    await shop.store(record("r", "text"))
+    await asyncio.sleep(100)
+    await reach("a canary", lambda: shop.world.digests.tenant(PROBE_TENANT) in shop.world.etcd.state.tenants, 5)
+    shop.lose(*shop.shards[0].members)
+    await asyncio.sleep(10)
+    assert (await shop.ask("give_up_shard", id="0")).tenants == [shop.name]

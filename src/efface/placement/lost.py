@@ -3,6 +3,7 @@
 import logging
 
 from efface.api import schemas as s
+from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt, attempt_all, every
@@ -136,6 +137,7 @@ class LostShards:
         state, snapshot = self._state, self._state.snapshots.by_id.get(refill.snapshot)
         held = {key: tenant for key, tenant in state.tenants.items() if number in tenant.shards}
         names = {key: self._env.sealer.open_name(tenant.sealed_name) for key, tenant in held.items() if not tenant.gone}
+        names.pop(self._env.digests.tenant(PROBE_TENANT), None)
         return s.GivenUp(
             shard=number,
             snapshot=refill.snapshot or None,
