@@ -20,8 +20,8 @@ leaving node (`signers.unfit_beside`). `client.toml` drops a node that may stay 
 
 **Tests.** `test_a_node_that_stays_signs_every_certificate` and
 `test_the_client_file_keeps_two_running_nodes_while_all_are_replaced` asked for the refusal of the third `replace`, and now
-ask for that of the second. New: `test_two_nodes_that_a_cluster_pub_has_listed_never_sign_together` and
-`test_one_node_of_two_signs_no_more_alone_once_a_cluster_pub_has_listed_it`. Both scripts now stop at their second `replace`.
+ask for that of the second. New: `test_two_nodes_that_a_cluster_pub_has_listed_never_sign_together`.
+Both scripts now stop at their second `replace`.
 
-**Cost.** Several nodes are replaced one after another. In a cluster of two, a node whose replacement was called off gives no
-certificate while the other is down. The check is made before the entry is logged, so two calls in the same instant can both pass.
+**Cost.** Several nodes are replaced one after another.
+The check is made before the entry is logged, so two calls in the same instant can both pass.

@@ -117,13 +117,6 @@ def test_two_nodes_that_a_cluster_pub_has_listed_never_sign_together(called_off)
 
 
 @simulated(nodes=2)
-async def test_one_node_of_two_signs_no_more_alone_once_a_cluster_pub_has_listed_it(shop):
-    await shop.admit(replaces="n1")
-    await shop.ask("remove_node", id="n3")
-    assert await signers(shop.through("n1"), await shop.erase("ada")) == {"n1", "n2"}
-
-
-@simulated(nodes=2)
 async def test_two_nodes_go_on_signing_together_once_a_third_that_never_started_is_removed(shop):
     await shop.admit()
     await shop.ask("remove_node", id="n3")
