@@ -118,3 +118,19 @@ async def test_a_shard_that_is_whole_again_is_not_lost_at_the_next_start(shop):
     restart_all(shop)
     await asyncio.sleep(15)
     assert not await is_lost(shop) and await shop.found("words") == NAMES
+
+
+@simulated()
+async def test_nor_is_it_if_the_last_whole_member_loses_its_disk(shop):
+    await fill(shop)
+    first, second, behind = map(shop.world.machines.get, shop.shards[0].members)
+    behind.kill()
+    await shop.store(record("late", "text"))
+    first.kill()
+    restart_all(shop, zeroed, [second.name])
+    behind.start()
+    await reach("the damage to be found", lambda: second.name not in shop.shards[0].trusted)
+    first.swap_disk()
+    first.start()
+    await shop.settle()
+    assert await shop.found("words") == NAMES

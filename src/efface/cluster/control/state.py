@@ -84,7 +84,7 @@ class ClusterState(Keyring, Struct):
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
                 regrouping.strike(self, command.node, [command.shard])
                 if command.lacks_files is not None:
-                    self._note_load(command.shard, command.node, command.lacks_files)
+                    self.losses.note_files(command.shard, command.node, command.lacks_files)
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):
@@ -325,6 +325,9 @@ class ClusterState(Keyring, Struct):
                 if shard.trusted and shard.primary in shard.suspect:
                     shard = replace(shard, primary=shard.trusted[0])
                 self.shards[number] = shard
+                behind = [name for name in shard.wanted if name not in shard.in_sync]
+                if doubted and not shard.trusted and behind and self.version >= regrouping.SINCE:
+                    self.losses.owe_merge(number, shard, behind)  # it may have what all the members have lost
 
     def _restarted(self, command: c.Restarted) -> None:
         node = self.nodes[command.node]
@@ -342,13 +345,6 @@ class ClusterState(Keyring, Struct):
         node.boot, node.started, node.stopping, node.speaks = command.boot, True, False, command.speaks
         self.awaited = without(self.awaited, command.node)
         self.absences.present(command.node, self.position)
-
-    def _note_load(self, number: int, node: str, lacks_files: bool) -> None:
-        """If no member is whole, a replica that had fallen behind may have what they all have lost."""
-        self.losses.note_files(number, node, lacks_files)
-        shard = self.shards[number]
-        if not shard.trusted and (behind := [name for name in shard.wanted if name not in shard.in_sync]):
-            self.losses.owe_merge(number, shard, behind)
 
     def _note_disk(self, command: c.Restarted) -> None:
         self.losses.note_disk(command, self.shards)
