@@ -4,8 +4,9 @@ import os
 from pathlib import Path
 
 
-def write_file(path: Path, content: bytes, *, secret: bool = False) -> None:
-    draft = path.with_name(f".{path.name}.new")
+def write_file(path: Path, content: bytes, *, secret: bool = False, draft_suffix: str = "new") -> None:
+    """Two that may write one file at once need different drafts."""
+    draft = path.with_name(f".{path.name}.{draft_suffix}")
     draft.unlink(missing_ok=True)
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if secret else 0o644), "wb") as file:
         file.write(content)

@@ -43,7 +43,7 @@ def introduce(config: NodeConfig, peers: Sequence[Member], has_run: bool) -> Non
     """Writes into the operator's copy of a node's folder, from which its machine may be rebuilt. Voters come first."""
     for kind, content in {"peers": _listed(peers), **({"started": _HAS_RUN} if has_run else {})}.items():
         if not (path := _paths(config, kind)[0]).exists() or path.read_bytes() != content:
-            write_file(path, content)
+            write_file(path, content, draft_suffix="introduced")  # the node may run from that very folder
 
 
 _HAS_RUN = b"This node has had data, and never founds a cluster again.\n"
