@@ -12,3 +12,6 @@ the place that its tenant's turn gave it, and under overload no batch is finishe
 **Test.** `test_a_quiet_tenants_filtered_searches_are_not_refused_first` in `tests/cluster/test_overload.py`.
 
 **Cost.** None.
+
+**What that missed.** On a machine with a load of 100, the test served only 34 of 50, since a batch that gets no slice at all is
+refused whole. Up to four tenants that have one search each in such a batch are now served, if another has most of it.

@@ -12,6 +12,7 @@ import asyncio
 from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
+from operator import methodcaller
 from typing import NamedTuple, Protocol, TypeAlias
 
 from msgspec import Struct
@@ -25,6 +26,7 @@ from efface.server.http.capacity import Capacity
 from efface.server.http.router import SEARCH, Match
 
 _WIDEST_SLICE = 64
+_SPARED = 4  # of a batch that is refused
 TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
 
 
@@ -137,9 +139,12 @@ class Batches:
         """Refuses the batches that are overdue, but for the newest few."""
         while len(self._cleared) > keep and self._is_overdue(self._now_s(), self._cleared[0].since_s):
             overdue = self._cleared.popleft()
-            _refuse(overdue.searches)
+            spared, refused = _quiet_apart(overdue.searches)
+            _refuse(refused)
             for single in overdue.singles:
                 single.answer(None)
+            if spared:
+                self._answer(spared, overdue.at, methodcaller("run", overdue.at))
 
     def _is_overdue(self, now_s: float, since_s: float) -> bool:
         """A queue that a stall or a burst has left is worked off. Only one that stands is cut, as in CoDel."""
@@ -193,6 +198,15 @@ def _in_turns(searches: list[Search]) -> list[Search]:
         return counts[tenant]
 
     return sorted(searches, key=turn)
+
+
+def _quiet_apart(searches: list[Search]) -> tuple[list[Search], list[Search]]:
+    """A few of the tenants that have one search each among another's crowd, and the rest."""
+    counts = Counter(search[1].tenant for search in searches)
+    if len(counts) < 2 or 2 * max(counts.values()) <= len(searches):
+        return [], searches
+    quiet = [tenant for tenant, count in counts.items() if count == 1][:_SPARED]
+    return [one for one in searches if one[1].tenant in quiet], [one for one in searches if one[1].tenant not in quiet]
 
 
 def _single(search: Search) -> Single:
