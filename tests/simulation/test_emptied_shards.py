@@ -9,6 +9,8 @@ from efface.api import schemas as s
 from efface.base.disk import RealDisk
 from efface.base.tasks import attempt, insist
 from efface.cluster.keys.replica_keys import FOLDER, has_lost_replicas, manifest_of
+from tests.known_bugs.simulated import reach, simulated
+from tests.simulation.plain import record
 from tests.simulation.settling import unwhole
 from tests.simulation.test_lost_shards import (
     a_tenant_on_each_shard,
@@ -71,3 +73,19 @@ def test_a_node_whose_tenants_have_all_been_erased_has_lost_no_replica(tmp_path)
     assert not has_lost_replicas(disk)
     disk.write(manifest, 32, b"a segment")
     assert has_lost_replicas(disk)
+
+
+@simulated(nodes=7, encrypt=False, evict_after_s=5.0)
+async def test_a_replica_that_is_no_longer_wanted_makes_the_shard_whole_if_it_has_every_write(shop):
+    await shop.store(record("r", "text"))
+    first, *others = map(shop.world.machines.get, shop.shards[0].members)
+    first.kill()
+    await reach("it to be dropped", lambda: first.name not in shop.shards[0].members, 0.001)
+    for machine in others:
+        machine.kill()
+        machine.swap_disk()
+    await reach("it to be unwanted", lambda: first.name not in shop.shards[0].wanted)
+    for machine in *others, first:
+        machine.start()
+    await shop.settle()
+    assert await shop.found("text") == ["r"]

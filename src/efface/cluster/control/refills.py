@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from, without
+from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import Refill
 
 if TYPE_CHECKING:
@@ -24,6 +25,8 @@ def is_emptied(state: "ClusterState", number: int) -> bool:
     merged = merged_from(shard, state.min_disks)
     replicas = (name for name in merged if name in shard.in_sync or name in shard.wanted)  # no mere spare
     if shard.trusted or not emptied or not all(name in emptied for name in replicas):
+        return False
+    if have_all_writes(state, number, [name for name in merged if name not in emptied]):  # a former replica may
         return False
     return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())
 
