@@ -323,3 +323,30 @@ def test_a_number_with_a_comma_is_not_parted_into_people(cell):
     assert "format the column as text" in problem
     [(_, record)] = read(read_csv, text, subject_separator=",", literal_ids=True)
     assert record.subjects == cell.split(",")
+
+
+@pytest.mark.parametrize(
+    ("who", "line"),
+    [
+        ("Ada Lee", "12, Rue Victor Hugo, Paris, France"),
+        ("8052", "10023, 10024, 10031"),
+        ("8052", "1,299.00 on May 3, 2024, twice"),
+    ],
+)
+def test_a_line_that_begins_with_a_number_far_from_the_id_is_prose(who, line):
+    text = f"Hello\n{line}\nThanks"
+    assert read(read_csv, f'id,subjects,text\n1001,{who},"{text}"\n') == [(2, Record("1001", [who], [Chunk(text)]))]
+
+
+@pytest.mark.parametrize("row", ["998, ben, it is 27", "120, ben, it is 27", "1002, ben, it is 27", "7,ben, it is 27"])
+def test_a_swallowed_row_with_a_number_for_its_id_is_seen(row):
+    [(_, problem)] = read(read_csv, f'id,subjects,text\n999,ada,"Urgent\n{row}"\n')
+    assert "runs on over a row" in problem
+
+
+@pytest.mark.parametrize("space", [" ", ","])
+@pytest.mark.parametrize("end", ["\n", "\r\n"])
+def test_raw_mail_is_not_cut_at_a_soft_break_in_an_address(space, end):
+    address = f"ada.lovela={end}ce@example.com"
+    chunks = split_text(f"late{space}" * 16 + address + f"{space}and so on" * 5, 100)
+    assert any(address in chunk for chunk in chunks)

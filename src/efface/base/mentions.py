@@ -19,6 +19,7 @@ _ESCAPED_SIGN = re.compile(r"\\(?:[abfnrtv]|u[0-9a-fA-F]{4}|U[0-9a-fA-F]{8}|x[0-
 _COLOUR_CODE = re.compile(r"(?:\x1b|\\e|\\0?33|\\x1[bB]|\^\[)\[[0-9;]{0,40}[A-Za-z]")
 _QUOTED_PRINTABLE = re.compile(r"(?:=[0-9A-F]{2})+")
 _SOFT_BREAK = re.compile(r"=\r?\n")
+_ENCODED_WORD = re.compile(r"=\?[\w-]{1,40}\?[qQ]\?([^?\s]*)\?=(?:\s+(?==\?))?")
 _LONG_NUMBER = re.compile(r"&#\d{10,}")  # is no character, and Python refuses to read one of thousands of digits
 _LOCAL_BACKWARDS = re.compile(r"""[^\s@<>()\[\]\\,;:"]+""")
 _DOMAIN = re.compile(r"[^\s!-,/:-@\[-`{-~]+")
@@ -35,6 +36,7 @@ def plain(text: str) -> str:
 def count_marks(text: str) -> int:
     """At least as many as there are addresses, and far cheaper to find."""
     marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if "%" in text or "&" in text or "\\" in text else 0)
+    marks += text.count("=40")
     return marks if text.isascii() else marks + text.count("\uff20") + text.count("\ufe6b")
 
 
@@ -54,7 +56,8 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
 
 
 def _as_mail(text: str) -> str:
-    """Raw mail is quoted-printable."""
+    """Raw mail is quoted-printable. A header writes a space as `_`, and the space between two encoded words is none."""
+    text = _ENCODED_WORD.sub(lambda word: word[1].replace("_", " "), text)
     return _QUOTED_PRINTABLE.sub(lambda run: unquote(run[0].replace("=", "%")), _SOFT_BREAK.sub("", text))
 
 

@@ -17,6 +17,8 @@ from efface.base.spellings import address_of
 SEPARATORS = ",;\t|"
 HEADER_WITHIN_LINES = 100
 _LINE_END = re.compile(r"\r\n?|\n")
+_REST_OF_AMOUNT = re.compile(r"\d{3}(?:\.\d| \S)")
+_NEAR_IDS = 100
 
 
 class BadFile(Exception):
@@ -156,6 +158,9 @@ class Sheet:
         has_pause = len(later) > 1 and not later[self._key or 1][:1].strip()
         if people is None or (has_pause and _kind(later[self._key]) == "name"):
             return False
+        is_amount = len(later) > self._key + 1 and _REST_OF_AMOUNT.match(later[self._key + 1])
+        if (has_pause or is_amount) and len(first) > self._key and _are_far_numbers(first[self._key], later[self._key]):
+            return False  # a house number, an amount or a list of orders
         return self._has_like_ids(first, later[: len(self._headings)], people)
 
     def _has_like_ids(self, first: list[str], later: list[str], people: Sequence[int]) -> bool:
@@ -172,6 +177,13 @@ def _lines(cell: str) -> list[str]:
 
 def _kind(person: str) -> str:
     return "address" if "@" in person else "number" if any(map(str.isdigit, person)) else "name"
+
+
+def _are_far_numbers(one: str, other: str) -> bool:
+    """Ids that count up have as many digits as their neighbours, or are close to them."""
+    one, other = one.strip(), other.strip()
+    are_numbers = one.isdecimal() and other.isdecimal()
+    return are_numbers and len(one) != len(other) and abs(float(one) - float(other)) > _NEAR_IDS
 
 
 def _shape(name: str) -> object:

@@ -22,7 +22,7 @@ from efface.importing.sheet import BadFile, MissingHeading, Sheet
 
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
-_ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"[\w.%+@-]+", re.ASCII), 256
+_ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"(?:[\w.%+@-]|=\r?\n|=40)+", re.ASCII), 256
 _MISSING = object()
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
@@ -56,7 +56,10 @@ def split_text(text: str, most_chars: int) -> list[str]:
     while len(text) - start > most_chars:
         end = start + most_chars
         for mark in _BREAKS:
-            if (found := text.rfind(mark, start + most_chars // 2, end)) >= 0:
+            found = text.rfind(mark, start + most_chars // 2, end)
+            while mark == "\n" and found >= 0 and text.endswith(("=", "=\r"), 0, found):  # raw mail's soft break
+                found = text.rfind(mark, start + most_chars // 2, found)
+            if found >= 0:
                 end = found + len(mark)
                 break
         else:  # an address that is cut in two would be mentioned by neither chunk
