@@ -7,6 +7,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from tests.damage import deleted, emptied, flipped, zeroed
+from tests.known_bugs.marks import need
 from tests.known_bugs.simulated import PATIENCE_S, reach, simulated, within
 from tests.simulation.plain import record
 
@@ -134,3 +135,32 @@ async def test_nor_is_it_if_the_last_whole_member_loses_its_disk(shop):
     first.start()
     await shop.settle()
     assert await shop.found("words") == NAMES
+
+
+@pytest.mark.parametrize("is_erased_first", [True, False])
+@simulated()
+async def test_a_record_that_only_a_lagging_replica_has_comes_back_with_the_person_that_it_gained(
+    shop, is_erased_first
+):
+    await fill(shop)
+    *others, behind = map(shop.world.machines.get, shop.shards[0].members)
+    behind.kill()
+    await shop.store(*(record(name, "words " * 100, who="bob") for name in NAMES))
+    await asyncio.sleep(130)  # until the old versions have been swept
+    for machine in others:
+        machine.kill()
+        for path in [path for path in machine.disk.paths() if shop.world.digests.tenant(shop.name).hex() in path]:
+            machine.disk.write_file(path, zeroed(machine.disk.read_file(path)))
+    for machine in others:
+        machine.start()
+    await reach(
+        "the two to be merged", lambda: shop.world.etcd.state.losses.unmerged and len(shop.shards[0].trusted) == 2
+    )
+    need(len(await shop.found("words")) < len(NAMES), "a record to be lost")
+    if is_erased_first:
+        await shop.erase("bob")
+    behind.start()
+    await shop.settle()
+    await shop.certificate(await shop.erase("bob"))
+    for node in shop.world.machines:
+        assert await shop.through(node).found("words") == []

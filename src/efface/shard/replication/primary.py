@@ -11,6 +11,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NoReturn, cast
 
+from msgspec.structs import replace
+
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.probation import Probation
@@ -197,8 +199,10 @@ class Primary:
         while not self._whole:
             await self._progress.wait(1.0)
         if link.node in (*self._unmerged(), *self.replica.uncompared) and not link.merged:
+            while link.node not in self.replica.uncompared and not self.replica.is_vouched:
+                await self._progress.wait(1.0)
             for artifacts in False, True:  # an artifact is judged by its sources
-                await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
+                await insist(partial(link.merge, partial(self._adopt_late, link.node, artifacts)))
         if link.merged:
             self.replica.note_merged(link.node)
         while not self.replica.is_vouched:  # or an old copy might overwrite the member
@@ -226,7 +230,7 @@ class Primary:
         nodes = self.state.losses.unmerged.get(self.replica.number, ())
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
 
-    def _adopt_late(self, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
+    def _adopt_late(self, node: str, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
         """Life has gone on without these. A range may have moved, and an id may have been given another number."""
         known, catalog = self.state.tenants[tenant], self.slice(tenant).catalog
 
@@ -236,7 +240,22 @@ class Primary:
                 return artifacts and catalog.knows_all(decode(head.sources))
             return head.kind is Kind.REMOTE_RECORD or known.shard_of(head.key) == self.replica.number
 
-        self._adopt(tenant, list(filter(fits, items)))
+        items = list(filter(fits, items))
+        if node in self._unmerged() and self.replica.is_vouched and not artifacts:
+            items = self._with_lost_subjects(self.slice(tenant), items)
+        self._adopt(tenant, items)
+
+    def _with_lost_subjects(self, slice_: Slice, items: list[Item]) -> list[Item]:
+        """A record may have gained a person in a version that no member has any more.
+
+        It then gets a new seqno, and beats every other copy. So while more holders are to be merged, only if it dies.
+        """
+        items, seqno = list(filter(slice_.is_better, items)), self.last_seqno(slice_)
+        widened = slice_.context.door.with_lost_subjects(items, only_if_erased=len(self._unmerged()) > 1)
+        return [
+            item if item is before else Item(replace(item.head, seqno=(seqno := seqno + 1)), item.body)
+            for before, item in zip(items, widened, strict=True)
+        ]
 
     async def _report_merged(self) -> None:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
