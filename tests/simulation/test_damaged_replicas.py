@@ -9,7 +9,8 @@ from efface.base.tasks import attempt
 from tests.damage import deleted, emptied, flipped, zeroed
 from tests.known_bugs.marks import need
 from tests.known_bugs.simulated import PATIENCE_S, reach, simulated, within
-from tests.simulation.plain import record
+from tests.simulation.plain import record, summary
+from tests.simulation.scenarios import is_a
 
 NAMES = sorted(f"r{number}" for number in range(60))
 
@@ -164,3 +165,19 @@ async def test_a_record_that_only_a_lagging_replica_has_comes_back_with_the_pers
     await shop.certificate(await shop.erase("bob"))
     for node in shop.world.machines:
         assert await shop.through(node).found("words") == []
+
+
+@simulated()
+async def test_an_artifact_outlasts_the_loss_of_a_source_that_a_lagging_replica_brings_back(shop):
+    await fill(shop)
+    await shop.store(summary("all", NAMES, "about all"))
+    *others, behind = shop.shards[0].members
+    shop.world.machines[behind].kill()
+    await shop.store(record("late", "text"))
+    shop.world.wires.taps.append(lambda _, to, call: 1.0 * (to.node == behind and is_a(call, "Fetch")))
+    restart_all(shop, zeroed, others)
+    shop.world.machines[behind].start()
+    await reach("the damage to be found", lambda: shop.world.etcd.state.losses.unmerged, 0.001)
+    await shop.settle()
+    need(await shop.found("words") == NAMES, "the records to be back")
+    assert await shop.found("about") == ["all"]

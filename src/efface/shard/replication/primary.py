@@ -180,11 +180,18 @@ class Primary:
     async def _kill_orphans(self) -> None:
         """A power cut may keep an unsynced artifact and lose its unsynced source. Until now it was only withheld."""
         for slice_ in self.replica.slices():
+            while slice_.catalog.withheld and self._is_merging_late:  # the source may be on its way
+                await self._progress.wait(1.0)
             orphans = await slice_.hide_orphans() if slice_.catalog.withheld else []
             while orphans:
                 stubs, used = self.replica.peer_view(slice_.tenant).export(orphans)
                 self.put(slice_, stubs)
                 del orphans[:used]
+
+    @property
+    def _is_merging_late(self) -> bool:
+        """A holder that is away is not waited for. It gets no stub, and its living copy wins when it is merged."""
+        return any(node in self._links and not self._links[node][0].reconciled for node in self._unmerged())
 
     def _to_merge(self) -> list[str]:
         return list(filter(self.state.usable, self._others(merged_from(self.replica.shard, self.state.min_disks))))
