@@ -1,8 +1,8 @@
 """Damage to a node's own small files is not believed."""
 
 from efface.cluster.etcd.binary import find_etcd
-from tests.known_bugs.live import once, own_cluster, ticket, within
-from tests.known_bugs.marks import need
+from tests.cluster.live import once, own_cluster, ticket, within
+from tests.set_up import need
 
 PAGE, FRAME_HEADER, WAL_HEADER, INDEX_LEAF = 4096, 24, 32, 10  # of SQLite
 

@@ -5,8 +5,8 @@ from itertools import cycle
 import pytest
 
 from efface import Client
+from tests.cluster.live import once, own_cluster, ticket, within
 from tests.damage import DAMAGES, kind_of
-from tests.known_bugs.live import once, own_cluster, ticket, within
 
 KINDS = [
     "*-n?.peers",

@@ -1,6 +1,6 @@
 """One write within every limit is decided at the first try."""
 
-from tests.known_bugs.live import once, own_cluster, ticket
+from tests.cluster.live import once, own_cluster, ticket
 
 DECIDED = (200, 400, 413)  # a clear refusal will do for input that no real user has
 RECORDS = "/v1/tenants/shop/records"

@@ -1,6 +1,6 @@
 """A preview within every limit is answered at the first try."""
 
-from tests.known_bugs.live import once, own_cluster, ticket
+from tests.cluster.live import once, own_cluster, ticket
 
 
 def preview(nodes, *subjects):

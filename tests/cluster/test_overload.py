@@ -6,7 +6,7 @@ import json
 import random
 import resource
 
-from tests.known_bugs.live import once, own_cluster, ticket
+from tests.cluster.live import once, own_cluster, ticket
 
 WORDS = [f"w{n}" for n in range(300)]
 

@@ -7,7 +7,7 @@ import numpy as np
 import psutil
 
 from efface.client import Artifact, Parent
-from tests.known_bugs.live import once, own_cluster, ticket, within
+from tests.cluster.live import once, own_cluster, ticket, within
 
 
 def test_a_lease_takes_memory_in_proportion_to_its_inputs(tmp_path):

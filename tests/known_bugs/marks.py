@@ -6,16 +6,6 @@
 import pytest
 
 
-class SetUpFailed(Exception):
-    """The test did not get as far as its promise."""
-
-
 def known_bug(name: str, *, strict: bool = True) -> pytest.MarkDecorator:
     """A strict test must fail, and at an assertion. One that depends on timing may end in any way."""
     return pytest.mark.xfail(reason=f"known bug: {name}", strict=strict, raises=AssertionError if strict else None)
-
-
-def need(value, what: str):
-    if not value:
-        raise SetUpFailed(f"needs {what}")
-    return value

@@ -4,10 +4,10 @@ import asyncio
 
 from efface.base.tasks import attempt
 from tests.known_bugs.marks import known_bug
-from tests.known_bugs.simulated import Tenant, simulated, within
 from tests.simulation import restoring
 from tests.simulation.bundling import Backup, bundle_away, running_on
 from tests.simulation.plain import record
+from tests.simulation.scripted import Tenant, simulated, within
 
 RECORDS = [record("a", "canary", who="ada"), record("b", "text")]
 

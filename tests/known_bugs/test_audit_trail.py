@@ -4,9 +4,10 @@ import asyncio
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
-from tests.known_bugs.marks import known_bug, need
-from tests.known_bugs.simulated import simulated
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 
 
 @known_bug("killed_process_loses_look_ups")

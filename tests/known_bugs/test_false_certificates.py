@@ -2,7 +2,7 @@
 
 from efface.api import schemas as s
 from tests.known_bugs.marks import known_bug
-from tests.known_bugs.simulated import simulated
+from tests.simulation.scripted import simulated
 
 
 @known_bug("shared_record_not_found")

@@ -5,8 +5,9 @@ import http.client
 
 from efface.base.config import pki
 from efface.base.config.settings import ETCD_CLIENT_PORT
-from tests.known_bugs.live import efface, own_cluster, within
-from tests.known_bugs.marks import known_bug, need
+from tests.cluster.live import efface, own_cluster, within
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
 
 
 @known_bug("removed_node_keeps_etcd_connection", strict=False)

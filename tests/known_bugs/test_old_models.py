@@ -1,7 +1,8 @@
 """Vectors of an old model that outlive `reembed`."""
 
 from efface.api import schemas as s
-from tests.known_bugs.marks import known_bug, need
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import scenario

@@ -5,10 +5,10 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 from efface.shard.writes import stint
-from tests.known_bugs.live import once, own_cluster, ticket
+from tests.cluster.live import once, own_cluster, ticket
 from tests.known_bugs.marks import known_bug
-from tests.known_bugs.simulated import simulated
 from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
 from tests.simulation.test_heavy_writes import chinese, watch_calls
 
 

@@ -3,8 +3,8 @@
 import asyncio
 
 from tests.known_bugs.marks import known_bug
-from tests.known_bugs.simulated import reach, simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
 
 
 @known_bug("added_while_one_is_dead_keeps_keys")

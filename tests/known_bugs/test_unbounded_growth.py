@@ -5,11 +5,11 @@ from collections import Counter
 from efface.api.limits import SOURCES
 from efface.client import Artifact, Parent
 from efface.engine.lineage import encoding
-from tests.known_bugs.live import own_cluster
-from tests.known_bugs.live import within as in_real_time
+from tests.cluster.live import own_cluster
+from tests.cluster.live import within as in_real_time
 from tests.known_bugs.marks import known_bug
-from tests.known_bugs.simulated import simulated
 from tests.simulation.plain import summary
+from tests.simulation.scripted import simulated
 from tests.simulation.test_compaction import disk_bytes
 from tests.simulation.test_inherited_lineage import extend_chain, groups_of_records, post, roll_up
 

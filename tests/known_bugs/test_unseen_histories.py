@@ -9,14 +9,15 @@ from efface.base.tasks import attempt
 from efface.cluster.control import log as control_log
 from efface.cluster.control.calls import Beyond
 from efface.cluster.etcd.calls import Standing
+from tests.cluster.live import once, own_cluster, ticket
+from tests.cluster.live import within as in_real_time
 from tests.cluster.test_grown_founder import forget_own_notes, lose_machine
 from tests.cluster.test_membership import admit, settled
-from tests.known_bugs.live import once, own_cluster, ticket
-from tests.known_bugs.live import within as in_real_time
-from tests.known_bugs.marks import known_bug, need
-from tests.known_bugs.simulated import reach, simulated, within
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
 
 
 @known_bug("older_folder_founds_again", strict=False)

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from efface.base.errors import Unavailable
-from tests.known_bugs.marks import need
-from tests.known_bugs.simulated import reach, simulated, within
+from tests.set_up import need
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
 
 
 @simulated(nodes=2)

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tests.known_bugs.simulated import simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 
 
 def disk_bytes(shop):

@@ -16,8 +16,8 @@ from efface.erasure import census
 from efface.erasure.custodian import NodeCustodian
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
-from tests.known_bugs.simulated import SlowLog, Tenant, reach, simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import SlowLog, Tenant, reach, simulated
 
 ADAS = [record(f"r{n}", "text", who="ada") for n in range(40)]
 TARGETS = {"person": ({"subject": "ada"}, 40), "record": ({"record": "r0"}, 1), "tenant": ({"everything": True}, 40)}

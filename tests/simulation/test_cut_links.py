@@ -4,8 +4,8 @@ import asyncio
 
 from efface.api import schemas as s
 from efface.base.net.detours import Relay
-from tests.known_bugs.simulated import simulated, within
 from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated, within
 
 NAMES = [f"r{n}" for n in range(40)]
 

@@ -6,9 +6,9 @@ import re
 import pytest
 
 from tests.damage import DAMAGES, deleted, flipped, kind_of
-from tests.known_bugs.simulated import PATIENCE_S, reach, simulated, within
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
+from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 
 RECORDS = [record(f"r{n}", f"canary {n} " + "words " * 20) for n in range(300)]
 KEPT = RECORDS[:60]

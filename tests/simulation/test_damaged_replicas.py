@@ -7,10 +7,10 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from tests.damage import deleted, emptied, flipped, zeroed
-from tests.known_bugs.marks import need
-from tests.known_bugs.simulated import PATIENCE_S, reach, simulated, within
+from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
+from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 
 NAMES = sorted(f"r{number}" for number in range(60))
 

@@ -9,8 +9,8 @@ from efface.api import schemas as s
 from efface.base.disk import RealDisk
 from efface.base.tasks import attempt, insist
 from efface.cluster.keys.replica_keys import FOLDER, has_lost_replicas, manifest_of
-from tests.known_bugs.simulated import reach, simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.settling import unwhole
 from tests.simulation.test_lost_shards import (
     a_tenant_on_each_shard,

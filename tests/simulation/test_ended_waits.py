@@ -9,10 +9,10 @@ from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.shard.calls import TakeRecords
 from efface.snapshots.calls import Load
-from tests.known_bugs.marks import need
-from tests.known_bugs.simulated import reach, simulated, within
+from tests.set_up import need
 from tests.simulation.archive_faults import move, unmounted
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
 
 RECORDS = [record(f"r{n}", "text", who="ada" if n else "ben") for n in range(40)]
 

@@ -7,8 +7,8 @@ import pytest
 
 from efface.base.net.rpc import Address
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
-from tests.known_bugs.simulated import Tenant, reach, simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import Tenant, reach, simulated
 
 ADAS = [record(f"r{n}", "text", who="ada") for n in range(40)]
 

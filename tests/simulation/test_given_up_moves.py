@@ -9,10 +9,10 @@ from efface.api import schemas as s
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused
 from efface.base.tasks import attempt
-from tests.known_bugs.simulated import reach, simulated, within
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.words import make_word
 
 NAMES = sorted(f"r{n}" for n in range(30))

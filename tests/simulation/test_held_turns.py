@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 
 from efface.api import schemas as s
-from tests.known_bugs.simulated import simulated
 from tests.simulation.archive_faults import impaired
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 
 
 @simulated()

@@ -5,9 +5,9 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.shard.writes import artifacts, stint
-from tests.known_bugs.marks import need
-from tests.known_bugs.simulated import simulated
+from tests.set_up import need
 from tests.simulation.plain import summary
+from tests.simulation.scripted import simulated
 from tests.simulation.test_heavy_writes import watch_calls
 
 

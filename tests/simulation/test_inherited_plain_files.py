@@ -1,8 +1,8 @@
 """A restore that turns `encrypt` on keeps the plain files, and all the care that they need."""
 
 from efface.bundle.stores.objects import ArchiveError
-from tests.known_bugs.simulated import simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 
 
 @simulated(encrypt=False)

@@ -6,8 +6,8 @@ import pytest
 
 from efface.api import schemas as s
 from efface.shard.calls import TakeRecords
-from tests.known_bugs.simulated import reach, simulated, within
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_given_up_moves import NAMES, SHAPE, first_whole_search, give_up
 
 

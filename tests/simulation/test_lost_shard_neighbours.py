@@ -5,11 +5,11 @@ import asyncio
 from efface.api import schemas as s
 from efface.base.tasks import insist
 from efface.cluster.keys.replica_keys import FOLDER
-from tests.known_bugs.marks import need
-from tests.known_bugs.simulated import simulated
+from tests.set_up import need
 from tests.simulation import test_lost_shards as lost
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 from tests.simulation.test_given_up_moves import NAMES, WORDS, held_by
 
 

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tests.known_bugs.simulated import simulated, within
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated, within
 
 RECORDS = [record("a", "text", who="ada"), record("b", "text")]
 

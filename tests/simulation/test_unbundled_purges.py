@@ -5,9 +5,9 @@ import asyncio
 from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.tail import TAIL
-from tests.known_bugs.simulated import simulated
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 from tests.simulation.words import make_word
 
 

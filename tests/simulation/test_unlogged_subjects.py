@@ -11,8 +11,8 @@ from efface.api import schemas as s
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.shard.writes import records
-from tests.known_bugs.simulated import reach, simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
 
 NAMES = [f"r{number}" for number in range(8)]
 

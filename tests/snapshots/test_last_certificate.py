@@ -4,8 +4,8 @@ import tempfile
 
 from efface.cluster.control import commands as c
 from efface.snapshots import restore, seed
-from tests.known_bugs.simulated import simulated
 from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 
 
 @simulated()

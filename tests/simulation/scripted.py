@@ -16,7 +16,7 @@ from efface.base.errors import Refused
 from efface.base.tasks import attempt, insist
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.tail import TAIL
-from tests.known_bugs.marks import SetUpFailed, need
+from tests.set_up import SetUpFailed, need
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_store
