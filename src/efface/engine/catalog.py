@@ -76,7 +76,7 @@ class Catalog:
         self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
         self.waiting = Waiting(self.heads)
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
-        self.unreported: dict[bytes, None] = {}  # records whose descendants have yet to follow a change of text
+        self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
         self.parent_links = self.encoded_sources_bytes = 0

@@ -277,7 +277,7 @@ class Slice:
                     if detail.suggest:
                         self.phrases.add(key, detail.suggest)
                     if detail.unreported:
-                        catalog.unreported[key] = None
+                        catalog.unreported[key] = detail.retried
             if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
                 self.on_job(self, key)
             if head.kind is Kind.ARTIFACT and not body:

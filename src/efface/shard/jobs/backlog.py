@@ -48,8 +48,12 @@ async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
     queued, wanted = 0, None if call.keys is None else set(call.keys)
     for slice_ in slices_of(primary, call.tenant):
         keys = [key for key in _set_aside_in(slice_) if wanted is None or key in wanted]
-        queued += await changes.change_all(primary, slice_.tenant, keys, lambda _, item: states.taken_back(item))
+        queued += await changes.change_all(primary, slice_.tenant, keys, _retried, states.with_children)
     return queued
+
+
+def _retried(slice_: Slice, item: Item) -> Item | None:
+    return states.taken_back(item) if item.head.key in slice_.catalog.set_aside else None
 
 
 async def reembed_records(jobs: Jobs, call: calls.ReembedRecords) -> tuple[int, int]:

@@ -76,9 +76,10 @@ class Condense(ToPrimary[int]):
 
 
 class QueueRefresh(ToPrimary[int]):
-    """To the tenant's first shard: text of these records has changed. The reply counts the artifacts queued."""
+    """To the tenant's first shard: these records have changed. The reply counts the artifacts queued."""
 
     records: list[bytes]
+    retried: list[bytes]  # those of them with an embedding that was set aside, which no version shows
 
 
 class SetAside(Struct, array_like=True):

@@ -21,9 +21,16 @@ def store(primary: Primary, slice_: Slice, items: Iterable[Item]) -> list[Item]:
 
 
 async def change_all(
-    primary: Primary, tenant: bytes, keys: list[bytes], change: Callable[[Slice, Item], Item | None]
+    primary: Primary,
+    tenant: bytes,
+    keys: list[bytes],
+    change: Callable[[Slice, Item], Item | None],
+    widen: Callable[[Slice, list[Item]], list[Item]] = lambda _, changed: changed,
 ) -> int:
-    """Changes those that are alive, a step at a time, and commits each step. Returns how many it changed."""
+    """Changes those that are alive, a step at a time, and commits each step. Returns how many it changed.
+
+    `widen` adds what must be stored in the same step.
+    """
     known, at, count = primary.state.tenants[tenant], 0, 0
     while at < len(keys):
         await primary.writable()
@@ -35,7 +42,7 @@ async def change_all(
         if any(head.kind is not Kind.ARTIFACT and known.writer_of(head.key) != slice_.shard for head in heads):
             raise Unavailable("some of the tenant's records are being moved between its shards")
         changed = list(filter(None, [change(slice_, slice_.stored(head.key)) for head in heads]))
-        store(primary, slice_, changed)
+        store(primary, slice_, widen(slice_, changed))
         count += len(changed)
         await primary.committed()
         await asyncio.sleep(0)

@@ -147,6 +147,8 @@ class Jobs:
                 self.queue.holds.note_rebuild()
             if hidden and not head.job and not is_queued:
                 self.primary.env.metrics["efface_summaries_invalidated_total"] += 1
+            if recipe == EMBED and not is_queued:  # a build that is under way has read the vector that it replaces
+                self.start_over(slice_.tenant, filter(catalog.recipes.__contains__, catalog.children.get(key, ())))
             if hidden or not head.purged or not is_queued:
                 self.queue.add(job, recipe, hold=catalog.is_dead(head))
         else:
@@ -161,7 +163,7 @@ class Jobs:
             self.queue.hasten(job)
 
     def start_over(self, tenant: bytes, keys: Iterable[bytes]) -> None:
-        """The model has changed, so neither a result that is under way nor a failure says anything any more."""
+        """The model or an input has changed, so neither a result under way nor a failure says anything any more."""
         for key in keys:
             if lease := self._holder.get((tenant, key)):
                 self._end(lease, "expired")

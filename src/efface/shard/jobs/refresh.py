@@ -1,4 +1,5 @@
-"""Has artifacts with a recipe rebuilt when text that they descend from has been changed or dropped.
+"""Has artifacts with a recipe rebuilt when text that they descend from has been changed or dropped, or when
+an embedding that they went on without has been taken back.
 
     the update marks its record -> the tenant's first shard queues the artifacts -> the mark is cleared
 
@@ -7,6 +8,7 @@ only now and then, by all shards at the same moments, so that many edits cost an
 """
 
 import asyncio
+from collections.abc import Iterable
 from functools import partial
 from typing import NoReturn
 
@@ -15,8 +17,10 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.items import Item, artifact_detail, record_detail
 from efface.base.tasks import attempt_all, paced
+from efface.engine.catalog import Catalog
 from efface.engine.slice import Slice
 from efface.shard.jobs import calls, changes, states
+from efface.shard.jobs.leases import Jobs
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.remote_parents import RemoteParents
@@ -49,32 +53,34 @@ async def report(primary: Primary, tenant: bytes) -> int:
     await primary.writable()
     slice_, queued = primary.replica.find(tenant), 0
     async for records in paced(list(slice_.catalog.unreported) if slice_ else (), RECORDS_A_CALL):
-        versions = dict(zip(records, primary.slice(tenant).catalog.living(records)[0].tolist(), strict=True))
+        catalog = primary.slice(tenant).catalog
+        versions = dict(zip(records, catalog.living(records)[0].tolist(), strict=True))
+        retried = {key: seqno for key in records if (seqno := catalog.unreported.get(key))}
         await primary.committed()
         first = primary.state.tenants[tenant].shards[0]
-        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records)
-        await changes.change_all(primary, tenant, records, partial(_reported, versions))
+        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records, list(retried))
+        await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     return queued
 
 
-def _reported(versions: dict[bytes, int], _: Slice, record: Item) -> Item | None:
-    body = body_of(record)
+def _reported(versions: dict[bytes, int], retried: dict[bytes, int], _: Slice, record: Item) -> Item | None:
+    key, body = record.head.key, body_of(record)
     detail = record_detail(body.detail)
-    if not detail.unreported or detail.rewritten > versions[record.head.key]:
+    if not detail.unreported or detail.rewritten > versions[key] or detail.retried != retried.get(key, 0):
         return None
-    return revised(record, body.chunks, replace(detail, unreported=False))
+    return revised(record, body.chunks, replace(detail, unreported=False, retried=0))
 
 
-async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
+async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
     """At the tenant's first shard."""
+    primary = jobs.primary
     await primary.writable()
     catalog = primary.slice(call.tenant).catalog
     records = list(filter(catalog.heads.__contains__, call.records))
     if (await RemoteParents(primary, call.tenant).describe(records)).unreachable:
         raise Unavailable("a shard with a record that has changed cannot be reached")
-    numbers = catalog.living(records)[1]
-    reached = catalog.ancestry.reached(numbers[numbers != 0])
-    outdated: dict[bytes, None] = {}
+    reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
+    jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
     in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
@@ -87,6 +93,11 @@ async def queue_refresh(primary: Primary, call: calls.QueueRefresh) -> int:
     queued = await changes.change_all(primary, call.tenant, due, states.to_refresh)
     await primary.committed()  # what an earlier call has queued, too
     return queued
+
+
+def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:
+    numbers = catalog.living(records)[1]
+    return catalog.ancestry.reached(numbers[numbers != 0])
 
 
 def _is_outdated(slice_: Slice, artifact: bytes) -> bool:

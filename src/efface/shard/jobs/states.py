@@ -12,6 +12,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
 
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
+Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
 For a roll-up with no parent left, reembed queues an embedding whatever the state.
 An erasure queues a build whatever the state, in engine/door.py. A record's update is in writes/updates.py.
 """
@@ -60,11 +61,21 @@ def set_aside(item: Item, place: int) -> Item:
 
 
 def taken_back(item: Item) -> Item:
-    """With all that was set aside in it queued again."""
+    """With all that was set aside in it queued again. A record is marked, so that what descends from it follows."""
     if item.head.kind is Kind.ARTIFACT:
         return _with_job(item, item.head.job.removeprefix(SET_ASIDE))
     body = body_of(item)
-    return revised(item, body.chunks, replace(record_detail(body.detail), set_aside=()))
+    detail = replace(record_detail(body.detail), set_aside=(), unreported=True, retried=item.head.seqno)
+    return revised(item, body.chunks, detail)
+
+
+def with_children(slice_: Slice, changed: list[Item]) -> list[Item]:
+    """Adds a build of each child that may have gone on without the embedding of an artifact that is taken back."""
+    aside = slice_.catalog.set_aside
+    parents = [item.head.key for item in changed if item.head.job == EMBED == aside.get(item.head.key)]
+    children = [child for parent in parents for child in children_to_refresh(slice_, parent, is_posted=False)]
+    builds = {child.head.key: child for child in children}
+    return [*builds.values(), *(item for item in changed if item.head.key not in builds)]
 
 
 def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:

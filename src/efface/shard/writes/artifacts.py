@@ -153,7 +153,7 @@ def _publish(
         return refusal, None
     item = derive(primary, slice_, draft)
     if old := _repeated(slice_, item):
-        items = [states.posted_again(slice_, old, item)]
+        items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items.append(with_writes(item, fence.with_write(writes_of(item), item.head.seqno + len(items), draft.mark)))

@@ -57,7 +57,10 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
         outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
         writes=was.writes,
+        retried=was.retried,
     )
+    if may_have_descendants and len(detail.set_aside) < len(set_aside):
+        detail = replace(detail, unreported=True, retried=old.head.seqno)
     is_same = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
     version = old.head.version if is_same else next_version
     head = replace(old.head, version=version, subjects=united(old.head.subjects, draft.head.subjects))

@@ -1,0 +1,73 @@
+"""A build that went on without a parent's embedding follows once that is taken back."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from tests.simulation.clients import vector_of
+from tests.simulation.plain import Plain, record, summary
+from tests.simulation.scenarios import scenario
+
+NOTE = s.Artifact("parent", "note", [s.Parent(record="r")], text="hard")
+
+
+async def with_a_parent_set_aside(plain, parent):
+    """Returns its name, and the leased rebuild of `top`, which has read its old vector."""
+    await plain.store(record("r", "text"))
+    if parent == "artifact":
+        name = NOTE.id
+        [version] = await plain.store(s.Artifact(name, "note", NOTE.parents, text="hard", vector=vector_of("old")))
+        await plain.store(summary("top", [], None, s.Parent(artifact=name, version=version)))
+    else:
+        name = plain.named_in(plain.world.etcd.state.tenants[plain.world.digests.tenant(plain.tenant)].shards[parent])
+        await plain.store(s.Record(name, ["ada"], [s.Chunk("hard", vector_of("old"))]))
+        await plain.store(summary("top", [name]))
+    [first] = await plain.work(3)
+    await plain.reembed(rebuild=True)
+    for _ in range(1000):
+        for job in await plain.lease(lease_s=3600):
+            if job.recipe == "summary":
+                assert await plain.set_aside() == {name}
+                assert job.inputs[0].vector == first.inputs[0].vector
+                return name, job
+            if job.inputs[0].text == "hard":
+                await plain.ask("fail_jobs", s.FailJobs([job.token]))
+            else:
+                await plain.complete(job)
+        await asyncio.sleep(0.25)
+    raise AssertionError("the roll-up is never offered")
+
+
+async def retry(plain, _):
+    await plain.ask("retry_jobs", s.RetryJobs())
+
+
+async def post_again(plain, _):
+    await plain.store(NOTE)
+
+
+async def give_a_vector(plain, name):
+    await plain.store(s.Record(name, ["ada"], [s.Chunk("hard", vector_of("hard"))]))
+
+
+@pytest.mark.parametrize("is_under_way", [False, True])
+@pytest.mark.parametrize(
+    ("parent", "cure"), [("artifact", retry), ("artifact", post_again), (0, retry), (1, retry), (1, give_a_vector)]
+)
+def test_a_roll_up_follows_a_parent_that_is_embedded_after_a_retry(parent, cure, is_under_way):
+    @scenario(shards=2, builtin_workers=False)
+    async def script(clients):
+        plain = Plain(clients)
+        name, build = await with_a_parent_set_aside(plain, parent)
+        if not is_under_way:
+            assert await plain.complete(build) == ["stored"]
+        await cure(plain, name)
+        await plain.ask("put_settings", s.Settings(refresh_after_s=10))
+        done = await plain.work(15)
+        if is_under_way:
+            assert await plain.complete(build) == ["expired"]
+        [rebuild] = [job for job in done + await plain.work(30) if job.recipe == "summary"]
+        assert rebuild.inputs[0].vector != build.inputs[0].vector
+
+    script()
