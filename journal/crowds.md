@@ -26,9 +26,6 @@ for up to ten times `retry_s`. A shard that confirms nothing at all answers 503,
 
 The machine was shared, so the rates say little. The longest call of the crowd took 61 s and 27 s in the last two runs.
 
-## Not built
-
-A caller that is refused goes to the back. Carrying its age through its retries would bound the longest wait, and needs
-every client's help.
+A call that is refused [keeps its place](bugs/refused_writer_goes_to_the_back.md).
 
 That this was what failed on 45 machines is likely, and was not shown there.

@@ -8,13 +8,13 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Outcome | Rows | Means |
 | --- | --- | --- |
 | Fixed | 22 | The test named shows it |
-| Partly fixed | 33 | The test shows a part, and the row says what is left |
+| Partly fixed | 34 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 3 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 6 | Left, since this release is about correctness |
-| Not reached | 33 | A fix may exist, however large, and none was built |
+| Not reached | 32 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -142,7 +142,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K36 | A node was revoked twice, and summaries came late | Partly fixed | `test_a_node_that_returns_is_not_revoked_again_for_the_same_absence`. The late summaries were not reached |
 | K37 | A range stays frozen | Partly fixed | Not for a full disk: `test_a_spread_to_a_full_disk_does_not_stop_writes`. It waits for a lost shard, and no longer: `test_a_frozen_range_moves_once_its_lost_shard_is_back_or_given_up` |
 | K38 | After a restart, a ticket waits behind an import | Not reached | The size of each write would have to be stored |
-| K39 | A writer that gets 429 goes to the back | Not reached | |
+| K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place |
 | K40 | A store ends when its table of heads has no memory | Not reached | |
 | K41 | Expired certificates, and a lost admin token or `ca.key` | Partly fixed | As N55. A cure for the other two would be a new command |
 | K42 | Going to etcd 3.6 too early | Not reached | A node notes only the minor version, and 3.6 was never run |

@@ -2,12 +2,17 @@
 
 A write begins only when the replicas keep up and few others are at work. So a crowd waits here, where waiting costs
 nothing and a refusal wastes nothing, and neither in each turn of the loop nor for its commit.
+
+A call that is refused keeps its place in line when it comes again, so later ones cannot pass it for ever.
 """
 
 import asyncio
+from bisect import insort
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
-from typing import TypeVar
+from itertools import count
+from typing import NamedTuple, TypeVar
 
 from efface.base.errors import Overloaded, Unavailable
 from efface.engine.slice import STEP_BYTES
@@ -18,6 +23,13 @@ HOLD_S = 0.25
 WAIT_S = 7.0  # leaves a write that begins at the last moment time to commit before its caller gives up
 WORKING_BYTES = 4 * STEP_BYTES  # that the calls at work take on in one turn of the loop
 WAITING_BYTES = 256 << 20
+PLACES_KEPT = 16_384  # of calls that were refused and have not come again
+
+
+class _Waiter(NamedTuple):
+    place: int  # no two have the same
+    granted: asyncio.Future[None]
+    step_bytes: int
 
 
 class Turn:
@@ -36,17 +48,25 @@ class Turn:
 class Turns:
     def __init__(self, has_room: Callable[[], bool]) -> None:
         self._has_room = has_room
-        self._waiting: dict[bytes, dict[asyncio.Future[None], int]] = {}  # by tenant, the next first; with step bytes
+        self._waiting: dict[bytes, list[_Waiter]] = {}  # by tenant, the next first
+        self._kept = OrderedDict[tuple[bytes, bytes], int]()  # places, by tenant and first key
+        self._arrivals = count()
         self._waiting_bytes = self._working_bytes = self._begun = 0
 
     @asynccontextmanager
-    async def turn(self, tenant: bytes, size_bytes: int, is_heavy: bool = False) -> AsyncIterator[Turn]:
-        """A heavy call leaves every replica much to parse, so only two are at work at once."""
+    async def turn(self, tenant: bytes, first_key: bytes, size_bytes: int, is_heavy: bool) -> AsyncIterator[Turn]:
+        """A heavy call leaves every replica much to parse, so only two are at work at once.
+
+        A call is known again by its first key, since not every client marks its tries alike.
+        """
         step_bytes = WORKING_BYTES // 2 if is_heavy else min(size_bytes, STEP_BYTES)
-        if self._waiting_bytes > WAITING_BYTES and tenant in self._waiting:
+        place = self._kept.pop((tenant, first_key), next(self._arrivals))
+        line = self._waiting.setdefault(tenant, [])
+        if line and self._waiting_bytes > WAITING_BYTES * (2 if place < line[-1].place else 1):
+            self._keep(tenant, first_key, place)
             raise Overloaded("too many of this tenant's writes wait for their shard")
         granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._waiting.setdefault(tenant, {})[granted] = step_bytes
+        insort(line, waiter := _Waiter(place, granted, step_bytes))
         self.let_in()
 
         def give_back() -> None:
@@ -61,10 +81,16 @@ class Turns:
         finally:
             if not granted.done():
                 step_bytes = 0
-                del self._waiting[tenant][granted]
-                if not self._waiting[tenant]:
+                self._keep(tenant, first_key, place)
+                line.remove(waiter)
+                if not line:
                     del self._waiting[tenant]
             give_back()
+
+    def _keep(self, tenant: bytes, first_key: bytes, place: int) -> None:
+        self._kept[tenant, first_key] = place
+        if len(self._kept) > PLACES_KEPT:
+            self._kept.popitem(last=False)
 
     async def _wait(self, granted: asyncio.Future[None], size_bytes: int) -> None:
         begun = self._begun
@@ -82,10 +108,10 @@ class Turns:
         """Call it when there may be room again."""
         while self._waiting and self._working_bytes < WORKING_BYTES and self._has_room():
             tenant = next(iter(self._waiting))
-            calls = self._waiting.pop(tenant)
-            granted = next(iter(calls))
-            self._working_bytes += calls.pop(granted)
+            line = self._waiting.pop(tenant)
+            waiter = line.pop(0)
+            self._working_bytes += waiter.step_bytes
             self._begun += 1
-            granted.set_result(None)
-            if calls:
-                self._waiting[tenant] = calls
+            waiter.granted.set_result(None)
+            if line:
+                self._waiting[tenant] = line

@@ -49,8 +49,8 @@ class _Learnt:
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
-    is_heavy = sum(map(parsing_us, call.drafts)) >= HEAVY_US
-    async with primary.turns.turn(call.tenant, sum(map(size_of, call.drafts)), is_heavy) as turn:
+    size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts)) >= HEAVY_US
+    async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
         await primary.writable()
         primary.require_room()
         fence = Fence(primary, call.tenant, call.seen, (draft.head.key for draft in call.drafts), call.seen_by_shard)
