@@ -9,4 +9,4 @@
 - **The same mistake elsewhere.** The search for near ids read such a record again for each target, if the ids had capitals.
   It now reads it once.
 - **Tests.** `tests/simulation/test_heavy_reads.py`, and `tests/cluster/test_heavy_previews.py` on real nodes.
-- **Left.** The lists of ids still grow with the targets. 10,000 targets that are each mentioned in 1,000 records pass a frame.
+- **Later.** The lists of ids, which also grow with the targets, [got a limit](reply_fills_a_frame.md).

@@ -45,6 +45,8 @@ FILTER_FIELDS = 64
 FILTER_RANGES = 8
 BOUND_BYTES = 40  # of a range over text; a UUID or a time to the nanosecond fits
 LEFT_LISTED = 1000  # near ids, mentions and named artifacts of one target
+LISTED_BYTES = 96 * MIB  # all the lists of one preview
+GATHERED_BYTES = 120 * MIB  # the candidates that one node sends to another, as JSON
 PAGE = 10_000
 CURSOR_BYTES = 2 * KIB
 

@@ -18,6 +18,7 @@ from efface.erasure.cursors import bad_cursor, foreign_cursor
 from efface.server.front import Front
 from efface.server.other_subjects import count_other_subjects
 from efface.shard import calls
+from efface.shard.listed import ListedSize
 from efface.shard.routing import across_moves
 
 T = TypeVar("T")
@@ -60,8 +61,11 @@ class Previewing(Front):
         targets = [question.target for question in questions]
         erased = set(targets) if tenant and tenant.gone else self.tombstones.among(targets, self.state.position)
         results, (*others, all_others) = [], await count_other_subjects(by_shard, len(targets))
+        size = ListedSize()
         async for some in paced(list(enumerate(targets)), max(1, TARGETS_A_STEP // max(1, len(by_shard)))):
-            results += [_sum([part.each[n] for part in by_shard], others[n], its in erased, lists) for n, its in some]
+            for n, target in some:
+                results.append(reach := _sum([part.each[n] for part in by_shard], others[n], target in erased, lists))
+                size.add_ids([*(reach.near or ()), *(reach.mentions or ()), *(reach.named_artifacts or ())])
         whole = _sum([part.together for part in by_shard], all_others, False, False)
         taken = whole.records, whole.chunks, whole.artifacts, whole.other_subjects
         total = s.ReachTotals(len(set(targets)), *taken, whole.mentions_count, whole.named_artifacts_count)

@@ -9,7 +9,8 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from efface.base.errors import Internal, Overloaded, Unavailable
+from efface.api.limits import GATHERED_BYTES, MIB
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
 from efface.engine.query import Gathered, Query
 from efface.server.front import Front
@@ -18,6 +19,7 @@ from efface.shard.routing import HEDGE_S
 GATHER_S = 2.0
 HELD_BYTES = 128 << 20
 NO_ROOM = "the searches that wait for other nodes hold too many hits"
+TOO_MUCH_TEXT = "too_much_text"
 
 
 class Share(Struct, array_like=True):
@@ -33,6 +35,11 @@ class Share(Struct, array_like=True):
             return len(self.hits)
         matches = sum([sum(map(len, each.hits)) for each in self.found.matches])
         return matches + sum([len(hit) for _, _, hit in self.found.nearest])
+
+    def require_sendable(self) -> None:
+        if self.size() > GATHERED_BYTES:
+            problem = f"the candidates on another node hold over {GATHERED_BYTES // MIB} MiB of text"
+            raise Refused(400, TOO_MUCH_TEXT, f"{problem}; lower `k` and `candidates`")
 
 
 class Holding:
@@ -63,7 +70,7 @@ class Scatter:
         query: Query,
         own: Share,
         holding: Holding,
-        done: Callable[[list[Share] | Unavailable], object],
+        done: Callable[[list[Share] | Refused | Unavailable], object],
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
 
@@ -124,7 +131,11 @@ class Scatter:
             return
         node, group = self._open.pop(reply)
         if share is None:
-            if not reply.cancelled() and isinstance(failure := reply.exception(), Internal | Overloaded):
+            failure = None if reply.cancelled() else reply.exception()
+            if isinstance(failure, Refused) and failure.code == TOO_MUCH_TEXT:  # the node is sound
+                self._finish(failure)
+                return
+            if isinstance(failure, Internal | Overloaded):
                 self._refusal = self._refusal if isinstance(self._refusal, Internal) else failure
             self._front.readers.shun(node)
         elif share.flipped_at:
@@ -142,7 +153,7 @@ class Scatter:
                 self._untried[shard].insert(0, node)
         self._ask(group)
 
-    def _finish(self, shares: list[Share] | Unavailable) -> None:
+    def _finish(self, shares: list[Share] | Refused | Unavailable) -> None:
         if self._timer:
             self._timer.cancel()
         self._open.clear()

@@ -206,8 +206,8 @@ class Searcher:
         done = partial(_settle, search, self._merge)
         Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, done)
 
-    def _merge(self, search: _Search, shares: list[Share] | Unavailable) -> bytes | None:
-        if isinstance(shares, Unavailable):
+    def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
+        if not isinstance(shares, list):
             raise shares
         search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
@@ -271,6 +271,7 @@ class Searcher:
         share = self._share(carried(call.position), call.tenant, tenant, call.shards, call.query, call.whole)
         if not share.shards:
             raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
+        share.require_sendable()
         return share
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:

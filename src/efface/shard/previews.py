@@ -2,7 +2,7 @@
 
 import asyncio
 import heapq
-from collections.abc import AsyncIterator, Container, Iterable
+from collections.abc import AsyncIterator, Iterable
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Kind, record_detail
@@ -11,12 +11,14 @@ from efface.base.tasks import paced, paced_by
 from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag, texts_of
 from efface.engine.view import View
 from efface.shard import calls
+from efface.shard.listed import ListedSize
 from efface.shard.writes.updates import body_of
 
 TARGETS_A_STEP = 8
 HEADS_A_STEP = 1024
 READS_A_STEP = 32
 CROWD_BYTES = 32 * DIGEST_BYTES  # a record with more subjects is gone through once, however many targets it has
+_A_PLACE_BYTES = 5  # of a group, on the wire
 
 
 def _own_record(view: View, key: bytes) -> Head | None:
@@ -87,7 +89,7 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
         return calls.Previewed(each, whole, tally.groups)
     groups = list(range(len(tally.groups)))
     together = calls.Reached(len(tally.records), tally.chunks, len(tally.artifacts), groups)
-    together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, tally.records)
+    together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, tally)
     return calls.Previewed(answer.each, together, tally.groups)
 
 
@@ -98,6 +100,7 @@ class _Tally:
         self.targets = targets
         self.records, self.chunks, self.artifacts = set[bytes](), 0, set[bytes]()
         self.groups: list[bytes] = []
+        self.listed = ListedSize()
         self._crowds: dict[bytes, int] = {}  # by record, the place of its group
 
     async def add(self, view: View, target: bytes, reached: calls.Reached) -> None:
@@ -119,8 +122,10 @@ class _Tally:
                         self._crowds[head.key] = self._group(set(unpack(head.subjects)) - self.targets)
                     reached.groups.append(self._crowds[head.key])
         reached.artifacts = len(artifacts)
+        self.listed.add(len(reached.groups) * _A_PLACE_BYTES)
 
     def _group(self, subjects: set[bytes]) -> int:
+        self.listed.add(len(subjects) * DIGEST_BYTES + _A_PLACE_BYTES)
         self.groups.append(b"".join(subjects))
         return len(self.groups) - 1
 
@@ -131,30 +136,35 @@ def _whole(view: View) -> calls.Reached:
     return calls.Reached(catalog.records - len(guests), catalog.chunks - sum(guests), catalog.artifacts)
 
 
-async def _add_what_stays(
-    view: View, call: calls.Preview, each: list[calls.Reached], taken: Container[bytes]
-) -> tuple[int, int]:
+async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally) -> tuple[int, int]:
     """Returns how many distinct records mention any of the targets, and how many artifacts are named after any."""
     unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
     naming: set[bytes] = set()
     crowds: dict[bytes, dict[str, list[str]]] = {}
+    unread: list[tuple[list[str], list[bytes]]] = []  # the lists of ids, and the keys for each
     async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
             reached.near = await _near(view, question, crowds)
+            tally.listed.add_ids(reached.near)
             if not question.address:
                 continue
             staying = []
             candidates = view.tagged(mention_tag(question.address)) + unparsed.get(question.address, [])
             async for keys in paced(candidates, HEADS_A_STEP):
-                staying += [key for key in keys if key not in taken and _own_record(view, key)]
+                staying += [key for key in keys if key not in tally.records and _own_record(view, key)]
             named = {*view.tagged(name_tag(question.address)), *returning.get(question.address, ())}
             mentioning.update(staying)
             naming |= named
             reached.mentions_count, reached.named_count = len(staying), len(named)
-            reached.mentions = await _ids(view, heapq.nsmallest(call.listed, staying))
-            reached.named = await _ids(view, heapq.nsmallest(call.listed, named))
+            for ids, found in (reached.mentions, staying), (reached.named, named):
+                unread.append((ids, heapq.nsmallest(call.listed, found)))
+                tally.listed.expect(len(unread[-1][1]))
+    async for lists in paced_by(unread, READS_A_STEP, lambda each: len(each[1])):
+        for ids, keys in lists:
+            ids += await _ids(view, keys)
+            tally.listed.add_text(ids)
     return len(mentioning), len(naming)
 
 
