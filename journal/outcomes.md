@@ -8,13 +8,13 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Outcome | Rows | Means |
 | --- | --- | --- |
 | Fixed | 22 | The test named shows it |
-| Partly fixed | 34 | The test shows a part, and the row says what is left |
+| Partly fixed | 35 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 3 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 6 | Left, since this release is about correctness |
-| Not reached | 32 | A fix may exist, however large, and none was built |
+| Not reached | 31 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -124,7 +124,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K18 | Tied hits swap, and a deep hybrid rank is off by one | Partly fixed | `test_tied_hits_whose_keys_share_32_bits_come_in_one_order`. The deep rank was not reached |
 | K19 | A broken worker gets a sound input set aside | Partly fixed | `test_a_broken_worker_beside_a_sound_one_sets_nothing_aside`. Not for workers with one token and no lasting name |
 | K20 | A rebuild may pass 1,000,000 sources | Not a bug | The limit is for posting. To refuse the rebuild would take a summary from its bystanders |
-| K21 | A killed process loses lines of the audit trail | Not reached | [Three ways](bugs/open/killed_process_loses_look_ups.md) were weighed. Shown by `test_a_look_up_is_in_the_trail_though_its_process_is_killed` |
+| K21 | A killed process loses lines of the audit trail | Partly fixed | `test_who_looked_or_was_refused_is_in_the_trail_though_the_process_is_killed_as_it_replies`. [The count of repeats](bugs/killed_process_loses_look_ups.md) can be lost, or any token could grow the log without bound |
 | K22 | A wrong `tls` is not named | Fixed | `tests/node/test_tls_check.py`. Of only two founders, neither can tell who is right |
 | K23 | A generated TypeScript client does not compile | Fixed | `test_a_generated_client_may_leave_out_optional_fields_and_fill_open_objects` |
 | K24 | A slice that takes an hour fails every snapshot | Fixed | `test_a_slice_may_take_over_an_hour_to_be_saved` |

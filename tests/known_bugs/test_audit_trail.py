@@ -1,4 +1,4 @@
-"""Look-ups that the audit trail loses."""
+"""Repeats of a look-up that the audit trail loses."""
 
 import asyncio
 

@@ -1,11 +1,13 @@
 """A token that is gone stays gone, and the audit trail says what happened."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
+from efface.base.net.rpc import Address
 from efface.cluster.control import commands as c
 from tests.simulation.faults import Faults
 from tests.simulation.gateway import Gateway
@@ -160,3 +162,31 @@ async def test_look_ups_are_all_counted_once_in_few_entries_and_name_nobody(clie
     words = [line[3].split() for line in lines]
     assert (sum(int(one[1]) for one in words), sum(int(one[3]) for one in words)) == (200, 2000)
     assert "guess" not in repr(lines)
+
+
+@pytest.mark.parametrize("role", ["audit", "read"])
+def test_who_looked_or_was_refused_is_in_the_trail_though_the_process_is_killed_as_it_replies(role):
+    @scenario(nodes=1)
+    async def script(clients):
+        preview = s.Preview([s.Target("ada")])
+        busy, token = await new_token(clients, "audit"), await new_token(clients, role)
+        for _ in range(100):  # by when notes are far apart
+            await ask_as(clients, busy, "preview", TENANT, preview)
+            await asyncio.sleep(0.7)
+        with contextlib.nullcontext() if role == "audit" else pytest.raises(Refused):
+            await ask_as(clients, token, "preview", TENANT, preview)
+        clients.world.machines["n1"].kill_process(Address("n1", "serve", 0))
+        assert [line[1] for line in await trail(clients) if line[0] == token.id] == [
+            "look_up" if role == "audit" else "refused"
+        ]
+
+    script()
+
+
+@scenario(nodes=1)
+async def test_a_look_up_is_not_answered_while_the_trail_cannot_list_it(clients):
+    token = await new_token(clients, "audit")
+    delay(clients, 30, lambda _, __, call: is_a(call, "Propose") and isinstance(call.commands[0], c.Note))
+    with pytest.raises(Unavailable, match="audit trail"):
+        await ask_as(clients, token, "preview", TENANT, s.Preview([s.Target("ada")]))
+    clients.world.wires.taps.clear()

@@ -1,5 +1,6 @@
 """The table of endpoints. Routing, access checks, decoding and the OpenAPI description all read it."""
 
+import inspect
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,6 +17,7 @@ from efface.base.read_index import ReadIndex
 JSON = "application/json"
 HTML = "text/html; charset=utf-8"
 PROMETHEUS = "text/plain; version=0.0.4; charset=utf-8"
+LOOK_UP_WAIT_S = 10.0  # for its line in the audit trail, without which it is not answered
 
 ANY_ROLE: tuple[s.Role, ...] = get_args(s.Role)
 _ALL_BUT_METRICS = tuple(role for role in ANY_ROLE if role != "metrics")
@@ -70,11 +72,12 @@ class Route:
         if self.looks_up:
             object.__setattr__(self, "act", partial(_look_up, self.name, self.act))
 
-    def note_refusal(self, service: Service, grant: Grant, tenant: str, refusal: Refused) -> None:
-        """The audit trail has every denial, and any refusal of what it would have listed."""
+    def note_refusal(self, service: Service, grant: Grant, tenant: str, refusal: Refused) -> int:
+        """The audit trail has every denial, and any refusal of what it would have listed. As `note_call`."""
         is_listed = self.looks_up or self.urgent or (self.roles == () and not self.reads_only)
         if is_listed or refusal.status == 403:
-            service.note_call(grant, self.name, tenant, refusal=refusal.code)
+            return service.note_call(grant, self.name, tenant, refusal=refusal.code)
+        return 0
 
     def authorize(self, grant: Grant | None, tenant: str) -> Grant:
         """The grant, if it may use this route on the tenant in the path (empty if there is none)."""
@@ -88,8 +91,15 @@ class Route:
 
 
 def _look_up(name: str, act: Callable[[Service, Call], Any], service: Service, call: Call) -> Any:
-    service.note_call(call.grant, name, call.tenant, len(getattr(call.request, "targets", [call.request])))
-    return act(service, call)
+    note = service.note_call(call.grant, name, call.tenant, len(getattr(call.request, "targets", [call.request])))
+    return _once_noted(service, note, partial(act, service, call)) if note else act(service, call)
+
+
+async def _once_noted(service: Service, note: int, act: Callable[[], Any]) -> Any:
+    if inspect.isawaitable(answer := act()):
+        answer = await answer
+    await service.until_noted(note, LOOK_UP_WAIT_S)
+    return answer
 
 
 def _forbidden(message: str) -> Refused:

@@ -123,8 +123,13 @@ class Service(Protocol):
 
     def get_operation(self, operation: str) -> Answer[s.Operation]: ...
 
-    def note_call(self, grant: Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> None:
-        """For the audit trail: a look-up of so many targets, or a call that was refused with this code."""
+    def note_call(self, grant: Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> int:
+        """For the audit trail: a look-up of so many targets, or a call that was refused with this code.
+
+        Returns the number of the note that its reply must wait for, or 0.
+        """
+
+    async def until_noted(self, note: int, timeout_s: float) -> None: ...
 
     def create_token(self, grant: Grant, request: s.NewToken) -> Answer[s.IssuedToken]: ...
 

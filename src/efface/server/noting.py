@@ -1,7 +1,8 @@
 """Tells the audit trail of look-ups and refusals, which change nothing and so are in no other command.
 
-Every entry of the log is kept for ever and read by every process, so calls are counted here and noted together. The
-first after a quiet minute is noted at once, and the gap between notes then doubles, up to a minute.
+Every entry of the log is kept for ever and read by every process, so calls are counted here and noted together, at gaps
+that double up to a minute. A call is noted before its reply, unless the last minute has a line for the same token,
+route, tenant and outcome. So a process that is killed can lose how often a token looked, and not that it did.
 """
 
 import asyncio
@@ -18,33 +19,48 @@ FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
 TALLIES_A_NOTE = 500
 SEVERAL = "several"  # in place of a token, a route or a reason
 
+Line = tuple[str, str, str, str]  # a token, a route, a tenant, and why it was refused
+
 
 class Noting(Front):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
-        self._tallies: dict[tuple[str, str, str, str], list[int]] = {}  # the calls and targets of each
-        self._unsent: c.Note | None = None
+        self._tallies: dict[Line, list[int]] = {}  # the calls and targets of each
+        self._unsent: tuple[c.Note, list[Line]] | None = None
+        self._noted_s: dict[Line, float] = {}
         self._sent_s = -FIRST_GAP_S
-        self._counted, self._sending = Signal(), asyncio.Lock()
+        self._made = self._landed = self._awaited = 0  # notes, by their numbers
+        self._counted, self._hurried, self._noted, self._sending = Signal(), Signal(), Signal(), asyncio.Lock()
 
-    def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> None:
+    def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> int:
         """A tenant is named only if it exists or is the token's own: any other text in a path might be anything."""
         named = grant.tenant or (tenant if tenant and self.tenant_key(tenant) in self.state.tenants else "")
-        key = grant.id, route, named, refusal
-        if key not in self._tallies and len(self._tallies) >= TALLIES_A_NOTE:
+        line = grant.id, route, named, refusal
+        if line not in self._tallies and len(self._tallies) >= TALLIES_A_NOTE:
             is_full = len(self._tallies) >= 2 * TALLIES_A_NOTE
-            key = SEVERAL if is_full else grant.id, SEVERAL, "", refusal and SEVERAL
-        tally = self._tallies.setdefault(key, [0, 0])
+            line = SEVERAL if is_full else grant.id, SEVERAL, "", refusal and SEVERAL
+        tally = self._tallies.setdefault(line, [0, 0])
         tally[0] += 1
         tally[1] += targets
         self._counted.notify()
+        if line in self._noted_s and now_s() < self._noted_s[line] + LONGEST_GAP_S:
+            return 0
+        self._awaited = self._made + 1
+        self._hurried.notify()
+        return self._awaited
+
+    async def until_noted(self, note: int, timeout_s: float) -> None:
+        await self._noted.until(lambda: self._landed >= note, timeout_s, "the audit trail cannot be written now")
 
     async def keep_noting(self) -> NoReturn:
         gap_s = FIRST_GAP_S
         while True:
             if self._tallies or self._unsent:
                 await attempt(self.send_note())
-                await asyncio.sleep(gap_s)
+                if self._awaited <= self._landed:
+                    await self._hurried.wait(gap_s)
+                elif self._unsent:
+                    await asyncio.sleep(FIRST_GAP_S)
                 gap_s = min(2 * gap_s, LONGEST_GAP_S)
             else:
                 await self._counted.wait(LONGEST_GAP_S)
@@ -54,14 +70,20 @@ class Noting(Front):
         """A note that may have been appended is sent again as it was, so that the trail can tell."""
         async with self._sending:
             if self._tallies and not self._unsent:
-                await asyncio.sleep(self._sent_s + FIRST_GAP_S - now_s())  # a reader of the trail may hurry it, so far
+                if self._awaited <= self._made:  # a reader of the trail may hurry it, so far
+                    await self._hurried.wait(self._sent_s + FIRST_GAP_S - now_s())
                 self._sent_s = now_s()
                 counted, self._tallies = self._tallies, {}
                 tallies = [
                     c.Tally(by, route, self.sealer.seal_name(tenant) if tenant else None, refusal, *counts)
                     for (by, route, tenant, refusal), counts in counted.items()
                 ]
-                self._unsent = c.Note(secrets.token_bytes(12), tallies)
+                self._unsent = c.Note(secrets.token_bytes(12), tallies), list(counted)
+                self._made += 1
             if self._unsent:
-                await self.mirror.propose(self._unsent)
-                self._unsent = None
+                note, lines = self._unsent
+                await self.mirror.propose(note)
+                recent = {line: at_s for line, at_s in self._noted_s.items() if now_s() < at_s + LONGEST_GAP_S}
+                self._noted_s = recent | dict.fromkeys(lines, now_s())
+                self._unsent, self._landed = None, self._made
+                self._noted.notify()

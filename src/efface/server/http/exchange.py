@@ -19,11 +19,14 @@ from efface.api.service import Grant, Service
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
+from efface.base.tasks import attempt
 from efface.server.http.batches import Batches, Clocks
 from efface.server.http.capacity import Allowance, Capacity
 from efface.server.http.piecemeal import decode_batch, is_long_batch
 from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
+
+REFUSAL_WAIT_S = 1.0  # for its line in the audit trail
 
 _encode = msgspec.json.Encoder().encode
 OK = {
@@ -187,27 +190,44 @@ class Exchange(msgspec.Struct, eq=False):
                     return
                 response = _success(answer, route.media)
         except Exception as error:
-            response = self.failed(error)
-        self._finish(response)
+            self._fail(error)
+        else:
+            self._finish(response)
 
     def failed(self, error: Exception) -> Response:
-        """The response to an error, which the audit trail learns of if it lists such refusals."""
+        """The response to an error that cannot wait for the audit trail."""
+        self._note(error)
+        return _response_to(error)
+
+    def _fail(self, error: Exception) -> None:
+        response = _response_to(error)
+        if note := self._note(error):
+            noted = asyncio.create_task(attempt(self.desk.service.until_noted(note, REFUSAL_WAIT_S)))
+            self.desk.tasks.add(noted)
+            noted.add_done_callback(self.desk.tasks.discard)
+            noted.add_done_callback(lambda _: self._finish(response))
+        else:
+            self._finish(response)
+
+    def _note(self, error: Exception) -> int:
+        """Tells the audit trail, if it lists such refusals. Returns the note to wait for, or 0."""
         match, service = self.match, self.desk.service
         if isinstance(error, Refused) and type(match) is Match and match.route.roles is not None:
             with contextlib.suppress(Unavailable):
                 if grant := service.grant(self.token):
-                    match.route.note_refusal(service, grant, match.tenant, error)
-        return _response_to(error)
+                    return match.route.note_refusal(service, grant, match.tenant, error)
+        return 0
 
     def _answered(self, answer: asyncio.Future[Any]) -> None:
         self._write = None
         try:
             response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in run
         except asyncio.CancelledError:
-            response = _DROPPED if self.abandoned else _STOPPED
+            self._finish(_DROPPED if self.abandoned else _STOPPED)
         except Exception as error:
-            response = self.failed(error)
-        self._finish(response)
+            self._fail(error)
+        else:
+            self._finish(response)
 
     def _finish(self, response: Response) -> None:
         desk, match = self.desk, self.match
