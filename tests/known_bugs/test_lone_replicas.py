@@ -6,7 +6,6 @@ from efface.api import schemas as s
 from efface.base.tasks import attempt
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
-from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import simulated
 
 
@@ -31,17 +30,3 @@ async def test_a_disk_from_just_before_the_last_write_does_not_answer_alone(shop
     machine.swap_disk(image)
     machine.disk_is_current = True  # no stamp was written between the two
     assert await found_alone(shop, machine) in (None, ["first", "last"])
-
-
-@known_bug("lone_replica_shows_uncommitted")
-@simulated(nodes=5)
-async def test_a_replica_that_starts_alone_shows_no_record_that_was_never_committed(shop):
-    await shop.store(record("first", "text"))
-    machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
-    shop.world.wires.taps.append(lambda _, __, call: 1e6 if is_a(call, "Replicate") else None)
-    writing = shop.world.spawn(shop.through(machine.name).is_stored(record("uncommitted", "text")))
-    await asyncio.sleep(0.3)
-    writing.cancel()
-    for each in machine, *peers:
-        each.kill()
-    assert await found_alone(shop, machine) in (None, ["first"])

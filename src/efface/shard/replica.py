@@ -37,6 +37,8 @@ class Replica:
     - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
       loaded afresh from its files, and after the log has been told that it may have lost items.
     - It answers readers only while it is open, trusted by the log and vouched for (replication/vouching.py).
+    - Its files do not say which records were committed. So after a load it answers only once it is level: every
+      trusted replica has what it has.
     - It signs only while it is open and trusted.
     """
 
@@ -52,6 +54,7 @@ class Replica:
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self._compared = 0
+        self._is_level = True  # or it has loaded items since
         self.changed = Signal()  # its members, or whether it is open or vouched for
         self.heard = 0  # calls from its primary
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
@@ -78,11 +81,15 @@ class Replica:
         is_trusted = self.env.node in self.shard.trusted
         if not is_trusted:  # then the log has it compared
             self.uncompared = ()
-        self.env.board.set_serving(self.number, self.open and is_trusted and self.is_vouched)
+        self.env.board.set_serving(self.number, self.open and is_trusted and self.is_vouched and self._is_level)
         self.changed.notify()
 
     def vouch(self) -> None:
         self.uncompared = ()
+        self.publish()
+
+    def note_level(self) -> None:
+        self._is_level = True
         self.publish()
 
     def note_merged(self, node: str) -> None:
@@ -174,6 +181,7 @@ class Replica:
             self.env.metrics["efface_corruption_total"] += 1
         if is_news or self.env.node in self.state.losses.incomplete.get(self.number, ()):  # the files may be back
             await self._declare_suspect(synced=True, lacks_files=bool(self.incomplete))
+        self._is_level &= not loaded
         self.open, self.has_loaded = not self._broken, True
         self.publish()
 
@@ -350,6 +358,7 @@ class Replica:
         await self.show((call.term, 0))
         self._check_link(call)
         self.vouch()
+        self.note_level()
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)

@@ -51,12 +51,17 @@ class Follower:
         self.synced = 0  # the last ticket that the member has synced
         self.confirmed = 0  # the last ticket whose new records it shows
         self.merged = False  # the primary has taken whatever this member had that was newer
-        self.reconciled = False
+        self.is_copied = False  # it has been given all that the primary held
+        self.reconciled = False  # and it has been told so
         self.room: Room | None = None  # on its disk, as of its last answer
 
     def tick(self) -> bool:
         """Whether the member is silent. Counting ticks, not seconds, keeps our own pause from blaming it."""
         self._ticks_unanswered += 1
+        return self.is_silent
+
+    @property
+    def is_silent(self) -> bool:
         return self._ticks_unanswered * TICK_S > SILENT_S
 
     @property
@@ -161,9 +166,13 @@ class Follower:
         while tenants:
             found = await self._send_artifacts(tenants) - revived
             tenants, revived = {tenant for tenant, _ in found}, revived | found
+        self.is_copied = True
+        return differed
+
+    async def level(self) -> None:
+        """Lets the member show all that it holds."""
         await self._call(calls.Level)
         self.reconciled = True
-        return differed
 
     async def _send_records(self) -> tuple[int, set[bytes]]:
         """All but artifacts. Returns how many items differed, and the tenants among them that have artifacts."""

@@ -161,12 +161,30 @@ class Primary:
                 await self._progress.wait(1.0)
         self._whole = True
         self._progress.notify()
+        await self._until_trusted_have_all()
+        self.replica.note_level()
         while not self._is_level:
             await self._progress.wait(1.0)
         await insist(partial(self._show, 0))
         await insist(self._kill_orphans)
         self._has_no_orphans = True
         self._progress.notify()
+
+    async def _until_trusted_have_all(self, but_silent: bool = False) -> None:
+        """Then no record that is here now can be lost, whichever of them leads next."""
+        ticket = self._ticket
+
+        def lacks(node: str) -> bool:
+            link = self._links[node][0]
+            return not (link.is_copied and link.synced >= ticket) and not (but_silent and link.is_silent)
+
+        while (
+            not self.current
+            or self.replica.shard.epoch != self._epoch
+            or self._synced < ticket
+            or any(map(lacks, self._others(self.replica.shard.trusted)))
+        ):
+            await self._progress.wait(TICK_S)
 
     async def _merge_again(self) -> bool:
         """Whether that brought anything: an artifact may have died here of a source that another member has mended."""
@@ -218,6 +236,10 @@ class Primary:
             await insist(partial(link.confirm, self._confirmable))
         while True:
             self.env.metrics["efface_items_levelled_total"] += await insist(link.reconcile)
+            self._progress.notify()
+            # One that is not trusted yet becomes so in the command that drops the silent ones.
+            await self._until_trusted_have_all(but_silent=link.node not in self.replica.shard.trusted)
+            await insist(link.level)
             self._progress.notify()
             await asyncio.sleep(RECOMPARE_S)
 

@@ -1,0 +1,58 @@
+"""A replica's files do not say which of its records were committed."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.tasks import attempt
+from tests.simulation.plain import record
+from tests.simulation.scenarios import is_a
+from tests.simulation.scripted import PATIENCE_S, simulated, within
+
+
+def carries_items(call):
+    return is_a(call, "Fetch") or (is_a(call, "Replicate") and call.changes)
+
+
+async def leave_uncommitted(shop):
+    """Only the primary gets the record. Returns the replicas' machines, the primary's first."""
+    await shop.store(record("first", "text"))
+    machines = list(map(shop.world.machines.get, shop.shards[0].members))
+    shop.world.wires.taps.append(lambda _, __, call: 1e6 if carries_items(call) else None)
+    writing = shop.world.spawn(shop.through(machines[0].name).is_stored(record("uncommitted", "text")))
+    await asyncio.sleep(0.3)
+    writing.cancel()
+    return machines
+
+
+async def is_shown(shop):
+    reply = await attempt(shop.once("search", s.Search(text="text")))
+    found = [hit.record for hit in reply.hits] if reply else []
+    return "uncommitted" in found or await attempt(shop.once("get_record", id="uncommitted"))
+
+
+@pytest.mark.parametrize("started", [1, 2, 3])
+@simulated(nodes=5)
+async def test_a_replica_that_starts_shows_no_record_that_was_never_committed(shop, started):
+    machines = await leave_uncommitted(shop)
+    for machine in machines:
+        machine.kill()
+    for machine in machines[:started]:
+        machine.start()
+    assert not await within(30, lambda: is_shown(shop.through(machines[0].name)), 0.1)
+
+
+@simulated(nodes=5)
+async def test_a_record_that_a_lone_replica_has_shown_outlasts_that_replica(shop):
+    alone, *peers = await leave_uncommitted(shop)
+    for machine in alone, *peers:
+        machine.kill()
+    shop.world.wires.taps.clear()
+    alone.start()
+    assert await within(PATIENCE_S, lambda: is_shown(shop.through(alone.name)), 0.01)
+    shop.lose(alone.name)
+    for machine in peers:
+        machine.start()
+    await asyncio.sleep(30)
+    assert await shop.found("text") == ["first", "uncommitted"]
