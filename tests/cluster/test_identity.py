@@ -132,3 +132,27 @@ def test_monitoring_needs_only_its_own_role_and_look_ups_are_listed(tmp_path):
             client.preview("acme", "ada@example.com", "bob@example.com")
         shown = CliRunner().invoke(main, ["audit", "--config", str(cluster.client_toml)]).output
         assert "preview: 1 call, 2 targets" in shown and "lineage: forbidden" in shown and "ada" not in shown
+
+
+def test_a_removal_ends_only_once_the_nodes_open_connections_to_etcd_are_closed(tmp_path):
+    def is_answered(connection):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", "/version")
+            return b"etcdserver" in connection.getresponse().read()
+        return False
+
+    with LocalCluster(tmp_path, nodes=4, shards=1, **SMALL) as cluster, contextlib.ExitStack() as stack:
+        tls = pki.peer_context(cluster.configs[3].folder, server=False)
+        connections = [
+            http.client.HTTPSConnection(config.me.host, config.me.port + port, timeout=30, context=tls)
+            for config in cluster.configs[:3]
+            for port in (ETCD_CLIENT_PORT, ETCD_PEER_PORT)
+        ]
+        for connection in connections:
+            stack.callback(connection.close)
+            assert is_answered(connection)
+        command(cluster, "remove", "n4", "--yes", "--wait")
+        assert not any(map(is_answered, connections))
+        settled(cluster, "n1", "n2", "n3")
+        restarts = [cluster.log_path(node).read_text().count("starting etcd again") for node in range(3)]
+        assert restarts == [1, 1, 1]

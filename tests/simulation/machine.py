@@ -16,6 +16,7 @@ from efface.base.versions import SPOKEN
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.etcd.calls import (
+    Bar,
     BootWitnessed,
     DiskRecovered,
     EnterEra,
@@ -94,6 +95,7 @@ class Machine:
         warden.handle(SetControl, lambda call: self.etcd.set_control(self.name, call))
         warden.handle(FoundEra, self._found_era)
         warden.handle(EnterEra, self._enter_era)
+        warden.handle(Bar, lambda _: True)
         warden.handle(LacksVote, lambda _: False)
         warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
         warden.handle(GetStanding, lambda _: self.standing)

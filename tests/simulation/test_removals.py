@@ -4,6 +4,8 @@ import asyncio
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.cluster.control.doorkeeper import GRACE_S
+from efface.cluster.etcd.calls import Bar
 from tests.simulation.test_lost_shards import bare
 
 
@@ -23,3 +25,25 @@ async def test_a_cluster_without_encryption_is_healthy_after_a_removal(clients):
     await world.until(lambda: "n2" not in world.etcd.state.admissions.withdrawn, 60)
     await asyncio.sleep(10)
     assert (await world.ask("cluster", node="n1")).problems == []
+
+
+@bare(nodes=6, shards=2)
+async def test_the_voters_start_etcd_again_in_turn_and_a_dead_one_holds_up_no_removal(clients):
+    world, asked_s = clients.world, {}
+
+    def note(sender, _, call):
+        if isinstance(call, Bar):
+            asked_s.setdefault(sender.node, world.loop.now_s)
+
+    world.wires.taps.append(note)
+    await world.ask("remove_node", id="n6", node="n1")
+    await world.until(lambda: world.etcd.state.nodes["n6"].state != "removed", 60)
+    await asyncio.sleep(GRACE_S / 2)
+    world.machines["n2"].kill(power=True)
+    async with asyncio.timeout(60):
+        while "n6" in [node.name for node in (await world.ask("cluster", node="n1")).nodes]:
+            await asyncio.sleep(0.1)
+    assert list(asked_s) == ["n1", "n3", "n4", "n5"]
+    assert world.etcd.state.admissions.lingering == {"n6": ("n2",)}
+    world.machines["n2"].start()
+    await world.until(lambda: world.etcd.state.admissions.lingering, 60)

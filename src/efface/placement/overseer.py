@@ -91,13 +91,14 @@ class Overseer:
                 node.incarnation,
             )
             for name, node in state.nodes.items()
-            if name not in state.admissions.withdrawn
+            if not plan.is_shut_out(state, name, health.away_s)
         ]
         sick = list(filter(health.is_sick, state.nodes))
         problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick)
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
-        changes = plan.changes(state) or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
+        changes = plan.changes(state, health.away_s)
+        changes = changes or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
         return s.Cluster(nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False))
 
     async def left_etcd(self) -> None:
@@ -173,7 +174,8 @@ class Overseer:
 
         They do not wait for ever, but no erasure sees moves begin on its shards more than once.
         """
-        if not wants and not plan.changes(self._state):  # while copies use up the budget, more moves may follow
+        # While copies use up the budget, more moves may follow.
+        if not wants and not plan.changes(self._state, self._health.away_s):
             self._yielded_s = 0.0
         if not wants or balance.is_repairing(self._state, set(present)):
             return []

@@ -140,7 +140,13 @@ def _lack(name: str, shard: Shard) -> str:
     return f"{name} is catching up" + (f" with {shard.primary}" if name != shard.primary else "")
 
 
-def changes(state: ClusterState) -> list[str]:
+def is_shut_out(state: ClusterState, name: str, away: Collection[str]) -> bool:
+    """Whether a removal is over: no voter that is up takes a connection of the node, or has one still."""
+    voters = state.admissions.lingering.get(name, ())
+    return name in state.admissions.withdrawn and all(voter in away or voter not in state.control for voter in voters)
+
+
+def changes(state: ClusterState, away: Collection[str] = ()) -> list[str]:
     """What is under way, in words."""
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
@@ -159,7 +165,7 @@ def changes(state: ClusterState) -> list[str]:
     for name, node in state.nodes.items():
         if not node.started and not node.leaving:
             told.append(f"waiting for {name} to start")
-        elif node.state == "leaving" or (node.leaving and name not in state.admissions.withdrawn):
+        elif node.state == "leaving" or (node.leaving and not is_shut_out(state, name, away)):
             told.append(f"removing {name}")
         elif node.is_rotating and not node.leaving:
             told.append(f"rotating the data key of {name}")

@@ -7,7 +7,7 @@ from msgspec import Struct
 from efface.base.config.settings import Admission, Authority, NodeConfig
 from efface.base.net.roll import Roll
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Node
+from efface.cluster.control.model import Node, without
 
 # The commands after which the roll may be another.
 CHANGES = c.Entrust | c.AddNode | c.Withdraw
@@ -18,6 +18,7 @@ class Admissions(Struct):
     by_node: dict[str, Admission] = {}
     serials: dict[str, bytes] = {}
     withdrawn: list[str] = []
+    lingering: dict[str, tuple[str, ...]] = {}  # by withdrawn node: the voters at whose etcd it may still be connected
 
     @property
     def operator_key(self) -> bytes:
@@ -54,6 +55,12 @@ class Admissions(Struct):
             case c.Withdraw() if command.node in nodes and command.node not in self.withdrawn:
                 if nodes[command.node].state == "removed":
                     self.withdrawn.append(command.node)
+                    self.lingering |= {command.node: command.voters} if command.voters else {}
+
+    def bar(self, command: c.Barred) -> None:
+        for name in self.withdrawn[: command.withdrawn]:
+            if voters := without(self.lingering.pop(name, ()), command.voter):
+                self.lingering[name] = voters
 
 
 def entrusting(config: NodeConfig, before: Admissions) -> list[c.Command]:

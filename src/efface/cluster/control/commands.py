@@ -274,6 +274,14 @@ class Withdraw(Base):
     """A removed node's key opens nothing any more."""
 
     node: str
+    voters: tuple[str, ...] = ()  # whose etcd keeps the connections that it has open, until they log `Barred`
+
+
+class Barred(Base):
+    """This voter's etcd has started since so many nodes were withdrawn, and so has no connection of theirs."""
+
+    voter: str
+    withdrawn: int
 
 
 class Retire(Base):
@@ -676,6 +684,7 @@ Command = (
     | AddNode
     | Entrust
     | Withdraw
+    | Barred
     | Retire
     | Revoke
     | RevokeReplicas

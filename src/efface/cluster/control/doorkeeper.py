@@ -1,14 +1,15 @@
-"""Withdraws the key of a node whose removal is over, and tells the operator of any door that stands open."""
+"""Withdraws the key of a node whose removal is over, shuts it out of etcd, and tells of any door that stands open."""
 
 from efface.base.config.exposure import unencrypted
 from efface.base.net.rpc import Address
-from efface.base.tasks import every, now_s
+from efface.base.tasks import every, now_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.etcd.calls import SetControl
+from efface.cluster.etcd.calls import Bar, SetControl
 
 STEP_S = 0.5
 GRACE_S = 4.0  # in which a removed node that is running hears of it, and wipes its replicas and its shares
+TURN_S = 10.0  # how long a voter waits for each one before it to start its etcd again
 SHARED_KEY = (
     "the cluster's signing key is one that every node has held, so a removed node's folder can sign certificates"
     " and open ports; run `efface cluster rotate-keys DIR`"
@@ -19,9 +20,11 @@ class Doorkeeper:
     def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._done_since_s: dict[str, float] = {}
+        self._barred: dict[str, bytes] = {}  # the withdrawn nodes that have no connection to this node's etcd
+        self._unbarred_since_s: float | None = None
 
     async def run(self) -> None:
-        await every(STEP_S, self._step)
+        await together(every(STEP_S, self._step), every(STEP_S, self._bar))
 
     async def _step(self) -> None:
         self._warn()
@@ -34,7 +37,23 @@ class Doorkeeper:
             # Its member of etcd may be needed for the vote that removes it.
             wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
             if await self._env.net.call(Address(me, "supervisor"), wanted, 2.0):
-                await self._mirror.propose(*map(c.Withdraw, due))
+                await self._mirror.propose(*(c.Withdraw(name, state.control) for name in due))
+
+    async def _bar(self) -> None:
+        """Etcd checks a connection only when it is made. So the voters start it again, one at a time."""
+        state, me = self._state, self._env.node
+        withdrawn = state.admissions.roll.withdrawn
+        if me not in state.control or withdrawn == self._barred:
+            self._unbarred_since_s = None
+            return
+        self._unbarred_since_s = self._unbarred_since_s or now_s()
+        owing = {voter for voters in state.admissions.lingering.values() for voter in voters}
+        before = [voter for voter in state.control[: state.control.index(me)] if voter in owing or me not in owing]
+        is_due = now_s() >= self._unbarred_since_s + TURN_S * len(before)
+        if is_due and await self._env.net.call(Address(me, "supervisor"), Bar(withdrawn), 2.0):
+            if me in owing:
+                await self._mirror.propose(c.Barred(me, len(withdrawn)))
+            self._barred, self._unbarred_since_s = withdrawn, None
 
     def _is_done(self, name: str) -> bool:
         state, node = self._state, self._state.nodes[name]

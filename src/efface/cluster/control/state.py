@@ -105,6 +105,8 @@ class ClusterState(Keyring, Struct):
             case c.Retire() if command.node in self.nodes:
                 if command.node not in self.members or len(self.members) > command.leaves:
                     self.nodes[command.node].leaving = True
+            case c.Barred():
+                self.admissions.bar(command)
             case c.Revoke():
                 revocation.revoke(self, command)
             case c.RevokeReplicas():

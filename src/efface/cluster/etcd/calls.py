@@ -24,6 +24,14 @@ class SetControl(Call[bool]):
     position: int  # of the log state that they were read from, so that a lagging steward undoes nothing
 
 
+class Bar(Call[bool]):
+    """Has etcd started again, unless it has been since these nodes were withdrawn. The reply says that it is back."""
+
+    own_node_only = True
+
+    withdrawn: dict[str, bytes]  # as in the roll
+
+
 class LacksVote(Call[bool]):
     """Whether this node should vote in etcd and does not."""
 

@@ -13,12 +13,13 @@ from collections.abc import Mapping
 from efface.base.config import pki
 from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
+from efface.base.net.roll import Roll
 from efface.base.net.rpc import Network
 from efface.cluster.etcd.binary import Binary
-from efface.cluster.etcd.calls import ControlSet, FoundEra, LacksVote, SetControl
+from efface.cluster.etcd.calls import Bar, ControlSet, FoundEra, LacksVote, SetControl
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.notes import Notebook, Seat, read_notes
-from efface.cluster.etcd.process import Ending, Folder, Running, diagnose, run_etcd
+from efface.cluster.etcd.process import Ending, Folder, Running, bar_withdrawn, diagnose, run_etcd
 from efface.cluster.etcd.roster import Registrar, Roster, client_url, peer_url
 from efface.cluster.etcd.stamps import Stamper
 from efface.cluster.etcd.upkeep import Upkeep
@@ -33,6 +34,7 @@ RESTART_DELAY_MAX_S = 2.0
 CRASHES_TO_GIVE_UP = 3
 CRASH_MEMORY_S = 600.0
 STRANDED_AFTER_S = 5.0
+RESTART_S = 10.0  # a restart that is meant counts as no change of members for so long
 REMIND_EVERY_S = 10.0
 WITHOUT_MAJORITY = "If there will never be one, accept an old disk with --trust-disk, or restore from a snapshot"
 
@@ -61,10 +63,18 @@ class EtcdMember:
         self._remind_at = 0.0
         self._era = self._notes.control.era  # that the node's other processes run in
         self._to_found: ControlSet | None = None
-        self.pid: int | None = None  # of the etcd process, while one runs
+        self._etcd: Running | None = None
+        self._to_bar = Roll()
+        self._restart: tuple[float, set[str]] = 0.0, set()  # when it should be over, and the voters before it
+        net.handle(Bar, self._on_bar)
         net.handle(LacksVote, lambda _: self._lacks_vote())
         net.handle(FoundEra, self._on_found_era)
         net.handle(SetControl, self._on_set_control)
+
+    @property
+    def pid(self) -> int | None:
+        """Of the etcd process, while one runs."""
+        return self._etcd.pid if self._etcd else None
 
     @property
     def disk_is_current(self) -> bool:
@@ -123,7 +133,23 @@ class EtcdMember:
 
     def _on_set_control(self, call: SetControl) -> bool:
         self._stamper.adopt(ControlSet(call.members, call.position, self._era))
-        return bool(self._config.settings.etcd_endpoints) or self._voters == set(map(peer_url, call.members))
+        over_at, before = self._restart
+        voters = self._voters or (before if self._loop.time() < over_at else set())
+        return bool(self._config.settings.etcd_endpoints) or voters == set(map(peer_url, call.members))
+
+    def _on_bar(self, call: Bar) -> bool:
+        self._to_bar = Roll(withdrawn=call.withdrawn)
+        is_back = self._etcd is not None and self._bars_all(self._etcd.barred) and bool(self._voters)
+        return bool(self._config.settings.etcd_endpoints) or is_back
+
+    def _bars_all(self, roll: Roll) -> bool:
+        return roll.including(self._to_bar) == roll
+
+    async def _is_to_restart(self, etcd: Running) -> bool:
+        """Only if the next process would start, and would bar all that it should."""
+        if self._bars_all(etcd.barred) or not self._folder.has_room():
+            return False
+        return self._bars_all(await asyncio.to_thread(bar_withdrawn, self._config))
 
     async def _attend(self, registrar: Registrar, upkeep: Upkeep) -> None:
         config, delay_s = self._config, BUSY_STEP_S
@@ -186,24 +212,24 @@ class EtcdMember:
     async def _serve(
         self, registrar: Registrar, upkeep: Upkeep, peers: Mapping[str, str], joining_as: str | None = None
     ) -> None:
-        """Runs etcd until it ends, or is found to be a member no longer."""
+        """Runs etcd until it ends, must start again, or is found to be a member no longer."""
         founding = self._notes.seat is Seat.FOUNDING
         async with run_etcd(await self._find_binary(), self._config, peers, founding, self._era) as etcd:
-            self.pid = etcd.pid
-            tending = asyncio.create_task(self._tend(registrar, upkeep, joining_as))
+            self._etcd = etcd
+            tending = asyncio.create_task(self._tend(registrar, upkeep, etcd, joining_as))
             try:
                 await asyncio.wait([etcd.ended, tending], return_when=asyncio.FIRST_COMPLETED)
             finally:
-                self.pid, self._voters = None, set()
+                self._etcd, self._voters = None, set()
                 tending.cancel()
                 await asyncio.wait([tending])
         if tending.cancelled():
             await self._judge_ending(registrar, etcd)
-        else:
-            await self._give_up_seat(tending.result())
+        elif reason := tending.result():
+            await self._give_up_seat(reason)
 
-    async def _tend(self, registrar: Registrar, upkeep: Upkeep, joining_as: str | None) -> str:
-        """Looks after a running member. Returns only if the member must go, and says why."""
+    async def _tend(self, registrar: Registrar, upkeep: Upkeep, etcd: Running, joining_as: str | None) -> str | None:
+        """Looks after a running member. Returns why the member must go, or None if etcd must only start again."""
         url = client_url(self._config.me)
         led_at = self._loop.time()
         while True:
@@ -233,6 +259,10 @@ class EtcdMember:
                         roster = await registrar.current([url])
                     self._note_voters(roster)
                     await self._program.note()
+                    if await self._is_to_restart(etcd):
+                        log.info("starting etcd again, to end the connections of removed nodes")
+                        self._restart = self._loop.time() + RESTART_S, self._voters
+                        return None
                     is_settled = self._voters == self._wanted()
                     if status.is_leader:
                         await upkeep.step(status, roster, self._wanted())

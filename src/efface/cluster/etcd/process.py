@@ -19,7 +19,7 @@ from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
 from efface.base.era import Era
-from efface.base.net.roll import read_roll
+from efface.base.net.roll import Roll, read_roll
 from efface.cluster.etcd.binary import Binary, plain_environment
 from efface.cluster.etcd.roster import client_url, peer_url
 
@@ -83,8 +83,9 @@ class Folder:
 
 
 class Running:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
+    def __init__(self, process: asyncio.subprocess.Process, barred: Roll) -> None:
         self.pid = process.pid
+        self.barred = barred  # its withdrawn nodes have never been connected to this process
         self.output = ""
         self.ended = asyncio.create_task(self._drain(process))
 
@@ -100,11 +101,13 @@ class Running:
         return await process.wait()
 
 
-def bar_withdrawn(config: NodeConfig) -> None:
+def bar_withdrawn(config: NodeConfig) -> Roll:
     """Shuts the nodes that the stored roll has withdrawn out of etcd, which reads this list for each connection."""
     with _barring:
         _barred_path(config).parent.mkdir(mode=0o700, exist_ok=True)
-        write_file(_barred_path(config), pki.revocation_list(config.folder, read_roll(config.data).withdrawn))
+        roll = read_roll(config.data)
+        write_file(_barred_path(config), pki.revocation_list(config.folder, roll.withdrawn))
+    return roll
 
 
 def _barred_path(config: NodeConfig) -> Path:
@@ -117,8 +120,9 @@ async def run_etcd(
 ) -> AsyncIterator[Running]:
     """`peers` maps names to peer URLs. etcd heeds it, and `founding`, only if its folder is empty."""
     try:
-        await asyncio.to_thread(bar_withdrawn, config)
+        barred = await asyncio.to_thread(bar_withdrawn, config)
     except OSError:
+        barred = Roll()
         if not _barred_path(config).exists():  # a full disk leaves the list as it was
             raise
     process = await asyncio.create_subprocess_exec(
@@ -130,7 +134,7 @@ async def run_etcd(
         env=plain_environment() | {"GOMAXPROCS": str(min(THREADS_MAX, math.ceil(resources.cores())))},
         preexec_fn=functools.partial(prctl.die_with, os.getpid()),
     )
-    running = Running(process)
+    running = Running(process, barred)
     try:
         yield running
     finally:
