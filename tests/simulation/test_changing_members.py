@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from tests.set_up import need
@@ -116,10 +117,30 @@ def test_two_nodes_that_a_cluster_pub_has_listed_never_sign_together(called_off)
     play()
 
 
+@pytest.mark.parametrize(
+    ("second", "refusal"),
+    [("n2", "one node is replaced at a time"), ("n1", "replaced already"), ("", "has that address")],
+)
+@simulated()
+async def test_of_two_new_nodes_at_once_that_exclude_each_other_one_is_refused(shop, second, refusal):
+    world = shop.world
+    n4, n5 = world.member(4), world.member(5)
+    n5 = n5 if second else replace(n5, host=n4.host, port=n4.port)
+    asked = (
+        shop.through(via).once("add_node", world.new_node(member, old))
+        for via, member, old in (("n1", n4, second and "n1"), ("n2", n5, second))
+    )
+    outcomes = await asyncio.gather(*asked, return_exceptions=True)
+    assert [refusal in str(each) for each in outcomes if isinstance(each, Exception)] == [True]
+    assert len(world.etcd.state.nodes) == len(world.etcd.state.admissions.by_node) == 4
+
+
+@pytest.mark.parametrize("replaces", ["", "n1"])
 @simulated(nodes=2)
-async def test_two_nodes_go_on_signing_together_once_a_third_that_never_started_is_removed(shop):
-    await shop.admit()
+async def test_two_nodes_go_on_signing_together_once_a_third_that_never_started_is_removed(shop, replaces):
+    await shop.admit(replaces)
     await shop.ask("remove_node", id="n3")
+    assert await signers(shop.through("n1"), await shop.erase("ada")) == {"n1", "n2"}
     await reach("n3 to be withdrawn", lambda: "n3" in shop.world.etcd.state.admissions.withdrawn)
     assert await signers(shop, await shop.erase("ada")) == {"n1", "n2"}
 

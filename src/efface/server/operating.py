@@ -7,9 +7,10 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all
 from efface.cluster.control import commands as c
-from efface.cluster.control import signers
+from efface.cluster.control import joining, signers
 from efface.cluster.control.keyring import MOST_KEEPERS, threshold_of
 from efface.cluster.control.placement import REPLICAS
+from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.keys.keeper import MissingShares
 from efface.cluster.keys.vault import KEEPER_S
 from efface.cluster.recovery import OUTSET_S, Recover
@@ -27,20 +28,15 @@ class Operating(Front):
         member = Member(request.name, request.host, request.port, request.zone)
         if not self.env.settings.tls and not member.is_loopback and self.env.config.me.is_loopback:
             raise Refused(409, "loopback_cluster", "this cluster runs on loopback without TLS, so its nodes must too")
-        if request.replaces and member.name not in self.state.nodes:
-            self._check_replaceable(request.replaces)
-        for name, node in self.state.nodes.items():
-            if (
-                name != member.name
-                and node.state != "removed"
-                and (node.member.host, node.member.port) == (member.host, member.port)
-            ):
-                raise Refused(409, "address_taken", f"{name} has that address")
+        self._check_joining(member, request.replaces)
         if operator_key := self.state.admissions.operator_key:
             self._check_endorsed(operator_key, member.name, request.admission)
         if not request.replaces and member.name not in self.state.nodes:
             await self._require_keepers()
-        await self.decide(c.AddNode(member, grant.id, request.replaces, request.admission))
+        await self.decide(c.AddNode(member, grant.id, request.replaces, request.admission, is_checked=True))
+        if member.name not in self.state.nodes and member.name != CUSTODIAN:
+            self._check_joining(member, request.replaces)
+            raise Unavailable("the nodes changed meanwhile")
         if (added := self.state.nodes.get(member.name)) is None or added.member != member or added.leaving:
             raise Refused(409, "name_taken", f"the name {member.name} has been used for another node")
         if added.replaces != request.replaces:
@@ -107,16 +103,9 @@ class Operating(Front):
     async def heads(self, request: s.Page) -> s.Heads:
         return await self.ask_steward(GetHeads(self.state.position, None, number_in(request.cursor), request.limit))
 
-    def _check_replaceable(self, name: str) -> None:
-        nodes = self.state.nodes
-        if name not in nodes:
-            raise not_found("node")
-        if nodes[name].leaving or any(other.replaces == name and not other.leaving for other in nodes.values()):
-            raise Refused(409, "node_leaving", f"{name} is being removed or replaced already")
-        for old, new in signers.successors(self.state).items():  # every majority must have a node that stays
-            raise Unavailable(
-                f"one node is replaced at a time, and {new} is to replace {old}: start {new} first, or remove it"
-            )
+    def _check_joining(self, member: Member, replaces: str) -> None:
+        if objection := joining.objection(self.state, member, replaces):
+            raise objection
 
     async def give_up_shard(self, grant: s.Grant, shard: str) -> s.GivenUp:
         if shard not in map(str, range(len(self.state.shards))):

@@ -258,6 +258,7 @@ class AddNode(Base):
     by: str
     replaces: str = ""  # a node to retire when this one first starts
     admission: Admission | None = None
+    is_checked: bool = False  # it does nothing if joining.py objects. Earlier releases' commands did not ask
 
 
 class Entrust(Base):

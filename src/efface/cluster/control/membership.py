@@ -24,6 +24,12 @@ class Membership(Struct):
         return tuple(name for name, node in self.nodes.items() if node.started and not node.leaving)
 
     @property
+    def successors(self) -> dict[str, str]:
+        """By each node that is to be replaced, the new one that has yet to start. Until then that can be called off."""
+        waiting = {node.replaces: name for name, node in self.nodes.items() if not node.started and not node.leaving}
+        return {old: new for old, new in waiting.items() if old in self.nodes and not self.nodes[old].leaving}
+
+    @property
     def outnumbers_voters(self) -> bool:
         """Whether a majority of all nodes could make a new control store without any of a majority of the voters."""
         return self.size - majority(len(self.control)) >= majority(self.size)

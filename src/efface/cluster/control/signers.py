@@ -23,13 +23,7 @@ def outgoing(state: ClusterState) -> set[str]:
 
     The only node is not among them until its successor has started, since nobody else could sign.
     """
-    return _leaving(state) | (set(successors(state)) if state.size > 1 else set())
-
-
-def successors(state: ClusterState) -> dict[str, str]:
-    """By each node that is to be replaced, the new one that has yet to start. Until then that can be called off."""
-    waiting = {node.replaces: name for name, node in state.nodes.items() if not node.started and not node.leaving}
-    return {old: new for old, new in waiting.items() if old in state.nodes and not state.nodes[old].leaving}
+    return _leaving(state) | (set(state.successors) if state.size > 1 else set())
 
 
 def unfit_beside(state: ClusterState, signer: str) -> set[str]:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.base.era import Era
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges, refills, regrouping, revocation
+from efface.cluster.control import joining, ranges, refills, regrouping, revocation
 from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
@@ -101,7 +101,8 @@ class ClusterState(Keyring, Struct):
             case c.Present():
                 self.absences.present(command.node, command.seen)
             case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
-                self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
+                if not (command.is_checked and joining.objection(self, command.member, command.replaces)):
+                    self.nodes[command.member.name] = Node(command.member, started=False, replaces=command.replaces)
             case c.Retire() if command.node in self.nodes:
                 if command.node not in self.members or len(self.members) > command.leaves:
                     self.nodes[command.node].leaving = True
