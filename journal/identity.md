@@ -61,5 +61,4 @@ an erasure. The log grows a proof at a time, so `cluster.pub` lists those heads,
 
 ## What is left
 
-Members are trusted to append to the log, and etcd keeps a connection that was open before a withdrawal. Two former nodes
-together can sign until the keys are rotated.
+Members are trusted to append to the log. Two former nodes together can sign until the keys are rotated.

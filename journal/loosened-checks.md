@@ -65,4 +65,8 @@ a shard that regrouped without end at 29cc7f0.
 | `test_spellings.py`: delays `ListNear`; a crowd of bare `@` | As strict. The check of capitals now sends that call, and the crowd is still past `MOST_MARKS`. |
 | `test_cut_links.py` | Stricter: the search must be `partial` and the node unhealthy, and later healthy. The two tests of erasures moved with the same cuts and limits, to `test_an_erasure_after_a_spread_completes_though_the_leader_cannot_call_one_node`. |
 | `test_only_changed_text_voids_a_result`: the second post comes before the edits | As strict. In the old order it fails only on one more build, which is now promised. `test_the_same_post_during_a_build_gets_another_for_what_was_appended` has that order, and wants `stored`. |
+| The two tests of `replace` that ask for the refusal of the second, where it was the third | Stricter. `client.toml` must keep two running nodes, not one, and certificates must come with a node lost. That two outgoing nodes never sign together moved to `test_two_nodes_that_a_cluster_pub_has_listed_never_sign_together`. |
+| `test_init_says_when_separate_machines_are_given_no_place_for_backups` | Stricter. The default now takes no data, and must say so. The earlier words are asked of the two settings that they fit. Both warnings speak of backups, so the last line still wants neither. |
+| `test_a_silent_connection_is_reset_and_replaced` shortens the silence only once it has connected | As strict. The limit is read when a probe begins, so the stall meets the same 0.2 s. It fails without the reset, and without the hang-up. |
+| A test that both of two nodes sign after a `replace` is called off was dropped | It guarded no fix, but no other test called off a `replace` in a cluster of two. It is back, as a case of `test_two_nodes_go_on_signing_together_once_a_third_that_never_started_is_removed`. |
 | `tests/bench/model.py` | It gained a method and checks nothing less. |

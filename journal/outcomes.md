@@ -149,7 +149,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K43 | A node on an empty disk cannot find the cluster | Not a bug | [It does](bugs/two_waits_that_did_not_repeat.md), on real nodes with two of three founders replaced. No test has that case |
 | K44 | The fixes for 45 machines were never tried there | Speed or scale | |
 | K45 | Former nodes sign a certificate | Partly fixed | `test_two_nodes_that_have_left_sign_no_certificate`. A `cluster.pub` from before they left cannot know of it |
-| K46 | A removed node keeps its connections to etcd | Not reached | [Each etcd would have to restart](bugs/open/removed_node_keeps_etcd_connection.md). Shown by `test_a_removed_nodes_open_connection_to_etcd_is_closed` |
+| K46 | A removed node keeps its connections to etcd | Partly fixed | `test_a_removal_ends_only_once_the_nodes_open_connections_to_etcd_are_closed`. A node that has not caught up [cannot know of the removal](bugs/removed_node_keeps_etcd_connection.md) |
 | K47 | A local user relays the nodes' handshake | Fixed | `test_whoever_held_a_port_before_its_node_started_cannot_relay_the_handshake`. A client with no TLS still cannot tell who listens |
 | K48 | Nothing bounds a tenant's tokens or tombstones | Not reached | |
 | K49 | The cluster's secret cannot change, and `read` tokens test people unlisted | Not reached | See also N20, N30 and N31 |

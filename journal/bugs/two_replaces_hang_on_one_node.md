@@ -24,4 +24,7 @@ ask for that of the second. New: `test_two_nodes_that_a_cluster_pub_has_listed_n
 Both scripts now stop at their second `replace`.
 
 **Cost.** Several nodes are replaced one after another.
-The check is made before the entry is logged, so two calls in the same instant can both pass.
+
+**Two calls at once.** The check was first made only before the entry was logged, so both could pass. So could two `add`s at one
+address. `control/joining.py` now holds the rules, and the state asks it as it applies the command. Earlier entries are not
+checked, and replay as they did. Test: `test_of_two_new_nodes_at_once_that_exclude_each_other_one_is_refused`.
