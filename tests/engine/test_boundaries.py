@@ -35,7 +35,7 @@ ONLY = {
     "ReadIndex": {"gate/rounds:_end", "gate/gate:carried"},
     "PeerView": {"shard/replica:peer_view"},
     "SearchView": {"engine/search:view"},
-    "slice_.admit": {"shard/replica:apply", "engine/purge:_write_stubs", "engine/purge:compact"},
+    "slice_.admit": {"shard/replica:apply", "engine/purge:_write_stubs", "engine/purge:forget", "engine/purge:compact"},
     "segment_store.put": {"engine/slice:admit"},
 }
 

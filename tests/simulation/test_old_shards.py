@@ -224,7 +224,7 @@ def test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she
         due, NodeCustodian._due = NodeCustodian._due, lambda self: self._env.node != "n3" and due(self)
         erasure = await erase(world, s.Target(subject="ada"))
         await asyncio.sleep(130)
-        assert await state_of(world, erasure) != "complete" and stored() == {ada}
+        assert await state_of(world, erasure) != "complete" and stored() == {b"", ada}  # n3 has yet to purge
         NodeCustodian._due = due
         await asyncio.sleep(130)
         assert await state_of(world, erasure) == "complete" and stored() == {b""}

@@ -1,21 +1,29 @@
 """Removes the bytes of all that is dead or replaced in a slice, from its files and from its index."""
 
 import asyncio
+from collections.abc import Set
 from itertools import islice
 
-from efface.base.tasks import paced_by
+from msgspec.structs import replace
+
+from efface.base.digests import unpack
+from efface.base.items import Item
+from efface.base.tasks import paced, paced_by
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.segment_store import SegmentStore
 
 
-async def purge(slice_: Slice) -> None:
+async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
+    """Afterwards no stub names a subject that is `forgotten`."""
     async with slice_.upkeep:
-        await purge_locked(slice_)
+        await purge_locked(slice_, forgotten)
 
 
-async def purge_locked(slice_: Slice) -> None:
+async def purge_locked(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
     with slice_.closing_on_failure():
-        await _write_stubs(slice_)
+        async for keys in paced(list(slice_.catalog.naming_stubs) if forgotten else (), STEP_ITEMS):
+            forget(slice_, keys, forgotten)
+        await _write_stubs(slice_, forgotten)
         if slice_.closed:
             return
         # No turn of the event loop comes between the last stub and this, so the files are cut at a whole lineage.
@@ -26,14 +34,28 @@ async def purge_locked(slice_: Slice) -> None:
         await slice_.context.heap.wipe_closed(slice_.shard, slice_.tenant)
 
 
-async def _write_stubs(slice_: Slice) -> None:
+def forget(slice_: Slice, keys: list[bytes], subjects: Set[bytes]) -> None:
+    """Takes the subjects out of those stubs. The seqno stays, so replicas still agree."""
+    stubs = [Item(slice_.catalog.heads[key], None) for key in keys if key in slice_.catalog.naming_stubs]
+    changed = [after for stub in stubs if (after := _without(stub, subjects)) is not stub]
+    if changed and not slice_.closed:
+        slice_.admit(changed)
+
+
+def _without(stub: Item, subjects: Set[bytes]) -> Item:
+    if subjects.isdisjoint(named := list(unpack(stub.head.subjects))):
+        return stub
+    return Item(replace(stub.head, subjects=b"".join(each for each in named if each not in subjects)), stub.body)
+
+
+async def _write_stubs(slice_: Slice, forgotten: Set[bytes]) -> None:
     hidden, metrics = slice_.catalog.hidden, slice_.context.env.metrics
     while hidden and not slice_.closed:
         # From a copy: each look at the front of a dict walks past all that has been deleted there.
         due = filter(hidden.__contains__, list(hidden))
         while not slice_.closed and (keys := list(islice(due, STEP_ITEMS // 2))):
             before = sum(map(slice_.segment_store.stored_bytes, keys))
-            slice_.admit(slice_.copies(keys))
+            slice_.admit([_without(stub, forgotten) for stub in slice_.copies(keys)])
             stubs = sum(map(slice_.segment_store.stored_bytes, keys))
             metrics["efface_purge_bytes_erased_total"] += before
             metrics["efface_purge_bytes_written_total"] += stubs

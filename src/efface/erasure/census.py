@@ -47,6 +47,7 @@ class Census:
         self._uncounted: deque[_Due] = deque()
         self._stirred = Signal()
         self._counted: dict[int, dict[bytes, _Count]] = {number: {} for number in store.replicas}
+        self._records: dict[int, dict[bytes, int]] = {number: {} for number in store.replicas}  # of each last debt
         self._witness_after = dict.fromkeys(store.replicas, self._state.position)  # by shard
         store.mirror.on_command.append(self._on_command)
 
@@ -76,9 +77,15 @@ class Census:
             del counted[target]
         return removed
 
-    async def records(self, replica: Replica, debt: Debt) -> Records:
-        """After the purge. Stubs count too: a write that met the tombstone on its way here left only that."""
-        found: dict[bytes, int] = {}
+    def records(self, debt: Debt) -> Records:
+        return Records(self._records[debt.shard], self._witness_after[debt.shard])
+
+    async def count_records(self, replica: Replica, debt: Debt) -> None:
+        """Before the purge. Stubs count too: a write that met the tombstone on its way here left only that.
+
+        If the purge has run before, the stubs no longer say whose they were, and what it found then stands.
+        """
+        found, earlier = dict[bytes, int](), self._records[debt.shard]
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
             for tenant, target, asked in some:
                 copies, slice_ = self._kept(debt.shard, target, asked), replica.find(tenant)
@@ -87,9 +94,9 @@ class Census:
                     keys = []  # the stub does not say which erasure made it
                 async for part in paced(keys if len(keys) > count else (), HEADS_A_STEP):
                     stubs += sum(ranges.holds(asked.owned, key) for key in part)
-                if count or stubs:
-                    found[target] = max(count, stubs)
-        return Records(found, self._witness_after[debt.shard])
+                if most := max(count, stubs, earlier.get(target, 0)):
+                    found[target] = most
+        self._records[debt.shard] = found
 
     def _kept(self, shard: int, target: bytes, asked: Asked) -> list[int] | None:
         """Not the count of a repeat, which went by the ranges of its own time."""

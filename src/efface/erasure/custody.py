@@ -3,6 +3,7 @@
 import asyncio
 from typing import Literal, NamedTuple, NoReturn
 
+from efface.base.digests import unpack
 from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
@@ -13,7 +14,7 @@ from efface.engine.verify import Mark, find_leftovers, find_remains, mark
 from efface.erasure import calls
 from efface.erasure.census import Census
 from efface.erasure.driver import Discharged, Removed, discharge, report
-from efface.erasure.forgetting import forget_erased_people
+from efface.erasure.forgetting import forget_erased_people, snapshots_need_stubs
 from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -59,7 +60,7 @@ class ReplicaCustodian:
         await self._store.mirror.reach(call.position)
         await self._begin("purging", call.debt.position)
         done = await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
-        done.records = await self._census.records(self._store.replicas[call.debt.shard], call.debt)
+        done.records = self._census.records(call.debt)
         return done
 
     async def _begin(self, stage: Literal["purging", "verifying"], position: int) -> None:
@@ -90,9 +91,11 @@ class ReplicaCustodian:
     async def purge(self, debt: Debt) -> Removed:
         replica = self._replica(debt.shard)
         removed = await self._census.copies(replica, debt)
-        for tenant in debt.erasures:
+        await self._census.count_records(replica, debt)
+        for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
-                await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_))
+                forgotten = set(() if snapshots_need_stubs(replica.context) else unpack(erasures))
+                await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
             await replica.context.heap.wipe_closed(debt.shard, tenant)
         return removed
 

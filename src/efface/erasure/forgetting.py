@@ -1,16 +1,14 @@
-"""Takes the person out of the stubs of her records, once her erasure is complete.
+"""Takes the person out of the stubs of her records, which then only keep their ids from being used again.
 
-Until then a stub names her, since that is how the snapshots learn which records she had. Afterwards it only keeps the
-record's id from being used again. Each replica does this for itself: the seqno stays, so they still agree.
+A replica does so in the purge that it signs for, since the log can tell the snapshots which records she had gained.
+Where it cannot, they learn that from the stubs, which therefore name her until her erasure is complete.
 """
 
-from msgspec.structs import replace
-
 from efface.base.digests import unpack
-from efface.base.items import Item
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, paced
-from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.purge import forget
+from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
 from efface.erasure import calls
 from efface.shard.replica import Replica
 from efface.shard.store import Store
@@ -19,8 +17,17 @@ FORGET_S = 20.0
 ASK_S = 10.0
 
 
+def snapshots_need_stubs(context: EngineContext) -> bool:
+    """Whether a stored row may lack a subject of its record, and the log too.
+
+    After a loss, an id may have been written anew about other people.
+    """
+    state = context.state
+    return bool(state.snapshots.marker and (state.losses.latest_at or not context.door.logged.has_all_gains))
+
+
 async def forget_erased_people(store: Store) -> None:
-    """The sweep, or the next purge, shreds the stubs that this replaces."""
+    """For the stubs that are left. The sweep, or the next purge, shreds those that this replaces."""
     env = store.env
 
     async def step() -> None:
@@ -40,10 +47,5 @@ async def _forget(replica: Replica, slice_: Slice, position: int, incomplete: se
         heads = [catalog.heads[key] for key in keys if key in catalog.naming_stubs]
         named = [subject for head in heads for subject in unpack(head.subjects)]
         done = slice_.context.door.logged.among(named, position) - incomplete
-        stubs = [
-            Item(replace(head, subjects=b"".join(s for s in unpack(head.subjects) if s not in done)), None)
-            for head in heads
-            if not done.isdisjoint(unpack(head.subjects))
-        ]
-        if stubs and replica.find(slice_.tenant) is slice_:
-            replica.apply(slice_.tenant, stubs)
+        if replica.find(slice_.tenant) is slice_:
+            forget(slice_, keys, done)

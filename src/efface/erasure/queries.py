@@ -134,7 +134,11 @@ class StatusQueries:
     def _took_records(self, erasure: bytes) -> bool | None:
         with suppress(Refused):  # a canary's has no status
             row = self._find(erasure, None)
-            return bool(row.records or row.counts["records"]) or (None if row.at_least else False)
+            if row.records or row.counts["records"] or self._ledger.tally.records.get(erasure):
+                return True
+            # A replica's stubs forget the person before its receipt brings the count.
+            is_being_counted = STATES[row.state] in ("purging", "verifying")
+            return None if row.at_least or is_being_counted else False
         return False
 
     def _tenant_name(self, tenant: bytes) -> str:

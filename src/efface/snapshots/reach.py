@@ -12,12 +12,9 @@ from functools import partial
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.items import Head, Kind
-from efface.base.net.rpc import Address
 from efface.base.tasks import paced
 from efface.bundle.copies import Damaged
-from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
-from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.refills import is_lost
 from efface.shard.routing import across_moves
@@ -50,7 +47,7 @@ class Reach:
     async def of(self, site: Site, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
         known, own = self._state.tenants[tenant], brief.ticket.shard
         slots = await _slots_of_records(await Section.read(site, brief.ticket), tenant) if known.flipped_at else None
-        lost = await self._lost_shards(known.shards) if known.flipped_at else set()
+        lost = self._lost_shards(known.shards) if known.flipped_at else set()
 
         async def ask_owners() -> _Causes:
             """A record that has moved since it was saved may have gained the subject on its new shard."""
@@ -75,18 +72,12 @@ class Reach:
                     causes[record].append(subject)
         return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts)
 
-    async def _lost_shards(self, shards: Sequence[int]) -> set[int]:
-        """Those that are no longer waited for, since other tenants would wait too. The log answers for them.
-
-        It has every subject that a record has gained, unless a release that logged none has founded the cluster.
-        """
+    def _lost_shards(self, shards: Sequence[int]) -> set[int]:
+        """Those that are no longer waited for, since other tenants would wait too. The log answers for them."""
         state, evict_after_s = self._state, self._env.settings.evict_after_s
         absences = state.absences
         gone = [node for node, mark in absences.marks.items() if mark.away_s >= absences.limit_s(node, evict_after_s)]
-        if lost := {shard for shard in shards if is_lost(state, shard, gone)}:
-            first = await self._env.net.call(Address(self._env.node, "log"), Follow(0, 0), ASK_S)
-            return lost if c.decode(first[0]).format > 1 else set()
-        return lost
+        return {shard for shard in shards if is_lost(state, shard, gone) and self._logged.has_all_gains}
 
     async def _ask(
         self, node: str, shard: int, position: int, tenant: bytes, tombstones: bytes, causes: _Causes

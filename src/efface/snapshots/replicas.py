@@ -75,8 +75,10 @@ async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.StatePage:
 async def _list_erased(view: View, call: calls.ListErased) -> calls.ErasedPage:
     page, first, listed = calls.ErasedPage({}, 0, 0), call.first_bucket, 0
     async for tombstones in paced(unpack(call.tombstones), 64):
+        gainers = _dead_gainers(view, tombstones)
         for tombstone in tombstones:
             keys = view.catalog.heads.covered(tombstone, True)
+            keys = list(dict.fromkeys(keys + gainers[tombstone])) if tombstone in gainers else keys
             end = _page_end(first, len(keys))
             if end - first < BUCKETS:
                 keys = [key for key in keys if first <= bucket_of(key) < end]
@@ -86,6 +88,15 @@ async def _list_erased(view: View, call: calls.ListErased) -> calls.ErasedPage:
             if page.next_bucket or listed >= SEQNOS_A_PAGE:
                 return page
     return page
+
+
+def _dead_gainers(view: View, subjects: list[bytes]) -> dict[bytes, list[bytes]]:
+    """By subject, the dead records that the log says have gained it. Their stubs may have forgotten that."""
+    found, catalog = dict[bytes, list[bytes]](), view.catalog
+    for record, subject, _ in view.context.door.logged.records(subjects, view.context.state.position):
+        if (head := catalog.heads.get(record)) and catalog.is_dead(head):
+            found.setdefault(subject, []).append(record)
+    return found
 
 
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:

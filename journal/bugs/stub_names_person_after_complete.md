@@ -1,0 +1,25 @@
+# A stub named its person for 90 s after `complete`
+
+Found by a model that read the manual (N21), with no script.
+
+**How it showed.** At `complete`, each replica's stub of her record still had her digest, and a snapshot that was taken then
+kept it.
+
+**Cause.** The snapshots sign after the nodes, and asked the stubs which records she had. A stored row may be older than the
+write that added her. So the stubs forgot her only once all had signed, and the next sweep shredded the old ones.
+
+**Options.** A second receipt from each node would double the ledger's rules. Names that are kept only in memory are lost at a
+restart, and the snapshots would then miss a row. The log has the records that erasures reached, but not whose each was, so
+counts would go to the wrong erasure.
+
+**Fix.** A row that lacks a subject is of a record that gained it, and the log has every such pair. A replica now lists those
+records too, if they are dead. So the purge that it signs for writes stubs without her. Records are counted before that purge.
+
+**Left.** The old way stays where the log cannot answer: after a loss an id may have been written anew about other people, and
+releases before 1d888f0 logged no subjects. A stub that a move brings to a shard that has signed also waits for it.
+
+**Tests.** `tests/simulation/test_forgetting.py`. `test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she_is_erased`
+asserted that all stubs name her until `complete`. It now asserts that only the node that has not purged does.
+
+**Cost.** If every replica restarts between its purge and its receipt, the count of records is 0 with `at_least`. A repeat
+during the purge may get `found: null`.

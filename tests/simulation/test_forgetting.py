@@ -1,0 +1,53 @@
+"""Once an erasure is complete, no stub says whose record it was."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.snapshots.custody import ArchiveCustodian
+from tests.simulation import inspection
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
+
+
+def named(shop, name):
+    """By the stub of this record, on every replica's disk."""
+    world = shop.world
+    tenant = world.digests.tenant(shop.name)
+    key = world.digests.of(tenant, "record", name)
+    machines = (world.machines[node] for node in shop.shards[0].members)
+    return {inspection.items_on(machine, 0, tenant)[key].head.subjects for machine in machines}
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@simulated()
+async def test_no_stub_names_a_person_whose_erasure_is_complete(shop, has_snapshot):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    if has_snapshot:
+        await shop.snapshot()
+    certificate = await shop.certificate(await shop.erase("ada"))
+    assert named(shop, "a") == {b""}
+    assert certificate["records"] == 1
+
+
+@simulated()
+async def test_a_snapshot_loses_a_record_that_gained_the_person_though_its_stub_has_forgotten_her(shop):
+    await shop.store(record("a", "text", who="bob"))
+    await shop.snapshot()
+    await shop.store(s.Record("a", ["bob", "ada"], [s.Chunk("more")]))
+    debts, ArchiveCustodian.debts = ArchiveCustodian.debts, lambda *_: {}
+    try:
+        erasure = await shop.erase("ada")
+        await reach("the stubs to forget her", lambda: named(shop, "a") == {b""})
+        await asyncio.sleep(5)
+        for machine in shop.world.machines.values():
+            machine.kill()
+            machine.start()
+        await shop.settle()
+        [repeat] = (await shop.ask("erase", s.Erase([s.Target("ada")]))).erasures
+        assert repeat.found
+    finally:
+        ArchiveCustodian.debts = debts
+
+    assert (await shop.certificate(erasure))["removed"]["snapshot_items"] == 1
