@@ -29,7 +29,7 @@ on x86-64. A number such as #14370 is an etcd issue or pull request. **Wrong** r
 | A server honours `If-Match` and `If-None-Match`, or refuses them | `bundle/stores/s3.py` | ceph/s3-tests 583; s3gw 674; chimera 471; mountx 19 | **Wrong**: some ignore them, and a replaced writer could then put back erased keys |
 | Refusing a versioned write keeps content out of that bucket | the same | The code, then a mock server | **Wrong**: the version shows only in the reply. Versioning that is turned on later still keeps the one write that reveals it |
 | Listing and deleting page by themselves, and see all earlier writes | `snapshots/archive.py` | 2,500 objects on SeaweedFS | Holds. Never run against Amazon's own service |
-| Only absence reads as absence | `BucketStore.get` | SeaweedFS | Holds for a wrong secret, which is an error. A missing bucket reads as empty |
+| Only absence reads as absence | `BucketStore.get` | SeaweedFS | Holds for a wrong secret, which is an error. So is a missing bucket, on MinIO |
 | Only the given endpoint is used | `BucketStore` | obstore's `S3Config`; a second port on loopback | **Wrong**: `AWS_ENDPOINT_URL_S3` won, unchecked |
 | With keys given, no other credentials are sought | the same | obstore's `S3Store` | Holds by its documentation: given values override the environment's |
 | A large object is written under its condition, and leaves no parts behind | `BucketStore.replace` | obstore's `put` | Holds by its documentation: with a condition it never uploads in parts |

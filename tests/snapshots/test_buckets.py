@@ -135,3 +135,10 @@ def test_the_endpoint_that_the_library_prefers_is_the_one_checked():
     environment = {"AWS_ENDPOINT_URL": "http://127.0.0.1:1", "AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}
     with pytest.raises(ArchiveError, match="must be a URL"):
         BucketStore("s3://efface", environment | {"AWS_ENDPOINT_URL_S3": "no url"})
+
+
+async def test_a_missing_bucket_does_not_read_as_empty(minio):
+    store = BucketStore("s3://never-made/a", minio)
+    for read in store.get, store.names:
+        with pytest.raises(ArchiveError, match="never-made"):
+            await read("head")

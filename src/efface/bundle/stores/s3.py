@@ -69,7 +69,9 @@ class BucketStore:
         with self._translated():
             try:
                 result = await self._s3.get_async(name)
-            except FileNotFoundError:
+            except FileNotFoundError as error:
+                if "NoSuchBucket" in str(error):
+                    raise ArchiveError(f"cannot use {self.place}: the bucket does not exist") from error
                 return None
             tag = result.meta["e_tag"] or ""
             return Stored(bytes(await result.bytes_async()), tag)
