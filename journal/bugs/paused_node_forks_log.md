@@ -9,11 +9,14 @@ an outside etcd is restored. The node thaws, reads the old answers and appends. 
 
 **Fix.** Answers that are read later than the limit do not count (`control/tips.py`).
 
-**What is left.** A pause that begins between the last answer and the append, and lasts through other nodes' entries and a
-restore of etcd. No check before an append closes that, since a restored etcd is exactly what it was. The majority's log
-would have to overwrite the store's, and every node that took the other entry would have to give it up. That was not
-built. Tombstones and revocations are rescued, and those erasures complete anew
-(`test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd` in `tests/known_bugs`).
+**A later pause.** One that began between the last answer and the append still forked the log. The first guess was that no
+check could close that, since a restored etcd holds exactly what it held. A lease, a revision or a token in etcd is in the
+backup too. But a restore starts etcd again, which ends its connections. So an append to an outside etcd now goes only on a
+connection that was open before the voters were asked (`etcd/gateway.py`). Either the restore came before the question, and the
+voters answer for it, or the connection is dead. A proxy that speaks HTTP to both sides hides that, and then the rescue of
+tombstones is still there. The tests are `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`, and on
+a real etcd `test_an_append_that_was_decided_before_etcd_started_again_does_not_land`. The first append on a new connection
+takes 50 ms longer.
 
 **Test.** `test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_on_top_of_the_loss`.
 

@@ -1,28 +1,65 @@
 """A cluster on an etcd that it does not run."""
 
+import contextlib
 import subprocess
 
 import pytest
 
 from efface import Client
+from efface.base.errors import Unavailable
+from efface.base.tasks import now_s
+from efface.cluster.control.store import Tip
 from efface.cluster.etcd.binary import find_etcd, plain_environment
 from efface.node.local import LocalCluster
 from efface.node.ports import reserve_block
+from tests.etcd.rig import eventually
 from tests.snapshots.living import QUICK, erase, ticket
 from tests.snapshots.test_restore import restored
 
 
-@pytest.fixture
-def etcd_url(tmp_path):
-    """An etcd with its default settings."""
-    port, reservation = reserve_block()
+@contextlib.contextmanager
+def running_etcd(tmp_path, port):
+    """With its default settings."""
     client, peer = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
     command = [find_etcd(None).path, f"--data-dir={tmp_path / 'etcd'}", f"--initial-cluster=default={peer}"]
     command += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
     command += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
-    with reservation, subprocess.Popen(command, env=plain_environment(), stderr=subprocess.DEVNULL) as etcd:
-        yield client
-        etcd.kill()
+    with subprocess.Popen(command, env=plain_environment(), stderr=subprocess.DEVNULL) as etcd:
+        try:
+            yield client
+        finally:
+            etcd.kill()
+
+
+@pytest.fixture
+def etcd_url(tmp_path):
+    port, reservation = reserve_block()
+    with reservation, running_etcd(tmp_path, port) as url:
+        yield url
+
+
+async def test_an_append_that_was_decided_before_etcd_started_again_does_not_land(tmp_path, make_rig):
+    port, reservation = reserve_block()
+    store = make_rig(1, etcd_endpoints=f"http://127.0.0.1:{port}").store
+    first, second = Tip(1, b"1" * 32), Tip(2, b"2" * 32)
+
+    async def is_appended(after, tip, since_s=None):
+        return await store.append(after, b"entry", tip.link, since_s=since_s or now_s()) == tip
+
+    async def holds_one_entry():
+        return len(await store.read(0)) == 1
+
+    with reservation:
+        with running_etcd(tmp_path, port):
+            await eventually(lambda: is_appended(Tip(0, b""), first))
+            decided_s = now_s()
+        with running_etcd(tmp_path, port):
+            await eventually(holds_one_entry)
+            for _ in range(3):
+                with pytest.raises(Unavailable):
+                    await is_appended(first, second, decided_s)
+            assert await holds_one_entry()
+            await eventually(lambda: is_appended(first, second))
 
 
 def test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_log(tmp_path, etcd_url):

@@ -1,6 +1,7 @@
 """A ControlStore in memory that is as unhelpful as its contract allows."""
 
 import asyncio
+import math
 import random
 from collections.abc import Callable
 
@@ -18,6 +19,7 @@ class Entries:
         self.raw: list[bytes] = []
         self.tip = Tip(0, b"")
         self.trimmed = 0
+        self.restored_s = -math.inf  # which ended every connection
         self.watchers: dict[asyncio.Event, None] = {}
         self.on_append: Callable[[bytes], None] = lambda _: None
 
@@ -68,8 +70,12 @@ class MemoryControlStore:
             await asyncio.sleep(TIMEOUT_S / 10)
         raise Unavailable("no quorum")
 
-    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
+    async def append(
+        self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False, since_s: float = math.inf
+    ) -> Tip:
         await self._reach_quorum()
+        if self._entries.restored_s >= since_s:
+            raise Unavailable("the connection is new")
         if is_first:
             self._entries.begin(after)
         if self._troubled():

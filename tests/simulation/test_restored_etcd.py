@@ -10,8 +10,11 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import log as control_log
 from efface.cluster.control.calls import Beyond
+from tests.set_up import need
 from tests.simulation.faults import Faults
+from tests.simulation.plain import record
 from tests.simulation.scenarios import delay, is_a, scenario, write
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.storage import Databases
 
 OUTSIDE_ETCD = {"etcd_endpoints": ["http://127.0.0.1:2379"]}
@@ -213,3 +216,35 @@ async def test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_o
         await asyncio.sleep(0.1)
     await insist(partial(world.ask, "put_tenant", "other", s.TenantSettings(1)))
     assert world.etcd.entries.raw[: len(log)] == log
+
+
+@simulated(shares_bundle=False, **OUTSIDE_ETCD)
+async def test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd(shop):
+    world = shop.world
+    await shop.store(record("a", "text", who="ada"))
+    await asyncio.sleep(5)
+    logs = {name: machine.ends[Address(name, "log")].process for name, machine in world.machines.items()}
+    backup, ask = world.etcd.entries.tip.position, control_log.entries_beyond
+
+    async def ask_and_pause(env, *arguments):
+        found = await ask(env, *arguments)
+        if env.node == "n3":
+            control_log.entries_beyond, logs["n3"].pauses = ask, 1
+            await asyncio.sleep(0)
+        return found
+
+    control_log.entries_beyond = ask_and_pause
+    own_log = world.machines["n3"].ends[Address("n3", "log")].handlers[Beyond].__self__
+    world.keep(world.loop.start(logs["n3"], attempt(own_log.propose([], here=True))))
+    await reach("n3 to be paused", lambda: logs["n3"].pauses)
+    await shop.through("n1").ask("put_settings", {"snapshot_keep": 30})
+    need(world.etcd.entries.tip.position > backup, "an entry that n3 lacks")
+    for name in "n1", "n2":
+        logs[name].pauses += 1
+    world.etcd.restore(backup)
+    for name in "n3", "n1", "n2":
+        world.loop.resume(logs[name])
+        await asyncio.sleep(0.1)
+    await shop.erase("ada")
+    await asyncio.sleep(30)
+    assert (await shop.ask("get_settings"))["snapshot_keep"] == 30

@@ -339,12 +339,13 @@ class Log:
         commands = [command for proposal in batch for command in proposal.commands]
         after, raw = self.tip, self.next_entry(commands, tuple(proposal.id for proposal in batch))
         # An outside etcd may be restored at any time, and the nodes' own only while they are stopped.
+        asked_s = now_s() if self._is_store_outside else math.inf
         if self._is_store_outside or not self.booted:
             self.take(lacking := await entries_beyond(self._env, self._know_the_end(), after))
             if lacking or self.tip != after:
                 return
         ours = Tip(after.position + 1, c.link_of(raw))
-        tip = await self._store.append(after, raw, ours.link)
+        tip = await self._store.append(after, raw, ours.link, since_s=asked_s)
         if tip == ours:
             self.take([raw])
         elif tip.position > after.position:

@@ -5,6 +5,7 @@ Entries never change, so any member's copy is right, and reads need no leader.
 """
 
 import asyncio
+import math
 import ssl
 from typing import NamedTuple
 
@@ -82,7 +83,9 @@ class EtcdStore(ControlStore):
         self._members = [client_url(member) for member in nearest_first]
         self._former = [url for url in known if url not in self._members]
 
-    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
+    async def append(
+        self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False, since_s: float = math.inf
+    ) -> Tip:
         if len(entry) > ENTRY_BYTES_MAX:
             raise ValueError(f"an entry of {len(entry)} bytes is over the limit of {ENTRY_BYTES_MAX}")
         tip = Tip(after.position + 1, link)
@@ -99,7 +102,7 @@ class EtcdStore(ControlStore):
         }
 
         async def swap(url: str) -> Tip:
-            answer = await self._gateway.post(url, "kv/txn", request, _Transacted, TIMEOUT_S)
+            answer = await self._gateway.post(url, "kv/txn", request, _Transacted, TIMEOUT_S, since_s)
             if answer.succeeded:
                 return tip
             ranges = [response.response_range for response in answer.responses if response.response_range]
