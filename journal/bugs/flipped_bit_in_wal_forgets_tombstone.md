@@ -16,9 +16,7 @@ row misses a damaged inner page, which hides the row. Truncating the file at eac
 **Fix.** `node/page_checks.py` is a layer under SQLite that checks each frame against SQLite's own checksum at every read, also a
 checkpoint's. No format changes. After a whole checkpoint, one empty write begins the write-ahead log again.
 
-**Left.** If a reader held a checkpoint back, and the node crashes before the next one, damage among the frames that were already
-copied can still mix old and new pages. So can damage to `log.db-shm`, the index that running processes share. Both are in
-docs/known-issues.md. Refusing every torn write-ahead log would cost a lone node its log after a power cut.
+**Two more cases** are in [damaged_wal_index_is_believed](damaged_wal_index_is_believed.md).
 
 **Tests.** `tests/node/test_databases.py`, and `test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back`.
 

@@ -1,10 +1,13 @@
 """Damage to a node's own small files is not believed."""
 
+import os
+
 from efface.cluster.etcd.binary import find_etcd
 from tests.cluster.live import once, own_cluster, ticket, within
 from tests.set_up import need
 
 PAGE, FRAME_HEADER, WAL_HEADER, INDEX_LEAF = 4096, 24, 32, 10  # of SQLite
+INDEX_HASHES_AT = 16384  # the second half of the first block of `*-shm`
 
 
 def comes_back(nodes, node):
@@ -31,6 +34,17 @@ def test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back(tmp_pat
         holding = [at for at in pages if content[at] == INDEX_LEAF and digest in content[at : at + PAGE]]
         flip(path, content.index(digest, need(holding, "the tombstone in that file")[-1]) + 15)
         assert not within(15, lambda: client.put_records("shop", [ticket("late", "ada")])[0].status == "stored", 1)
+
+
+def test_damage_to_the_index_of_the_write_ahead_log_lets_no_erased_person_back(tmp_path):
+    with own_cluster(tmp_path, 3, shards=1) as (nodes, client):
+        client.put_records("shop", [ticket("r", "ada")])
+        primary = nodes.urls.index(client.get_tenant("shop").urls[0])
+        client.erase("shop", "ada").wait(60)
+        with os.fdopen(os.open(nodes.data(primary) / "control/log.db-shm", os.O_RDWR | os.O_CREAT), "r+b") as file:
+            file.seek(INDEX_HASHES_AT)
+            file.write(bytes(INDEX_HASHES_AT))
+        assert client.put_records("shop", [ticket("late", "ada")])[0].status == "erased"
 
 
 def test_a_node_with_a_zeroed_block_in_its_log_comes_back(tmp_path):

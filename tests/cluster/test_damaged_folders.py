@@ -12,8 +12,10 @@ KINDS = [
     "*-n?.peers",
     "*-n?.started",
     "data/control/ledger.db",
+    "data/control/ledger.db-copied",
     "data/control/ledger.db-wal",
     "data/control/log.db",
+    "data/control/log.db-copied",
     "data/control/log.db-wal",
     "data/control/shards/*/*",
     "data/etcd/barred.crl",
@@ -27,7 +29,7 @@ KINDS = [
     "data/shards/*/*/*/*.seg",
 ]
 ETCD_SNAPSHOT = "data/etcd/raft/member/snap/*-*.snap"  # only once its log is long
-UNREAD = ("-shm", ".tmp", ".new", ".broken")  # after a restart
+UNREAD = (".tmp", ".new", ".broken")  # after a restart
 KEPT = {f"r{number}" for number in range(30)}
 
 

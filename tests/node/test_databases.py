@@ -98,3 +98,44 @@ def test_damage_after_a_crash_lays_no_old_page_over_newer_ones(tmp_path):
                 file.write(data)
             assert rows(crashed) == ROWS, at
             shutil.rmtree(crashed)
+
+
+@contextlib.contextmanager
+def held_back(data):
+    """The database has all but the last commit, and the write-ahead log still has every frame."""
+    data.mkdir()
+    with contextlib.closing(filled(data)) as db, contextlib.closing(Quiet(data).open("log")) as reader:
+        reader.execute("BEGIN; SELECT count(*) FROM rows").fetchall()
+        db.execute("CREATE TABLE later (value)")
+        empty_write_ahead_log(db)
+        yield data / FOLDER / "log.db-wal"
+
+
+def after_crash(live, crashed):
+    shutil.rmtree(crashed, ignore_errors=True)
+    shutil.copytree(live, crashed, ignore=shutil.ignore_patterns("*-shm"))
+    return crashed / FOLDER / "log.db-wal"
+
+
+@pytest.mark.parametrize("damages", [flipped, zeroed])
+def test_damage_after_a_crash_is_not_believed_though_a_reader_held_the_checkpoint_back(tmp_path, damages):
+    with held_back(live := tmp_path / "live") as log:
+        for at, data in list(damages(log.read_bytes()))[::7]:
+            with after_crash(live, crashed := tmp_path / "crashed").open("r+b") as file:
+                file.seek(at)
+                file.write(data)
+            assert Quiet(crashed).is_condemned() or rows(crashed) == ROWS, at
+
+
+def test_a_power_cut_may_take_the_frames_after_a_checkpoint(tmp_path):
+    with held_back(live := tmp_path / "live") as log, contextlib.closing(Quiet(live).open("log")) as db:
+        synced = log.stat().st_size
+        db.execute("INSERT INTO later VALUES (zeroblob(20000))")
+        with after_crash(live, crashed := tmp_path / "crashed").open("r+b") as file:
+            file.seek(synced)
+            file.write(bytes(PAGE_BYTES))
+        assert not Quiet(crashed).is_condemned() and rows(crashed) == ROWS
+    with contextlib.closing(Quiet(live).open("log")) as db:  # a new log, whose header a power cut takes
+        db.execute("DELETE FROM later")
+        after_crash(live, crashed).write_bytes(bytes(PAGE_BYTES))
+    assert not Quiet(crashed).is_condemned() and rows(crashed) == ROWS

@@ -16,6 +16,7 @@ class Context:
     me: Address
     board_fd: int  # shared memory of BOARD_BYTES, zeroed at each boot
     arena_fd: int  # shared memory that holds the search index
+    wal_index_fds: dict[str, int]  # shared memory for each database (wal_indexes.py)
     disk_is_current: bool
     boot: int  # random, and new whenever the board and the arena are
     inboxes: list[Inbox]  # one for each serving process

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import apsw
 
-from efface.node.page_checks import CHECKSUM_BYTES, PAGE_BYTES, checked_vfs
+from efface.node.page_checks import CHECKSUM_BYTES, PAGE_BYTES, checked_vfs, lacks_copied_frames
 
 FORMAT = 1
 FOLDER = "control"
@@ -29,7 +29,7 @@ class Databases:
 
     def is_condemned(self) -> bool:
         """SQLite fills up a page that has been cut short with zeros, and skips its checksum."""
-        torn = any(path.stat().st_size % PAGE_BYTES for path in self._folder.glob("*.db"))
+        torn = any(path.stat().st_size % PAGE_BYTES or lacks_copied_frames(path) for path in self._folder.glob("*.db"))
         return torn or (self._folder / _CORRUPT).exists()
 
     def discard(self) -> None:

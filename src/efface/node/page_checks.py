@@ -2,12 +2,19 @@
 
 SQLite gives each frame of the write-ahead log a checksum, but looks at it only when it opens the file after a crash.
 https://sqlite.org/fileformat2.html#the_write_ahead_log
+
+It then takes the frames before the first damaged one, and lays them over the database, which a checkpoint may have
+given newer pages. So each checkpoint first leaves a note of how far the log must be sound.
 """
 
+import contextlib
 import functools
 import math
+import os
 import struct
+import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, NoReturn
 
 import apsw
@@ -23,6 +30,10 @@ _BLANK = bytes(PAGE_BYTES)
 _LOG_HEADER_BYTES = 32
 _FRAME_HEADER = struct.Struct(">II8xII")  # the page's number, the database's size if it commits, and the checksum
 _FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
+_SALT_AT, _FRAME_SALT_AT = slice(16, 24), slice(8, 16)  # it is new whenever the log begins again
+_NOTE = struct.Struct(">8sQ")  # a salt and a length, before their checksum
+
+_synced: dict[str, bytes] = {}  # by database: the note that a checkpoint would have to leave now
 
 
 @functools.cache
@@ -46,7 +57,19 @@ class _CheckedVfs(apsw.VFS):
         return kind(self.base, name, flags)
 
 
-class _Database(apsw.VFSFile):
+class _File(apsw.VFSFile):
+    def __init__(self, vfs: str, name: str | apsw.URIFilename, flags: list[int]) -> None:
+        super().__init__(vfs, name, flags)
+        self._database = (name if isinstance(name, str) else name.filename()).removesuffix("-wal")
+
+
+class _Database(_File):
+    def xWrite(self, data: Any, offset: int) -> None:
+        """It is written only by a checkpoint, which has just synced the log."""
+        if note := _synced.pop(self._database, None):
+            _write_note(self._database, note)
+        super().xWrite(data, offset)
+
     def xRead(self, amount: int, offset: int) -> bytes:
         data = super().xRead(amount, offset)
         if offset:
@@ -57,13 +80,25 @@ class _Database(apsw.VFSFile):
         return data
 
 
-class _WriteAheadLog(apsw.VFSFile):
+class _WriteAheadLog(_File):
     _uncommitted_at = math.inf  # this connection's frames from here on may get their checksums only at the commit
+    _committed = b""  # a note of its last commit
 
     def xWrite(self, data: Any, offset: int) -> None:
+        if not offset:
+            self._committed = b""
+            if not self.xFileSize():  # a power cut may leave a new file with no header, and that is no damage
+                _write_note(self._database, _NOTE.pack(b"", 0))
         super().xWrite(data, offset)
         if len(data) == _FRAME_HEADER.size:
-            self._uncommitted_at = math.inf if _FRAME_HEADER.unpack(data)[1] else min(offset, self._uncommitted_at)
+            commits = _FRAME_HEADER.unpack(data)[1]
+            self._uncommitted_at = math.inf if commits else min(offset, self._uncommitted_at)
+            if commits:
+                self._committed = _NOTE.pack(bytes(data[_FRAME_SALT_AT]), offset + _FRAME_BYTES)
+
+    def xSync(self, flags: int) -> None:
+        super().xSync(flags)
+        _synced[self._database] = self._committed
 
     def xRead(self, amount: int, offset: int) -> bytes:
         start = offset - _FRAME_HEADER.size
@@ -75,6 +110,46 @@ class _WriteAheadLog(apsw.VFSFile):
         if not _is_sound(data[:CHECKSUM_BYTES], frame := data[start - before + CHECKSUM_BYTES :]):
             _damaged(offset)
         return frame[_FRAME_HEADER.size :]
+
+
+def _write_note(database: str, note: bytes) -> None:
+    """In place, so that only the first needs room. A disk that fails here will fail SQLite's own write."""
+    with (
+        contextlib.suppress(OSError),
+        open(os.open(f"{database}-copied", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file,
+    ):
+        file.write(note + zlib.crc32(note).to_bytes(4))
+        file.flush()
+        os.fdatasync(file.fileno())
+
+
+def lacks_copied_frames(database: Path) -> bool:
+    """Whether the write-ahead log would now end before frames that a checkpoint has copied. Ask before opening."""
+    try:
+        note, log = Path(f"{database}-copied").read_bytes(), Path(f"{database}-wal").read_bytes()
+    except FileNotFoundError:
+        return False
+    if not log or zlib.crc32(note[: _NOTE.size]).to_bytes(4) != note[_NOTE.size :]:
+        return False
+    (salt, length), previous = _NOTE.unpack_from(note), log[_LOG_HEADER_BYTES - CHECKSUM_BYTES : _LOG_HEADER_BYTES]
+    if not _is_sound_header(log[:_LOG_HEADER_BYTES]):
+        return bool(length)
+    for at in range(_LOG_HEADER_BYTES, length if salt == log[_SALT_AT] else 0, _FRAME_BYTES):
+        frame = log[at : at + _FRAME_BYTES]
+        if frame[_FRAME_SALT_AT] != salt or not _is_sound(previous, frame):
+            return True
+        previous = frame[_FRAME_HEADER.size - CHECKSUM_BYTES : _FRAME_HEADER.size]
+    return False
+
+
+def _is_sound_header(header: bytes) -> bool:
+    if len(header) != _LOG_HEADER_BYTES or not any(header):
+        return False
+    a = b = 0
+    for x, y in struct.iter_unpack("=II", header[:-CHECKSUM_BYTES]):
+        a = (a + x + b) & 0xFFFFFFFF
+        b = (b + y + a) & 0xFFFFFFFF
+    return struct.pack(">II", a, b) == header[-CHECKSUM_BYTES:]
 
 
 def _is_sound(previous: bytes, frame: bytes) -> bool:

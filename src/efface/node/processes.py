@@ -21,7 +21,7 @@ from efface.cluster.etcd.client import EtcdStore
 from efface.cluster.etcd.notes import read_notes
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
-from efface.node import enrolment, roles, swap
+from efface.node import enrolment, roles, swap, wal_indexes
 from efface.node.busy import report_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 
 async def run(context: Context) -> None:
     config, me = context.config, context.me
+    wal_indexes.use(context.wal_index_fds)
     databases = Databases(config.data)
     if me.role == "log" and databases.is_condemned():
         log.error("a control database is corrupt; fetching the log again")

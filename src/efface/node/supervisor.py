@@ -27,7 +27,7 @@ from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import RealDisk, require_same_folder
 from efface.base.net.rpc import Address
 from efface.engine.index.arena import create_arena
-from efface.node import child, logs, ports, warden
+from efface.node import child, logs, ports, wal_indexes, warden
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.watchdog import Pulse
 from efface.placement.checkup import SETTLED_S
@@ -155,11 +155,12 @@ class _Supervisor:
         arena = create_arena(settings.stores, settings.workers, settings.index_memory_mb, self._neighbours)
         board = memory.create_shared("efface-board")
         os.ftruncate(board, BOARD_BYTES)
+        indexes = wal_indexes.create()
         inboxes = [Inbox.create() for _ in self._serving]
 
         def start(address: Address) -> None:
             context = Context(
-                self._config, address, board, arena, disk_is_current, boot, inboxes, self._folder, keeps_ending
+                self._config, address, board, arena, indexes, disk_is_current, boot, inboxes, self._folder, keeps_ending
             )
             self._start(address, lambda: self._run(context))
 
@@ -172,8 +173,8 @@ class _Supervisor:
                     start(address)
             self._wait(0.02 if missing else 0.5)
         self._kill((*self._serving, *self._writing))
-        os.close(board)
-        os.close(arena)
+        for shared in board, arena, *indexes.values():
+            os.close(shared)
         for inbox in inboxes:
             inbox.close()
         self._ended = _label(dead[0])
