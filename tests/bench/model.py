@@ -7,6 +7,7 @@ from collections import defaultdict
 import numpy as np
 
 from efface.api import schemas as s
+from efface.base.read_index import ReadIndex
 from efface.server.front import not_found
 from tests.proof.issuer import Issuer
 
@@ -18,7 +19,7 @@ class Model:
         self.erased_at, self.references, self.matrices = {}, {}, {}
 
     def when_fresh(self, callback, urgent):
-        callback(True)
+        callback(ReadIndex(1))
 
     def grant(self, token):
         return s.Grant("admin", "admin", None)

@@ -73,7 +73,7 @@ async def test_a_token_is_judged_after_the_round(batched):
 async def test_a_search_that_arrives_after_a_round_began_waits_for_the_next(batched):
     (early,), (late,) = await hold(batched, search("a")), await hold(batched, search("b"))
     await until(lambda: len(batched.service.rounds) == 2)
-    batched.service.rounds.pop(0)[0](True)
+    batched.service.rounds.pop(0)[0](ReadIndex(1))
     assert (await early.reply()).body == found("a")
     assert batched.batches == [["a"]]
     batched.service.end_rounds(ok=False)

@@ -12,6 +12,7 @@ from efface.api import limits
 from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
+from efface.base.read_index import ReadIndex
 from tests.http.wire import GRANTS, erasure, request, search, until
 
 RECORDS = "/v1/tenants/t/records"
@@ -421,7 +422,7 @@ def has_hung_up(connection):
 @pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
 async def test_a_change_is_dropped_whose_client_went_while_the_node_stood_still(site, change):
     await site.start()
-    site.service.when_fresh = lambda callback, _: callback(True)  # as on a lone node
+    site.service.when_fresh = lambda callback, _: callback(ReadIndex(1))  # as on a lone node
     with socket.create_connection(("127.0.0.1", site.server.port)) as client:
         await until(lambda: site.server._connections)
         client.sendall(change)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import get_args
 
 from efface.api.schemas import Grant, Role
+from efface.base.read_index import ReadIndex
 
 GRANTS = {role.encode(): Grant(role, role, None) for role in get_args(Role)}
 
@@ -20,14 +21,14 @@ class Recorder:
 
     def when_fresh(self, callback, urgent):
         if self.rounds is None:
-            asyncio.get_running_loop().call_soon(callback, True)
+            asyncio.get_running_loop().call_soon(callback, ReadIndex(1))
         else:
             self.rounds.append((callback, urgent))
 
     def end_rounds(self, ok=True):
         rounds, self.rounds = self.rounds, None
         for callback, _ in rounds:
-            callback(ok)
+            callback(ReadIndex(1) if ok else None)
 
     def grant(self, token):
         return self.grants.get(token)

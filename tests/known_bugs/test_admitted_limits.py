@@ -23,11 +23,14 @@ async def test_old_copies_of_all_folders_bring_nobody_back_without_a_shared_bund
         assert not await within(30, lambda: shop.once("get_record", id="a"))
 
 
-@known_bug("old_cluster_without_bundle")
+@known_bug("old_cluster_beside_copy")
 @simulated()
-async def test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased(shop):
+async def test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased(shop):
     await shop.store(*RECORDS)
-    taken = await shop.snapshot()
+    taken, own = await shop.snapshot(), shop.archive
+    for machine in shop.world.machines.values():
+        machine.mounts[own.place] = own
+    shop.world.stores[own.place] = own.copy()
     with bundle_away(shop.world):
         old = await restoring.restore(shop.clients, (taken, 0))
         await shop.certificate(await shop.erase("ada"))

@@ -59,6 +59,7 @@ class Route:
     reads_only: bool = False  # may run beside other requests of its connection; true of every GET
     overwrites: bool = False  # dropped once its client has gone, which may have made it elsewhere and then a later one
     looks_up: bool = False  # tells whether a person is known, so the audit trail counts its calls
+    serves_data: bool = field(init=False)  # it shows or stores what tenants hold, which a replaced cluster must not
     method: str = field(init=False)
     path: str = field(init=False)
 
@@ -66,6 +67,8 @@ class Route:
         method, path = self.line.split()
         object.__setattr__(self, "method", method)
         object.__setattr__(self, "path", path)
+        is_about_data = path.startswith(("/v1/tenants", "/v1/jobs")) or path.endswith(("/report", "/remains"))
+        object.__setattr__(self, "serves_data", is_about_data and not self.urgent)
         object.__setattr__(self, "reads_only", self.reads_only or method == "GET")
         # An operator's change of the cluster may have been refused elsewhere, or made there and undone since.
         object.__setattr__(self, "overwrites", self.overwrites or (self.cluster_wide and not self.reads_only))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 _LEARNT_HEAD = 0
 _LOOK_ENDS = 1
 _WIDTH = 2
+_LEASE_ENDS = 3
 _ANNOUNCED = 8  # one for each serving process
 _LOADS = 256  # three for each serving process
 _AT_WORK = 512  # one for each store process
@@ -44,6 +45,13 @@ class SharedCounters:
 
     def serve_until(self, at_s: float) -> None:
         self._cells[_LOOK_ENDS] = int(at_s * 1000)
+
+    def lease_ends_s(self) -> float:
+        """Until when no restore can have replaced the cluster. Both ends go by `Environment.uptime_s`."""
+        return self._cells[_LEASE_ENDS] / 1000
+
+    def lease_until(self, at_s: float) -> None:
+        self._cells[_LEASE_ENDS] = int(at_s * 1000)
 
     def announce(self, worker: int, position: int) -> None:
         if position > self._announced[worker]:

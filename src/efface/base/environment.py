@@ -33,6 +33,7 @@ class Environment:
     wall_ms: Callable[[], int]
     open_database: Callable[[str], apsw.Connection]
     cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
+    uptime_s: Callable[[], float] = now_s  # unlike the loop's clock, it runs on while the machine is suspended
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     speaks: Versions = SPOKEN
     era: Era = field(default_factory=Era)  # a node that enters another starts again

@@ -10,3 +10,4 @@ class ReadIndex(Struct, frozen=True, gc=False):
     """
 
     position: int
+    may_be_replaced: bool = False  # then that holds only of this cluster's erasures, and a restored one may have more

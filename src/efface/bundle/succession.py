@@ -19,6 +19,7 @@ BEAT_S = 2.0  # a living cluster rewrites the tail this often, and each of its n
 LOOK_LASTS_S = 10.0  # a node serves for this long after it began a look. Only this rests on a clock
 WATCH_S = 4 * BEAT_S  # long enough for another node to take over from an appender that has died
 POSITION = "bundle-position"  # among the snapshots: how far the bundle had come
+CLAIMS = "claims"  # among the snapshots: the markers of the clusters that restores have replaced
 _MOVES_FOLLOWED = 32
 
 
@@ -48,6 +49,18 @@ async def claim(bundle: Bundle, recovers: int | None = None, above: int = 0) -> 
     claimed = await _change(bundle, next_generation)
     await asyncio.sleep(LOOK_LASTS_S)
     return claimed
+
+
+async def claim_snapshots(store: ObjectStore, marker: str) -> None:
+    """Before `claim`, which outwaits it. It shuts out a cluster that sees its snapshots' place and not the bundle."""
+    with contextlib.suppress(Conflict):
+        await store.swap(f"{CLAIMS}/{marker}", b"", None)
+
+
+async def is_unclaimed(store: ObjectStore, marker: str) -> bool:
+    """The marker, before and after, shows that this is the place and not an empty mount point."""
+    found = [await store.get(name) is not None for name in (marker, f"{CLAIMS}/{marker}", marker)]
+    return found == [True, False, True]
 
 
 def require_recoverable(bundle: Bundle, tail: Tail, generation: int) -> None:

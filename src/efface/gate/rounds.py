@@ -182,7 +182,7 @@ class Rounds:
             fresh = False
             try:
                 is_replaceable = self._state.bundle.shared or leans_on_majority(self._state)
-                replaced = is_replaceable and self._loop.time() >= self._env.board.look_ends_s()  # perhaps
+                replaced = is_replaceable and self._env.uptime_s() >= self._env.board.look_ends_s()  # perhaps
                 fresh = self._mirror.booted and not replaced and all(map(self._marks.is_ours, this.marks))
             finally:  # that reads the disk, and a round that never ended would hold up every later one
                 self._end(this, fresh)
@@ -206,7 +206,9 @@ class Rounds:
             self.succeeded_s = self._loop.time()
             if not self._cleared:
                 self._loop.call_soon(self._release)
-            self._cleared += zip(callbacks, repeat(ReadIndex(this.head)))
+            is_restorable = self._state.bundle.shared and bool(self._state.snapshots.marker)
+            may_be_replaced = is_restorable and self._env.uptime_s() >= self._env.board.lease_ends_s()
+            self._cleared += zip(callbacks, repeat(ReadIndex(this.head, may_be_replaced)))
         else:
             self._env.metrics["efface_freshness_failures_total"] += 1
             for callback in callbacks:

@@ -3,7 +3,7 @@
 The new nodes start with the lost cluster's whole log and one entry more, which replaces the nodes. So every tombstone
 is in force before the first item is loaded, and completed erasures replay to the same certificates.
 
-Whatever can refuse it comes first. Its only write to the lost cluster's places is the claim of the bundle.
+Whatever can refuse it comes first. All that it writes to the lost cluster's places is its claim of each.
 """
 
 import asyncio
@@ -154,6 +154,8 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
         await succession.begin(remains.log, remains.pages())
     elif remains.tail.moved_to:
         await succession.follow_moves(remains.log, open_store)
+    if marker := remains.state.snapshots.marker:
+        await succession.claim_snapshots(remains.site.content, marker)
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
         claimed = await succession.claim(remains.log, above=remains.state.bundle.generation)

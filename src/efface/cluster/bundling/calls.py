@@ -22,6 +22,7 @@ class Word(Struct, array_like=True):
     look_left_s: float  # of its own last look
     stayed_up: bool  # it has been entitled to serve, and has not stopped or paused for long since
     generation: int  # the highest that it has seen in the bundle
+    lease_left_s: float = 0.0
 
 
 class Vouch(Call[Word]):

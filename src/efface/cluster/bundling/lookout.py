@@ -3,6 +3,10 @@
 If it cannot look, a control node's look does as well. If nobody can, so does the word of a majority of all nodes that
 have stayed up: a cluster that was stopped or frozen may have been replaced meanwhile, and one that ran on was not.
 With no bundle, a cluster that could be recovered without its voters goes by that word alone.
+
+But a restore may replace a cluster that runs on, cut off. So while there are snapshots, that word serves only the
+operator. Tenants' data needs a *lease*: a look, by some control node, at one of the two places that a restore claims.
+All times here go by a clock that runs on while the machine is suspended.
 """
 
 import asyncio
@@ -12,8 +16,8 @@ from typing import NoReturn
 from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import Signal, attempt, attempt_all, now_s, together
-from efface.bundle.succession import BEAT_S, LOOK_LASTS_S
+from efface.base.tasks import Signal, attempt, attempt_all, together
+from efface.bundle.succession import BEAT_S, LOOK_LASTS_S, is_unclaimed
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
@@ -26,6 +30,7 @@ from efface.cluster.etcd.calls import ShowBundle
 LOOK_S = 3.0
 COMPARE_S = 60.0
 ASK_S = 1.0
+RENEW_S = LOOK_LASTS_S - 1.5 * BEAT_S  # left of a lease that the bundle has failed to renew
 AGAIN_S = 0.25  # between tries, while the node may not serve
 UNSEEN, CONTRADICTED = "bundle_unseen", "bundle_contradicts"
 
@@ -37,20 +42,23 @@ class Lookout:
         self.last_seen: tuple[Bundle, Tail] | None = None  # by the last look that let the node serve
         self.trouble = ""
         self._trusted = False
-        self._contradicted, self._sound_s = False, now_s()
+        self._contradicted, self._sound_s = False, self._now_s()
         self._admitted = asyncio.Event()
-        self._looked_until_s = self._until_s = -math.inf
-        self._stayed_up, self._awake_s = False, now_s()
+        self._looked_until_s = self._until_s = self._leased_until_s = -math.inf
+        self._stayed_up, self._awake_s = False, self._now_s()
         self._unchanged: tuple[str | None, float] = None, 0.0
         self._wake = Signal()
         env.net.handle(calls.Vouch, lambda _: self._word())
 
+    def _now_s(self) -> float:
+        return self._env.uptime_s()
+
     @property
     def look_lasts(self) -> bool:
-        return now_s() < self._looked_until_s
+        return self._now_s() < self._looked_until_s
 
     async def run(self) -> None:
-        await together(self._keep_looking(), self._keep_asking())
+        await together(self._keep_looking(), self._keep_asking(), self._keep_leased())
 
     async def admit(self, trusted: bool) -> None:
         """Returns once this start of the node may append to the log. `trusted` is the operator's word for its disk."""
@@ -61,17 +69,17 @@ class Lookout:
     async def _keep_looking(self) -> NoReturn:
         env = self._env
         while True:
-            began_s, earlier = now_s(), self.trouble
+            began_s, earlier = self._now_s(), self.trouble
             try:
                 await self._look()
-                self.trouble, self._contradicted, self._sound_s = "", False, now_s()
+                self.trouble, self._contradicted, self._sound_s = "", False, self._now_s()
                 env.notices.clear(UNSEEN)
                 env.notices.clear(CONTRADICTED)
             except Unavailable as failure:
                 self.seen, self.trouble = None, str(failure)
                 self._failed(failure)
-            pause_s = AGAIN_S if self._until_s < now_s() or (self.trouble and not earlier) else BEAT_S
-            await self._wake.wait(max(began_s + pause_s - now_s(), AGAIN_S / 5))
+            pause_s = AGAIN_S if self._until_s < self._now_s() or (self.trouble and not earlier) else BEAT_S
+            await self._wake.wait(max(began_s + pause_s - self._now_s(), AGAIN_S / 5))
 
     def _failed(self, failure: Unavailable) -> None:
         env, state = self._env, self._state
@@ -84,9 +92,9 @@ class Lookout:
             self._looked_until_s = self._until_s = -math.inf
             env.board.serve_until(0)
         elif not state.bundle.shared:
-            self._go_on_without(now_s())
+            self._go_on_without(self._now_s())
         # A node that starts is behind the bundle until its etcd member has a leader.
-        lasts = now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
+        lasts = self._now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
         if (
             lasts
             and not self._log.has_seceded
@@ -98,7 +106,7 @@ class Lookout:
                 env.notices.problem(UNSEEN, f"cannot read the recovery bundle: {self.trouble}")
 
     async def _look(self) -> None:
-        began_s, site, state = now_s(), self._site, self._state
+        began_s, site, state = self._now_s(), self._site, self._state
         async with site.within(LOOK_S):
             bundle, tail = await site.find()
         async with site.within(COMPARE_S):
@@ -114,6 +122,7 @@ class Lookout:
         if contained:  # else it may hold tombstones that we lack, until an appender has united the two
             self._appender.held = max(self._appender.held, tail.position)
             self.last_seen, self._looked_until_s = self.seen, began_s + LOOK_LASTS_S
+            self._lease_until(self._looked_until_s)
             self._serve_until(self._looked_until_s)
         else:
             self._until_s = -math.inf
@@ -121,6 +130,7 @@ class Lookout:
         self._keep_beating(tail, contained)
 
     def _go_on_without(self, began_s: float) -> None:
+        self._lease_until(began_s + LOOK_LASTS_S)
         self._admitted.set()
         if self._site.booted and leans_on_majority(self._state):
             self._notice_pause()
@@ -138,47 +148,66 @@ class Lookout:
         """The last writer goes on. If it does not, the other control nodes take over, one after another."""
         me, control = self._env.node, self._state.control
         if tail.tag != self._unchanged[0]:
-            self._unchanged = tail.tag, now_s()
+            self._unchanged = tail.tag, self._now_s()
             self._env.notices.clear(UNWRITABLE)
         if me in control and self._site.booted:
             others = [node for node in control if node != tail.writer]
             patience_s = BEAT_S * (1.5 * (tail.writer in control) + others.index(me) / 4) if me in others else 0.0
-            if now_s() >= self._unchanged[1] + patience_s or not contained:
+            if self._now_s() >= self._unchanged[1] + patience_s or not contained:
                 self._appender.beat()
 
     def _serve_until(self, until_s: float) -> None:
         self._notice_pause()
-        if until_s > max(self._until_s, now_s()):
+        if until_s > max(self._until_s, self._now_s()):
             self._until_s, self._stayed_up = until_s, True
             self._env.board.serve_until(until_s)
             self._admitted.set()
 
+    def _lease_until(self, until_s: float) -> None:
+        self._leased_until_s = max(self._leased_until_s, until_s)
+        self._env.board.lease_until(self._leased_until_s)
+
+    async def _keep_leased(self) -> NoReturn:
+        """By the snapshots' place, while the bundle gives no lease."""
+        while True:
+            await asyncio.sleep(AGAIN_S if self._leased_until_s < self._now_s() else ASK_S)
+            began_s, marker = self._now_s(), self._state.snapshots.marker
+            if marker and self._leased_until_s < began_s + RENEW_S and await attempt(self._is_unclaimed(marker)):
+                self._lease_until(began_s + LOOK_LASTS_S)
+
+    async def _is_unclaimed(self, marker: str) -> bool:
+        async with self._site.within(LOOK_S, place := self._env.settings.snapshot_dir):
+            return await is_unclaimed(self._site.open_store(place), marker)
+
     # The word of others
 
     def _notice_pause(self) -> None:
-        if now_s() > self._awake_s + LOOK_LASTS_S:
+        if self._now_s() > self._awake_s + LOOK_LASTS_S:
             self._stayed_up = False
-        self._awake_s = now_s()
+        self._awake_s = self._now_s()
 
     def _word(self) -> calls.Word:
         self._notice_pause()
         if self._log.has_seceded:
             return calls.Word(0.0, False, self._site.generation)
-        left_s = max(self._looked_until_s - now_s(), 0.0)
-        return calls.Word(left_s, self._stayed_up and not self._contradicted, self._site.generation)
+        left_s = max(self._looked_until_s - self._now_s(), 0.0)
+        leased_s = max(self._leased_until_s - self._now_s(), 0.0)
+        return calls.Word(left_s, self._stayed_up and not self._contradicted, self._site.generation, leased_s)
 
     async def _keep_asking(self) -> NoReturn:
         while True:
-            await asyncio.sleep(AGAIN_S if self._until_s < now_s() else ASK_S)
+            await asyncio.sleep(AGAIN_S if self._until_s < self._now_s() else ASK_S)
             self._notice_pause()
-            ends_soon = self._until_s < now_s() + LOOK_LASTS_S / 2
+            ends_s = min(self._until_s, self._leased_until_s if self._state.snapshots.marker else math.inf)
+            ends_soon = ends_s < self._now_s() + LOOK_LASTS_S / 2
             cannot_look = leans_on_majority(self._state) or (self._state.bundle.shared and not self.seen)
             if ends_soon and cannot_look and not self._contradicted:
                 await attempt(self._ask_others())
 
     async def _ask_others(self) -> None:
-        began_s, state = now_s(), self._state
+        began_s, state = self._now_s(), self._state
         words = await self._words([node for node in state.control if node != self._env.node])
+        self._lease_until(began_s + max((word.lease_left_s for word in words), default=0))
         if (left_s := max((word.look_left_s for word in words), default=0)) > LOOK_LASTS_S / 2:
             self._serve_until(began_s + left_s)
             return

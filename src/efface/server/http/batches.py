@@ -90,9 +90,9 @@ class Batches:
                 _refuse(searches)
 
     def _round_ended(self, searches: list[Search], at: ReadIndex | None) -> None:
-        if not at:
+        if not at or at.may_be_replaced:
             for search in searches:
-                _single(search).run(None)
+                _single(search).run(at)
         elif self._cleared and self._cleared[-1].at is at:
             self._cleared[-1].searches += searches
         else:

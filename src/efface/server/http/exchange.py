@@ -37,6 +37,12 @@ OK = {
 _NOT_FRESH = failure(503, "unavailable", "this node cannot reach a majority of the control nodes")
 _NEW_TOKEN = failure(503, "unavailable", "this node has only just learnt of the token; send the request again")
 _STOPPED = failure(503, "unavailable", "this node gave the request up; try again, on any node")
+_MAY_BE_REPLACED = failure(
+    503,
+    "unavailable",
+    "the recovery bundle cannot be reached, and the snapshots' place does not show that no restore has replaced this"
+    " cluster: bring either back, or see `efface snapshot move --abandon`",
+)
 _DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
 OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")
 _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
@@ -169,6 +175,9 @@ class Exchange(msgspec.Struct, eq=False):
         fresh = at or not route.fresh
         if not fresh or (self.abandoned and (route.overwrites or route.reads_only)):
             self._finish(_DROPPED if fresh else _NOT_FRESH)
+            return
+        if at and route.serves_data and at.may_be_replaced:
+            self._finish(_MAY_BE_REPLACED)
             return
         try:
             grant = _NOBODY if route.roles is None else route.authorize(service.grant(self.token), match.tenant)

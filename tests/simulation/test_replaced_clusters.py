@@ -1,0 +1,79 @@
+"""A cluster that runs on without its bundle serves tenants only while no restore can have replaced it."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt
+from tests.simulation import restoring
+from tests.simulation.archive import SlowStore
+from tests.simulation.bundling import bundle_away
+from tests.simulation.plain import record
+from tests.simulation.scripted import Tenant, simulated, within
+
+RECORDS = [record("a", "canary", who="ada"), record("b", "text")]
+
+
+@contextlib.contextmanager
+def snapshots_away(shop, *nodes, how="failing"):
+    place, machines = shop.archive.place, [shop.world.machines[name] for name in nodes or shop.world.machines]
+    instead = SlowStore(place, shop.world.random)
+    instead.trouble = float(how == "failing")
+    for machine in machines if how != "there" else ():
+        machine.mounts[place] = instead
+    yield
+    for machine in machines:
+        machine.mounts.pop(place, None)
+
+
+@pytest.mark.parametrize("how", ["there", "failing", "unmounted"])
+@simulated()
+async def test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased(shop, how):
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    with bundle_away(shop.world), snapshots_away(shop, how=how):
+        old = Tenant(await restoring.restore(shop.clients, (taken, 0)))
+        assert not await attempt(old.once("get_record", id="a"))
+        await shop.certificate(await shop.erase("ada"))
+        assert not await within(20, lambda: old.once("get_record", id="a"))
+        assert not await within(20, lambda: old.once("search", s.Search(text="canary")))
+        assert not await within(20, lambda: old.is_stored(record("c", "text")))
+
+
+@simulated(nodes=5)
+async def test_no_search_fails_while_one_control_node_sees_either_place(shop):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    with bundle_away(shop.world), snapshots_away(shop, "n1", "n2", "n3", "n4"):
+        for _ in range(600):
+            assert (await shop.once("search", s.Search(text="canary"))).hits
+            await asyncio.sleep(0.1)
+
+
+@simulated()
+async def test_with_both_places_away_the_operator_is_served_and_tenants_are_once_either_is_back(shop):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    with bundle_away(shop.world):
+        with snapshots_away(shop):
+            await asyncio.sleep(15)
+            with pytest.raises(Unavailable, match="no restore has replaced"):
+                await shop.once("get_record", id="b")
+            assert (await shop.once("list_snapshots")).snapshots
+            await attempt(shop.try_to_erase("ada"))
+        assert await within(3, lambda: shop.once("get_record", id="b"))
+        assert await shop.ask("get_record", id="a") is None
+
+
+@simulated()
+async def test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked(shop):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    with bundle_away(shop.world):
+        for env in (env for machine in shop.world.machines.values() for env in machine.envs.values()):
+            env.uptime_s = lambda: shop.world.loop.now_s + 3600  # which the loop's clock has not counted
+        assert not await within(20, lambda: shop.once("get_record", id="a"))
+    assert await within(3, lambda: shop.once("get_record", id="a"))
