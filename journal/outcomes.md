@@ -7,25 +7,25 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 
 | Outcome | Rows | Means |
 | --- | --- | --- |
-| Fixed | 22 | The test named shows it |
-| Partly fixed | 35 | The test shows a part, and the row says what is left |
+| Fixed | 23 | The test named shows it |
+| Partly fixed | 40 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 3 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 6 | Left, since this release is about correctness |
-| Not reached | 31 | A fix may exist, however large, and none was built |
+| Not reached | 25 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
-| N1 | A replaced cluster that cannot see the bundle serves on | Not reached | To it, that is an outage of the bundle, in which searches go on. Stopping them after ten seconds would fix it, and make every read depend on the bundle. Shown by `test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased` |
+| N1 | A replaced cluster that cannot see the bundle serves on | Partly fixed | `test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased`. [Not after a restore from a copy](bugs/replaced_cluster_serves_on.md) of the snapshots. Shown by `test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased` |
 | N2 | `recover` with no bundle loses erasures | Fixed | `test_with_no_bundle_cut_off_voters_serve_nobody_whom_the_recovered_cluster_has_erased`, `test_with_no_bundle_an_erasure_is_acknowledged_only_once_most_voters_have_it` |
 | N3 | Separate machines run with no bundle by default | Fixed | `test_founders_that_share_no_bundle_take_no_data_until_that_is_cured` |
 | N4 | Old copies of all folders go unnoticed | Partly fixed | As N3. Where the operator does without a bundle, or puts it back too, nothing is left that knows of the present |
 | N5 | `--trust-disk` on an old folder | Partly fixed | `test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it`. With no majority running, it is the operator's word that the newer folders are lost |
-| N6 | A replaced machine whose clock stood still answers for 2 s | Not reached | The boot clock would show a suspension. Where every clock stood still, only a look at the bundle in each request would |
+| N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it |
 | N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`. An older head still holds erased keys until the next snapshot |
-| N8 | A fork of etcd, or `recover`, forgets changes | Partly fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_the_voters_keep_a_node_that_lags_from_writing_on_top_of_the_loss`. [One pause](bugs/paused_node_forks_log.md) can still fork the log |
+| N8 | A fork of etcd, or `recover`, forgets changes | Partly fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`. [An HTTP proxy](bugs/paused_node_forks_log.md) before etcd can still hide a restore |
 | N9 | A restore forgets whose a new record was | Not reached | Each first write would have to log its subjects and wait for the bundle |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
@@ -38,7 +38,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N18 | Freed memory and socket buffers | No fix possible | A process cannot wipe what the kernel, or Python's allocator, has taken back |
 | N19 | What was read out earlier | No fix possible | It is in the callers' hands |
 | N20 | The log links records' digests to people's | Not reached | A restore needs the pairs to hide people, and tombstones need the audit key unchanged. The pairs could be sealed, and are not |
-| N21 | A stub names its person for 90 s | Not reached | The snapshots learn the person's records from it. Completion could wait for a second pass |
+| N21 | A stub names its person for 90 s | Partly fixed | `test_no_stub_names_a_person_whose_erasure_is_complete`. [Not where the log cannot answer](bugs/stub_names_person_after_complete.md) for the snapshots |
 | N22 | Artifact ids, references and tenants' names stay | Not reached | The caller chooses them, and the preview lists such ids. A call that deletes an artifact would be a new feature |
 | N23 | Other people's records quote the person | No fix possible | The cluster was never told that they are the person's, and to delete them would lose others' writes |
 | N24 | An artifact that was posted with too few parents | No fix possible | The cluster was never told of the others |
@@ -79,14 +79,14 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N59 | Targets of latency are missed | Speed or scale | |
 | N60 | The fault runs are short, and missed a planted bug | Partly fixed | `test_a_status_that_goes_back_is_caught_on_real_nodes`. They still have at most nine nodes |
 | D1 | A full disk needs no operator | Not reached | N44. The promise stays, and names the gap |
-| D2 | A cut-off node never gives a wrong answer | Partly fixed | After `recover`, as N2. After a restore, N1 is open |
-| D3 | After a restore the old nodes answer nothing | Not reached | N1 and N6. The promise stays, and names the gap |
-| D4 | No clock takes part | Corrected | None does in the gate. The guarantees now name the two rules that time a wait. N6 is open |
+| D2 | A cut-off node never gives a wrong answer | Partly fixed | After `recover`, as N2. After a restore, as N1 |
+| D3 | After a restore the old nodes answer nothing | Partly fixed | As N1 and N6. The promise stays, and names the gaps |
+| D4 | No clock takes part | Corrected | None does in the gate. The guarantees now name the two rules that time a wait. See N6 |
 | D5 | `abandoned` is neither verified nor revoked | No fix possible | N10. The guarantees now name it |
 | D6 | With no bundle, erasures can be lost | Partly fixed | As N2 to N5. The guarantees list what is left |
 | D7 | Erasures reach every copy of a snapshot | No fix possible | N14 and N16. The page now names both beside the promise |
 | D8 | When an absent node is revoked | Corrected | Once its shards have their copies elsewhere |
-| D9 | How long a stub names its person | Corrected | About 90 s, and not for good |
+| D9 | How long a stub names its person | Corrected | Not for good. See N21 |
 | D10 | An artifact's id stays "until you delete it" | Not reached | N22. The page now says that no call does |
 | D11 | No file holds an erased id | Corrected | Of the person's own data. N22 and N23 are the rest |
 | D12 | Any minority may be lost with no operator | No fix possible | N32. The failure model now names `give-up` |
@@ -106,16 +106,16 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | D26 | The client's table lacks calls | Corrected | It has `settings`, `put_settings`, `give_up_shard` and `move_snapshots` |
 | K1 | A young `shards` folder serves an erased person | Fixed | `test_a_shards_folder_that_alone_is_old_neither_serves_nor_signs`, `tests/cluster/test_old_folder.py` |
 | K2 | Other copies that pass as current | Partly fixed | `test_a_disk_too_young_for_its_node_to_notice_neither_answers_nor_overwrites`. With no peer up, see N35. A machine that is restored with its memory was not tried |
-| K3 | Damage in SQLite's write-ahead log is believed | Partly fixed | `test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back`. [Two cases](bugs/flipped_bit_in_wal_forgets_tombstone.md) are left |
+| K3 | Damage in SQLite's write-ahead log is believed | Fixed | `test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back`, `test_damage_to_the_index_of_the_write_ahead_log_lets_no_erased_person_back`, `test_damage_after_a_crash_is_not_believed_though_a_reader_held_the_checkpoint_back` |
 | K4 | A fork's rescue drops a retraction | Fixed | `test_a_fork_of_the_control_store_brings_back_no_subject_that_was_taken_back` |
 | K5 | Two wrong retractions | Fixed | `test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore`, `test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_subjects_were_taken_back` |
 | K6 | Subjects and swapped disks of earlier releases | Partly fixed | `test_an_erasure_reaches_a_record_that_gained_the_person_before_the_upgrade`. With no later snapshot, nothing knows of the subject. The swapped disk's key stays |
-| K7 | Versioning turned on later, and a missing bucket | Not reached | No receipt is signed while old versions exist. A missing bucket still reads as empty, and a swap can race a deletion |
+| K7 | Versioning turned on later, and a missing bucket | Partly fixed | `test_a_missing_bucket_does_not_read_as_empty`. No call makes a write depend on versioning, and no receipt is signed while old versions exist. On MinIO a swap can race a deletion |
 | K8 | `give-up` empties living copies | Fixed | `test_of_a_copy_and_the_snapshot_the_newer_version_is_kept` |
 | K9 | A ticket that was first written under the wrong person goes with them | No fix possible | A correction looks like any update that lists fewer people, whose words may remain. Hiding wins |
 | K10 | A new ticket of an erased and a living person is left out | Not a bug | A record goes whole, and the importer counts it as erased |
 | K11 | Verification cannot see a skipped `fsync` | No fix possible | A file reads the same either way, and a deleted one cannot be read |
-| K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N4, N7 and N25 gained a fix |
+| K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7 and N25 gained a fix |
 | K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
 | K15 | A person whose record went with another's is "not found" | Not reached | [It needs a new kind of item](bugs/open/shared_record_not_found.md). Shown by `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown` |
@@ -157,7 +157,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K51 | A planted status that goes back was missed | Fixed | `test_a_status_that_goes_back_is_caught_on_real_nodes` |
 | K52 | Milder figures were put beside those that missed | Speed or scale | |
 | K53 | Recall was measured where it was tuned | Not a bug | It is [0.972 to 0.989](bugs/recall_on_unseen_data.md) on five new kinds of data |
-| K54 | Limits that came with fixes | Partly fixed | It names N1, N6 to N9, N12, N34, N35 and N37. Of those, N7, N8 and N35 gained a fix. A removal still waits for all other nodes |
+| K54 | Limits that came with fixes | Partly fixed | It names N1, N6 to N9, N12, N34, N35 and N37. Of those, N1, N6 to N8 and N35 gained a fix. A removal still waits for all other nodes |
 | K55 | The checkers excuse a lost token, and N9 | Partly fixed | The token: `restore_loses_a_token` in `tests/chaos/test_checkers.py`. N9 is still excused |
 | K56 | The old `shards` folder was never young | Fixed | Any age in `tests/simulation/engine_faults.py`, and from 20 ms in the fault runs |
 | K57 | A swapped disk may be missing from certificates | Fixed | The checker now compares the times: `left_out_of_an_erasure_that_was_blocked_before_its_revocation` in `tests/chaos/test_checkers.py` |
