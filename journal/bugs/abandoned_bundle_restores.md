@@ -16,5 +16,4 @@ claimed an old bundle let the next one through without it.
 **Tests.** `test_a_bundle_that_is_abandoned_while_it_is_away_is_refused_once_it_lacks_anything`,
 `test_an_old_bundle_stays_refused_after_a_restore_with_a_surviving_log_has_claimed_it`.
 
-**Cost.** One small object. If both places are abandoned while both are away, nothing can be written where a restore
-from those two would look.
+**Cost.** One small object. If both places are away, they are [told once they are back](abandoned_places_come_back.md).

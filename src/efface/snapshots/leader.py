@@ -24,6 +24,7 @@ from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
 from efface.snapshots import schedule, seed
 from efface.snapshots.archive import Archive
+from efface.snapshots.disowning import Disowning
 from efface.snapshots.election import Election, NotShared
 from efface.snapshots.leadership import Leadership
 from efface.snapshots.moving import ArchiveMover
@@ -57,6 +58,7 @@ class SnapshotLeader:
         self._snapshots, self._sites = mirror.state.snapshots, Sites(mirror, open_store)
         self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._sites)
         self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
+        self._disowning = Disowning(self._snapshots, self._sites)
         SnapshotWorker(mirror, self._sites)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
@@ -73,6 +75,7 @@ class SnapshotLeader:
             every(IDLE_S, self._report),
             every(RETRY_S, self._election.probe),
             keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
+            keep_up(self._env, disowning=lambda: every(SEARCH_S, self._disown)),
         )
 
     @property
@@ -99,6 +102,10 @@ class SnapshotLeader:
                 election.lapse()
         elif election.leads != led:
             self._mirror.changed.notify()
+
+    async def _disown(self) -> None:
+        if self._election.leads:
+            await self._disowning.look()
 
     # Its own health
 

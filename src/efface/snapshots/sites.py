@@ -87,10 +87,11 @@ class Site:
         return any([await store.get(_disowning(marker)) for store in self.stores])
 
 
-async def disown(store: ObjectStore, marker: str) -> None:
-    """Tells every restore that the cluster goes on without the bundle that goes with this marker."""
-    if await store.get(marker) and not await store.get(_disowning(marker)):
+async def disown(store: ObjectStore, marker: str) -> bool:
+    """Tells every restore that the cluster goes on without this marker's bundle. False if the marker is missing."""
+    if (is_there := bool(await store.get(marker))) and not await store.get(_disowning(marker)):
         await store.swap(_disowning(marker), b"efface-abandoned-1\n", None)
+    return is_there
 
 
 def _disowning(marker: str) -> str:

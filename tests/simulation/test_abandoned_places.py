@@ -1,0 +1,45 @@
+"""Both places are abandoned while they are away, and come back."""
+
+import asyncio
+
+import pytest
+
+from tests.set_up import need
+from tests.simulation.archive import places_of
+from tests.simulation.archive_faults import adopt_places, move, unmounted
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
+
+
+async def abandon_both_and_erase(shop):
+    """Returns a snapshot in the old places, which are back at this instant."""
+    await shop.store(record("a", "secret", who="ada"), record("b", "text"))
+    taken = await shop.snapshot()
+    with unmounted(shop.world, *places_of(shop.world)):
+        need(await move(shop.world, abandon=True), "a move")
+        await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
+        await shop.certificate(await shop.erase("ada"))
+    return taken
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@simulated()
+async def test_abandoned_places_that_come_back_to_a_living_cluster_restore_nothing(shop, restarts):
+    taken = await abandon_both_and_erase(shop)
+    for machine in shop.world.machines.values() if restarts else ():
+        machine.kill()
+        machine.start()
+    await asyncio.sleep(30)
+    assert not await shop.try_to_restore(taken)
+
+
+@simulated()
+async def test_the_places_that_took_their_stead_still_restore(shop):
+    await abandon_both_and_erase(shop)
+    taken = await shop.snapshot()
+    await asyncio.sleep(30)
+    adopt_places(shop.world)
+    await shop.restore(taken)
+    await reach("the restored cluster", lambda: shop.has_text("b", "text"))
+    await asyncio.sleep(30)
+    assert not await shop.found("secret") and (await shop.ask("cluster")).healthy
