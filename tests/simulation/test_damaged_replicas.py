@@ -1,4 +1,4 @@
-"""Damage to every copy of a segment cannot be mended from a peer, so the cluster must say so."""
+"""Damage to every copy of a segment cannot be mended from a peer, so the shard is lost until it is given up."""
 
 import asyncio
 
@@ -6,11 +6,11 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt
-from tests.damage import deleted, emptied, flipped, zeroed
+from tests.damage import DAMAGES, deleted, flipped, zeroed
 from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
-from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
+from tests.simulation.scripted import reach, simulated
 
 NAMES = sorted(f"r{number}" for number in range(60))
 
@@ -33,21 +33,9 @@ def restart_all(shop, damage=None, names=()):
         machine.start()
 
 
-@pytest.mark.parametrize("damage", [flipped, zeroed])
-@simulated(nodes=1)
-async def test_a_lone_node_says_that_it_has_lost_records(shop, damage):
-    async def says_so():
-        return any("writes may be missing" in warning for warning in (await shop.once("cluster")).warnings)
-
-    await fill(shop)
-    restart_all(shop, damage)
-    assert await within(PATIENCE_S, says_so)
-    assert len(await shop.found("words")) < len(NAMES)
-
-
-@pytest.mark.parametrize("damage", [emptied, deleted])
+@pytest.mark.parametrize("damage", DAMAGES)
 @pytest.mark.parametrize("nodes", [1, 3])
-def test_a_shard_that_lacks_a_file_on_every_replica_is_lost_until_it_is_given_up(nodes, damage):
+def test_a_shard_that_is_damaged_alike_on_every_replica_is_lost_until_it_is_given_up(nodes, damage):
     @simulated(nodes=nodes)
     async def run(shop):
         await fill(shop)
@@ -73,6 +61,42 @@ def test_a_shard_that_lacks_a_file_on_every_replica_is_lost_until_it_is_given_up
 
 async def is_lost(shop):
     return any(problem.startswith("lost: ") for problem in (await shop.ask("cluster")).problems)
+
+
+@simulated()
+async def test_replicas_that_are_damaged_in_different_places_mend_each_other(shop):
+    places = iter([1000, 3000, 5000])
+
+    def flipped_elsewhere(data):
+        at = len(data) - next(places)
+        return data[:at] + flipped(data[at : at + 1]) + data[at + 1 :]
+
+    await fill(shop)
+    restart_all(shop, flipped_elsewhere)
+    await reach("the damage to be found", lambda: not shop.shards[0].trusted, 0.001)
+    await shop.settle()
+    for node in shop.world.machines:
+        assert await shop.through(node).found("words") == NAMES
+
+
+@simulated(nodes=7)
+async def test_a_shard_whose_replicas_all_come_back_on_old_disks_is_lost_until_it_is_given_up(shop):
+    await fill(shop)
+    machines = list(map(shop.world.machines.get, shop.shards[0].members))
+    images = [(machine.disk.image(), machine.databases.after_kill()) for machine in machines]
+    await shop.store(record("late", "words"))
+    await shop.snapshot()
+    for machine, image in zip(machines, images, strict=True):
+        machine.kill(power=True)
+        machine.swap_disk(image)
+    for _ in range(2):
+        restart_all(shop, names=[machine.name for machine in machines])
+        await asyncio.sleep(30)
+        found = await attempt(shop.once("search", s.Search(text="words")))
+        assert (found is None or found.partial) and await is_lost(shop)
+    await shop.give_up_first_shard()
+    await shop.settle()
+    assert await shop.found("words") == ["late", *NAMES]
 
 
 @simulated(nodes=5, evict_after_s=5.0)
@@ -154,14 +178,15 @@ async def test_a_record_that_only_a_lagging_replica_has_comes_back_with_the_pers
             machine.disk.write_file(path, zeroed(machine.disk.read_file(path)))
     for machine in others:
         machine.start()
-    await reach(
-        "the two to be merged", lambda: shop.world.etcd.state.losses.unmerged and len(shop.shards[0].trusted) == 2
-    )
-    need(len(await shop.found("words")) < len(NAMES), "a record to be lost")
+    await reach("the shard to be lost", lambda: is_lost(shop))
     if is_erased_first:
         await shop.erase("bob")
     behind.start()
+    await asyncio.sleep(15)
+    assert await is_lost(shop)
+    await shop.give_up_first_shard()
     await shop.settle()
+    assert await shop.found("words") == ([] if is_erased_first else NAMES)
     await shop.certificate(await shop.erase("bob"))
     for node in shop.world.machines:
         assert await shop.through(node).found("words") == []

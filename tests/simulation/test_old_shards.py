@@ -156,9 +156,16 @@ def test_peers_of_a_copy_that_went_on_alone_are_merged_whoever_leads_when_they_r
     run(script, Shape(nodes=7, shards=1, audit_pause_s=3600))
 
 
+async def give_up(world: World) -> None:
+    """Until then, nothing passes for a whole answer."""
+    found = await attempt(world.ask("search", "t", s.Search(text=f"{SECRET} {KEPT}")))
+    assert not found or (found.partial and not found.hits)
+    await insist(partial(world.ask, "give_up_shard", id="0"))
+
+
 @pytest.mark.parametrize("restart", ["never", "before the merge", "after the merge"])
 @pytest.mark.parametrize("old", ["disks", "folders"])
-def test_three_old_copies_bring_back_no_erased_record_and_their_merge_is_reported(old, restart):
+def test_three_old_copies_bring_back_no_erased_record_once_they_are_given_up(old, restart):
     async def script(clients: Clients) -> None:
         world = clients.world
         replicas = [world.machines[node] for node in world.etcd.state.shards[0].in_sync]
@@ -177,6 +184,9 @@ def test_three_old_copies_bring_back_no_erased_record_and_their_merge_is_reporte
                 for machine in replicas:
                     machine.start()
                 await asyncio.sleep(8)
+                if restart == "after the merge":
+                    await give_up(world)
+                    await asyncio.sleep(8)
                 has_begun = any("so all are merged" in note for note in world.notes)
                 assert has_begun == (restart == "after the merge")
                 assert not has_begun or world.etcd.state.shards[0].trusted, "the merge has not ended"
@@ -184,6 +194,9 @@ def test_three_old_copies_bring_back_no_erased_record_and_their_merge_is_reporte
                     machine.kill()
         for machine in world.machines.values():
             machine.start()
+        if restart != "after the merge":
+            await asyncio.sleep(15)
+            await give_up(world)
         answers, until_s = 0, world.loop.now_s + 30
         while world.loop.now_s < until_s:
             found = await attempt(world.ask("search", "t", s.Search(text=f"{SECRET} {KEPT}")))

@@ -130,10 +130,12 @@ class Slice:
         """Whether the load found that its files end before what was synced."""
         return self.segment_store.outdated
 
-    @property
-    def lacks_files(self) -> bool:
-        """Whether the load found a synced file missing or empty."""
-        return self.segment_store.lacks_files
+    def missing(self) -> dict[bytes, int] | None:
+        """By key, the seqno of each item that the load found damaged, and that has not come back. None if unknown."""
+        store, heads = self.segment_store, self.catalog.heads
+        if store.has_lost_slots:
+            return None
+        return {key: seqno for key, seqno in store.lost.items() if key not in heads or heads[key].seqno < seqno}
 
     def start_empty(self) -> bool:
         """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""

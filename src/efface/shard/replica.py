@@ -50,7 +50,7 @@ class Replica:
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
-        self.incomplete: list[Slice] = []  # those whose manifest lists a file that is gone
+        self.damaged: list[Slice] = []  # until it is whole again, their files must go on showing that
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self._compared = 0
@@ -175,15 +175,26 @@ class Replica:
             loaded += [self._slices[tenant]] if tenant in self._slices else []
         if any(slice_.is_outdated for slice_ in loaded):
             log.error("this node's folder of shard %d is older than the rest of its disk, or lacks files", self.number)
-        self.incomplete = [each for each in self.incomplete if not each.closed]
-        self.incomplete += [slice_ for slice_ in loaded if slice_.lacks_files]
-        if is_news := any(slice_.lacks_files or (slice_.is_damaged and not suspect) for slice_ in loaded):
+        damaged = [slice_ for slice_ in loaded if slice_.is_damaged]
+        self.damaged = [each for each in self.damaged if not each.closed] + damaged
+        if damaged and not suspect:
             self.env.metrics["efface_corruption_total"] += 1
-        if is_news or self.env.node in self.state.losses.incomplete.get(self.number, ()):  # the files may be back
-            await self._declare_suspect(synced=True, lacks_files=bool(self.incomplete))
+        if damaged or self.is_listed_incomplete:  # the files may be back
+            await self.report_damage()
         self._is_level &= not loaded
         self.open, self.has_loaded = not self._broken, True
         self.publish()
+
+    @property
+    def lacks_items(self) -> bool:
+        return any(slice_.missing() != {} for slice_ in self.damaged if not slice_.closed)
+
+    @property
+    def is_listed_incomplete(self) -> bool:
+        return self.env.node in self.state.losses.incomplete.get(self.number, ())
+
+    async def report_damage(self) -> None:
+        await self._declare_suspect(synced=True, lacks_items=self.lacks_items)
 
     def _tenants_on_disk(self) -> list[bytes]:
         found = [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]
@@ -231,9 +242,9 @@ class Replica:
         self.condemn(tenant, lost=False)
         return Unavailable(f"the disk of {self.env.node} failed for shard {self.number}")
 
-    async def _declare_suspect(self, synced: bool, lacks_files: bool | None = None) -> None:
+    async def _declare_suspect(self, synced: bool, lacks_items: bool | None = None) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
-        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced, lacks_files)))
+        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced, lacks_items)))
 
     def condemn(self, tenant: bytes, lost: bool = True) -> None:
         """Closes the replica until this slice has been loaded afresh."""

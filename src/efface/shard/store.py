@@ -26,7 +26,7 @@ from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads, refilling
 from efface.shard.replica import Replica
-from efface.shard.replication import succession, vouching
+from efface.shard.replication import mending, succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
@@ -79,6 +79,7 @@ class Store:
         net.handle(calls.Confirm, lambda call: self.replicas[call.shard].confirm(call))
         net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
         net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
+        net.handle(mending.Lend, lambda call: mending.lend(self.replicas[call.shard], call))
         net.handle(calls.Probe, self._probe)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
@@ -153,7 +154,10 @@ class Store:
                     await refilling.admit_again(replica)
                     await self.mirror.propose(c.Emptied(replica.number, refill.position, me))
                 await self.mirror.changed.wait(0.1)
-            elif self.state.snapshots.is_loading(replica.number) or is_emptied(self.state, replica.number):
+            elif self.state.snapshots.is_loading(replica.number):
+                await self.mirror.changed.wait(1.0)
+            elif is_emptied(self.state, replica.number):
+                await mending.mend(replica)
                 await self.mirror.changed.wait(1.0)
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)

@@ -38,9 +38,8 @@ async def sweep(store: Store) -> NoReturn:
     async def step() -> None:
         for replica, slice_ in store.slices():
             erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will purge
-            # A compaction strikes missing files from the manifest, and a restart would then forget that they are.
-            is_emptied = slice_.lacks_files and store.env.node not in replica.shard.trusted
-            if replica.open and not is_emptied and (is_sparse(slice_) or (needs_purge(slice_) and not erased_since)):
+            is_evidence = slice_ in replica.damaged  # after a compaction, a restart would find no damage
+            if replica.open and not is_evidence and (is_sparse(slice_) or (needs_purge(slice_) and not erased_since)):
                 await attempt(store.env.pace.run(compact(slice_)))
         for replica in store.replicas.values():
             for tenant in replica.tenants(departed=True):
@@ -48,17 +47,17 @@ async def sweep(store: Store) -> NoReturn:
                     await replica.destroy_departed(tenant)
         positions[0] = store.state.position
 
-    async def forget_missing_files() -> None:
-        """As soon as a replica is whole again, or its next start would report them anew."""
+    async def forget_damage() -> None:
+        """As soon as a replica is whole again, or its next start would report it anew."""
         for replica in store.replicas.values():
-            while replica.incomplete and replica.open and store.env.node in replica.shard.trusted:
-                if not (slice_ := replica.incomplete[0]).closed:
+            while replica.damaged and replica.open and store.env.node in replica.shard.trusted:
+                if not (slice_ := replica.damaged[0]).closed:
                     await purge(slice_)
-                replica.incomplete = [each for each in replica.incomplete if each is not slice_]
+                replica.damaged = [each for each in replica.damaged if each is not slice_]
 
     positions = [store.state.position]
     await asyncio.sleep(1.0)
-    await together(every(SWEEP_S, step), every(MENDED_S, forget_missing_files))
+    await together(every(SWEEP_S, step), every(MENDED_S, forget_damage))
     raise AssertionError("unreachable")
 
 

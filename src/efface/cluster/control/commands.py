@@ -156,7 +156,7 @@ class Suspect(Base):
     shard: int
     node: str
     synced: bool = True  # false: only items that it had not synced, as when its disk is full
-    lacks_files: bool | None = None  # whether nothing is left of some file that it had synced, if it has just looked
+    lacks_items: bool | None = None  # whether it lacks some item that it had synced, if it has just looked
 
 
 class Want(Base):

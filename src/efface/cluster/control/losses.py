@@ -19,13 +19,18 @@ class Losses(Struct):
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
     emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that came back with nothing, and are not whole again
-    incomplete: dict[int, tuple[str, ...]] = {}  # the same of those that lack files. No start ends this, but a load
+    incomplete: dict[int, tuple[str, ...]] = {}  # the same of those that lack items. No start ends this, but a load
+    outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk. Nothing but being whole ends this
+
+    def lacking(self, shard: int) -> set[str]:
+        """The holders that may lack something which they had synced."""
+        return {node for each in (self.emptied, self.incomplete, self.outdated) for node in each.get(shard, ())}
 
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard] = position
-            for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete:
+            for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated:
                 by_shard.pop(shard, None)
 
     def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
@@ -42,18 +47,21 @@ class Losses(Struct):
     def note_disk(self, start: Restarted, shards: Sequence[Shard]) -> None:
         lacks = set(start.lacks)
         for number, shard in enumerate(shards):
-            if number not in lacks:
+            if number in lacks:
+                if start.is_blank and start.node in shard.holders:
+                    _note(self.emptied, number, start.node, True)
+            elif start.node in self.emptied.get(number, ()):  # its disk is back
                 _note(self.emptied, number, start.node, False)
             elif start.is_blank and start.node in shard.holders:
-                _note(self.emptied, number, start.node, True)
+                _note(self.outdated, number, start.node, True)
 
-    def note_files(self, shard: int, node: str, lacks_files: bool) -> None:
-        _note(self.incomplete, shard, node, lacks_files)
+    def note_files(self, shard: int, node: str, lacks_items: bool) -> None:
+        _note(self.incomplete, shard, node, lacks_items)
 
     def filled(self, shard: int, nodes: Sequence[str]) -> None:
         for node in nodes:
-            _note(self.emptied, shard, node, False)
-            _note(self.incomplete, shard, node, False)
+            for by_shard in self.emptied, self.incomplete, self.outdated:
+                _note(by_shard, shard, node, False)
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

@@ -19,14 +19,15 @@ if TYPE_CHECKING:
 
 
 def is_emptied(state: "ClusterState", number: int) -> bool:
-    """Whether all its replicas have come back with nothing, or lack files. A merge would pass for a repair."""
-    shard, losses = state.shards[number], state.losses
-    emptied = losses.emptied.get(number, ()) + losses.incomplete.get(number, ())
-    merged = merged_from(shard, state.min_disks)
-    replicas = (name for name in merged if name in shard.in_sync or name in shard.wanted)  # no mere spare
-    if shard.trusted or not emptied or not all(name in emptied for name in replicas):
+    """Whether all its replicas have come back empty, old or damaged. A merge would pass for a repair."""
+    shard = state.shards[number]
+    if shard.trusted or not (lacking := state.losses.lacking(number)).issuperset(shard.in_sync):
         return False
-    if have_all_writes(state, number, [name for name in merged if name not in emptied]):  # a former replica may
+    merged = merged_from(shard, state.min_disks)
+    others = [name for name in merged if name not in lacking]
+    if len(merged) - len(others) < state.min_disks and any(name in shard.wanted for name in others):
+        return False  # each write is on more disks than have lost anything
+    if have_all_writes(state, number, others):  # a former replica may
         return False
     return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())
 

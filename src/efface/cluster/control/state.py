@@ -83,8 +83,8 @@ class ClusterState(Keyring, Struct):
                 spared = len(self.shards[command.shard].trusted) > 2
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
                 regrouping.strike(self, command.node, [command.shard])
-                if command.lacks_files is not None:
-                    self.losses.note_files(command.shard, command.node, command.lacks_files)
+                if command.lacks_items is not None:
+                    self.losses.note_files(command.shard, command.node, command.lacks_items)
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):
@@ -352,7 +352,7 @@ class ClusterState(Keyring, Struct):
     def _note_disk(self, command: c.Restarted) -> None:
         self.losses.note_disk(command, self.shards)
         regrouping.strike(self, command.node, range(len(self.shards)) if command.old_disk else ())
-        for number in command.lacks if command.is_blank else ():
+        for number in range(len(self.shards)) if command.is_blank else ():
             if refills.is_emptied(self, number):  # a merge that has waited for this node must not end
                 self._unsettle(self.shards[number].primary, [number], suspect=False)
 

@@ -83,10 +83,12 @@ class Recovery:
         self._window, self._window_offset = b"", 0
         # A new file can be left with no header by a power loss, or with part of one by a full disk.
         self.damaged = synced is None and (bool(listed_slots) or (header != EMPTY_SLOT and self._size >= SLOT_BYTES))
+        self.lost: list[tuple[bytes, int]] = []  # the key and seqno of each synced item that only its slot is left of
+        self.has_lost_slots = False  # so nothing says which items those were
         self.junk: list[Place] = []  # slots and bytes that belong to no item
         self.appendable = synced is not None and self._size >= segment.start
         used_slots = -(-len(self._table.rstrip(b"\0")) // SLOT_BYTES)
-        self.outdated, self.is_emptied = used_slots < listed_slots, used_slots == 0 < listed_slots
+        self.outdated = used_slots < listed_slots
         segment.slots = max(self._synced, used_slots)
         segment.end = max(self._size, segment.start)
         self._seal_old_slots(synced)
@@ -129,7 +131,8 @@ class Recovery:
                 if slot >= self._synced:
                     unclaimed.append(slot)
                     continue
-                self.damaged |= SHREDDED_SLOT not in slots
+                if SHREDDED_SLOT not in slots:
+                    self._note_lost(slots[:SLOT_BYTES])
             if count > 1:
                 del unclaimed[1 - count :]
             if offset + length < claimed_from:
@@ -150,6 +153,14 @@ class Recovery:
         at = offset - self._window_offset
         return self._window[at : at + length]
 
+    def _note_lost(self, slot: bytes) -> None:
+        self.damaged = True
+        if layout.is_sound(slot):
+            key, _, _, seqno, *_ = SLOT.unpack_from(layout.opened(slot, self._cipher))
+            self.lost.append((key, seqno))
+        else:
+            self.has_lost_slots = True
+
     def _check_gap(self, start: int, end: int) -> None:
         if not is_zero(self._disk, self._segment.path, start, end):
             self.junk.append((self._segment.id, 0, 0, start, end - start))
@@ -165,7 +176,7 @@ class Recovery:
             if slot >= self._synced:
                 torn.append(place)
             elif not layout.is_sound(raw) or SLOT.unpack_from(raw)[-2] != layout.MORE_SUBJECTS:
-                self.damaged = True
+                self._note_lost(raw)
         # At once, or the next sync would count them as synced and the next start would call them damage.
         self._segment.shred_slots(self._disk, torn)
         self.appendable &= not self.junk and not self.damaged

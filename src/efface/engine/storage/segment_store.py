@@ -72,7 +72,8 @@ class SegmentStore:
         self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
         self.damaged = False  # load met synced bytes that were bad or gone, so items may be missing
         self.outdated = False  # its files end before what was synced
-        self.lacks_files = False  # of some file that was synced, nothing is left
+        self.lost: dict[bytes, int] = {}  # by key, the highest seqno that load found damaged
+        self.has_lost_slots = False  # it lost more, and cannot tell what
         self.failed = (
             False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
         )
@@ -102,7 +103,7 @@ class SegmentStore:
         ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
         listed = self._listing.slots() if self._listing else {}
         self._listed = listed.keys() - ids
-        self.damaged = self.outdated = self.lacks_files = bool(self._listed)
+        self.damaged = self.outdated = self.has_lost_slots = bool(self._listed)
         self._serial = max([serial, *map(layout.serial_of, self._listed)]) or self._serial
         for done, segment in enumerate(reversed([Segment(self._folder, number) for number in ids]), 1):
             self.loaded_share = done / len(ids)
@@ -121,7 +122,9 @@ class SegmentStore:
                 self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
             self.damaged |= recovery.damaged
             self.outdated |= recovery.outdated
-            self.lacks_files |= recovery.is_emptied
+            self.has_lost_slots |= recovery.has_lost_slots
+            for key, seqno in recovery.lost:
+                self.lost[key] = max(seqno, self.lost.get(key, 0))
             if recovery.appendable and segment.id == ids[-1] and not self._listed:
                 self._active = segment
             # What a killed process wrote can be read, and yet not be on the disk.
@@ -241,8 +244,8 @@ class SegmentStore:
             if self._listing:
                 await self._listing.strike(self._listing.slots())
             await self._disk.run(self._destroy_files)
-            self.damaged = self.outdated = self.lacks_files = self.failed = False
-            self.shredded, self.notes = None, Notes()
+            self.damaged = self.outdated = self.has_lost_slots = self.failed = False
+            self.shredded, self.notes, self.lost = None, Notes(), {}
 
     def _first_serial(self) -> int:
         """Random, so that the names of a destroyed store, and with them its locators, do not come back."""

@@ -113,12 +113,6 @@ class Primary:
     async def _declare_salvage(self) -> None:
         """Before any merge. A record may lack the subject by which it was erased, so the doors must now ask the log."""
         log.warning("shard %d has no replica that is known to be whole, so all are merged", self.replica.number)
-        if any(slice_.is_damaged for slice_ in self.replica.slices()):
-            self.env.notices.warning(
-                "salvaged",
-                f"a shard had only damaged or old replicas (the latest is shard {self.replica.number}). They were"
-                " merged, and writes may be missing. Send them again, or restore a snapshot",
-            )
         await insist(lambda: self.mirror.propose(c.Salvage(self.replica.number)))
 
     async def _keep_links(self) -> None:
