@@ -1,11 +1,14 @@
 """A replica's files do not say which of its records were committed."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt
+from efface.shard.replica import Replica
+from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import PATIENCE_S, simulated, within
@@ -55,4 +58,24 @@ async def test_a_record_that_a_lone_replica_has_shown_outlasts_that_replica(shop
     for machine in peers:
         machine.start()
     await asyncio.sleep(30)
+    assert await shop.found("text") == ["first", "uncommitted"]
+
+
+@simulated(nodes=5)
+async def test_a_snapshot_waits_until_a_new_record_is_committed(shop):
+    await shop.store(record("first", "text"))
+    sync, mended = Replica.sync, asyncio.Event()
+
+    async def sync_but_on_the_primary(replica, touched):
+        if replica.env.node == replica.shard.primary:
+            await mended.wait()
+        await sync(replica, touched)
+
+    with mock.patch.object(Replica, "sync", sync_but_on_the_primary):
+        need(not await shop.is_stored(record("uncommitted", "text")), "a write with no answer")
+        taking = shop.world.spawn(shop.snapshot())
+        await asyncio.wait([taking], timeout=30)
+        assert not taking.done()
+    mended.set()
+    await shop.restore(await taking)
     assert await shop.found("text") == ["first", "uncommitted"]

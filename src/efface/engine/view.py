@@ -2,11 +2,13 @@
 
 import asyncio
 
+from efface.base.errors import Unavailable
 from efface.base.items import Chunk, Item
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
 
 BATCH_BYTES = 1 << 20
+CONFIRM_LOOKS, LOOK_S = 500, 0.01
 
 
 class PeerView:
@@ -46,6 +48,14 @@ class View(PeerView):
     def is_confirmed(self, key: bytes) -> bool:
         """Until then it may go into a job, which ends with the term, and not to a client."""
         return key not in self._slice.unconfirmed
+
+    async def export_committed(self, keys: list[bytes]) -> tuple[list[Item], int]:
+        """As `export`. A new record is waited for and not left out, since other items may rely on it."""
+        for _ in range(CONFIRM_LOOKS):
+            if all(map(self.is_confirmed, keys)):
+                return self.export(keys)
+            await asyncio.sleep(LOOK_S)
+        raise Unavailable(f"a new record of shard {self.shard} is not committed yet")
 
     def get_chunks(self, key: bytes) -> list[Chunk]:
         """Cheaper than `get`. There are none for what may not be shown."""

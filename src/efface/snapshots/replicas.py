@@ -26,7 +26,7 @@ class SnapshotService:
         self._env.net.handle(calls.Load, self._load)
 
     async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
-        batch = view.export(call.keys)
+        batch = await view.export_committed(call.keys)
         await self._env.pace.rest()
         return batch
 
