@@ -10,11 +10,11 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Fixed | 23 | The test named shows it |
 | Partly fixed | 40 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
-| Tried and failed | 3 | An attempt did not fix it, or could not make it happen |
+| Tried and failed | 4 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 6 | Left, since this release is about correctness |
-| Not reached | 25 | A fix may exist, however large, and none was built |
+| Not reached | 24 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -51,13 +51,13 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N31 | Nodes, `fsync` and etcd are trusted | Not reached | A node cannot check its own code or disk. But entries of the log could be signed, and are not |
 | N32 | A minority holds all three replicas | No fix possible | More disks are lost than there are copies. With three replicas on seven nodes, some minority holds them all |
 | N33 | Under five nodes, a write is on two disks | No fix possible | More disks are lost than there are copies, and a majority with them. To ask for three of three would let one loss stop all writes |
-| N34 | A bare majority with one old disk | Not reached | Two of three nodes are faulty. [Only a wait for the bundle in every write](bugs/open/bare_majority_with_old_disk.md) could notice |
-| N35 | A disk or `shards` folder that is only just old | Partly fixed | `test_files_that_lack_only_the_last_write_do_not_answer_even_with_no_peer_up`. A whole disk that is 200 ms old, with both peers down, is in no way different from a restart |
+| N34 | A bare majority with one old disk | Tried and failed | To wait for a peer fixed it, and stopped shards that had only lost a minority. [No fix among the nodes can tell the two apart](bugs/open/bare_majority_with_old_disk.md), and a wait for the bundle in each write was not built. Shown by `test_a_bare_majority_with_an_old_disk_misses_no_write` |
+| N35 | A disk or `shards` folder that is only just old | Partly fixed | `test_files_that_lack_only_the_last_write_do_not_answer_even_with_no_peer_up`. For a whole disk that is 200 ms old, with both peers down, the attempt failed as for N34 |
 | N36 | A restore loses the writes since the snapshot | No fix possible | More disks are lost than there are copies. If a minority could give a key back, a revoked minority could too |
 | N37 | After a restore, an erasure may take too much | No fix possible | The version that an artifact came from, and the fate of the write, were lost with the disks. Hiding wins |
 | N38 | `give-up` loses moved records | Fixed | `test_no_whole_search_lacks_a_record_that_moved_to_the_shard_after_the_snapshot` |
 | N39 | A late write with no `seen` | No fix possible | Nothing in it tells it from a new write |
-| N40 | Reads are not linearizable | Partly fixed | What was read stays within reach of erasure: `test_a_summary_of_what_was_read_goes_with_the_person`. An update can still be seen and lost |
+| N40 | Reads are not linearizable | Partly fixed | What was read stays within reach of erasure: `test_a_summary_of_what_was_read_goes_with_the_person`. No new record is shown or saved before its commit: `tests/simulation/test_uncommitted_records.py`. An update can still be seen and lost |
 | N41 | A chunk has no vector until a worker has run | No fix possible | The model is the user's. The chunk is found by its words at once |
 | N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb` it can fall to 0.94 |
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |

@@ -5,7 +5,6 @@
 - **Cause.** Three suspects are merged, and a merge of nothing passed for a repair.
 - **Fix.** A node's start tells the log which shards it has no folder of. A shard whose replicas have all come back so is lost, until
   a disk is put back or an operator gives it up, which also loads the snapshot.
-- **What is left.** Three old copies that are not empty are merged, with no word of what they lack.
 - **Tests.** `tests/simulation/test_emptied_shards.py`.
 - **Cost.** Such a shard waits for an operator.
 
@@ -16,6 +15,6 @@
 - **Cause.** Only a start with no `shards` folder at all counted. What a manifest showed made a replica merely suspect.
 - **Fix.** A replica that finds a synced segment missing or empty tells the log, and counts as emptied. It keeps that in its manifest
   until it is whole again, so a restart does not forget it.
-- **What is left.** Damage within files on every replica is merged, with [a warning](silent_salvage.md).
+- **Later.** [Damage within files, and old disks](silent_salvage.md), count too.
 - **Test.** `test_a_shard_that_lacks_a_file_on_every_replica_is_lost_until_it_is_given_up`.
 - **Cost.** A shard also waits for an operator if each replica lacks another file. `give-up` merges them, and then loses nothing.
