@@ -4,12 +4,8 @@ import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from efface.shard.writes import stint
 from tests.cluster.live import once, own_cluster, ticket
 from tests.known_bugs.marks import known_bug
-from tests.simulation.plain import record, summary
-from tests.simulation.scripted import simulated
-from tests.simulation.test_heavy_writes import chinese, watch_calls
 
 
 def write(nodes, records, tenant="shop", limit_s=20):
@@ -56,17 +52,3 @@ def test_updates_to_a_record_with_many_subjects_are_stored(tmp_path):
             client.put_records("shop", [ticket("list", *(f"member{group}-{n}@example.com" for n in range(1000)))])
         updates = [ticket("list", "member0-0@example.com", text=f"edition {n}") for n in range(1000)]
         assert (write(nodes, updates), failovers(nodes)) == (200, 0)
-
-
-@known_bug("heavy_call_not_cut")
-def test_a_heavy_batch_that_repeats_an_id_goes_in_short_calls(monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
-
-    @simulated()
-    async def script(shop):
-        calls = watch_calls(shop.clients, "WriteArtifacts")
-        await shop.store(record("r", "text"))
-        await shop.store(*(summary(name, ["r"], text) for name, text in zip("abcdefa", chinese(0, 7), strict=True)))
-        assert len(calls) > 1
-
-    script()

@@ -19,6 +19,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.writes import stint
 from tests.simulation.plain import Plain, record, result_of, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.steps import calls_by_step
 from tests.simulation.test_spellings import refusal
 
@@ -115,10 +116,66 @@ def test_a_heavy_batch_of_artifacts_goes_in_short_calls(monkeypatch):
         plain, calls, texts = Plain(clients), watch_calls(clients, "WriteArtifacts"), chinese(0, 7)
         await plain.store(record("r", "text"))
         await plain.store(*(summary(name, ["r"], text) for name, text in zip("abcadef", texts, strict=True)))
-        assert [call.drafts[0].id for call in calls] == ["a", "d", "f"]
+        assert [call.drafts[0].id for call in calls] == ["a", "c", "d", "f"]
         assert [await plain.text(name) for name in "bcadef"] == texts[1:]
 
     script()
+
+
+async def post_once(shop, *artifacts, seen):
+    reply = await shop.once("write_artifacts", s.WriteArtifacts(list(artifacts), seen))
+    return [result.status for result in reply.results]
+
+
+@pytest.mark.parametrize("seen", [None, ""])
+@simulated()
+async def test_a_heavy_batch_that_repeats_an_id_goes_in_short_calls(shop, monkeypatch, seen):
+    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
+    calls, texts = watch_calls(shop.clients, "WriteArtifacts"), chinese(0, 7)
+    await shop.store(record("r", "text"))
+    batch = [summary(name, ["r"], text) for name, text in zip("abcdefa", texts, strict=True)]
+    assert await post_once(shop, *batch, seen=seen) == ["stored"] * 7
+    assert [len(call.drafts) for call in calls] == [7, 5, 3, 1]
+    assert [await shop.text(name) for name in "bcdefa"] == texts[1:]
+
+
+@simulated()
+async def test_a_heavy_batch_with_a_fenced_artifact_goes_in_short_calls_and_its_child_waits(shop, monkeypatch):
+    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
+    await shop.store(record("r", "text"))
+    [newer] = (await shop.put(summary("a", ["r"], "newer"))).results
+    calls = watch_calls(shop.clients, "WriteArtifacts")
+    batch = [summary(name, ["r"], text) for name, text in zip("abcdef", chinese(0, 6), strict=True)]
+    child = summary("child", [], "text", s.Parent(artifact="a", version=newer.version))
+    statuses = await post_once(shop, *batch, child, summary("a", ["r"], "newer"), seen="")
+    assert statuses == ["unavailable", *["stored"] * 5, "unavailable", "unavailable"]
+    assert [len(call.drafts) for call in calls] == [8, 6, 4, 2]
+    assert [await shop.text("a"), await shop.text("child")] == ["newer", None]
+
+
+@simulated()
+async def test_the_rest_of_a_batch_does_not_land_over_a_write_that_came_between_its_calls(shop, monkeypatch):
+    monkeypatch.setattr(stint, "HEAVY_US", 100_000)
+    first, second = record("a", *chinese(0, 5)), record("a", *chinese(1, 5))
+    monkeypatch.setattr(stint, "RUN_PIECES", 1)
+    delay(shop.clients, 3.0, lambda _, __, call: is_a(call, "WriteRecords") and call.earlier.own)
+    writing = shop.world.spawn(shop.once("write_records", s.WriteRecords([first, second], "")))
+    await reach("the first write to be stored", lambda: shop.text("a"), 0.1)
+    await shop.store(record("a", "newer"))
+    assert [result.status for result in (await writing).results] == ["stored", "unavailable"]
+    assert await shop.text("a") == "newer"
+
+
+@pytest.mark.parametrize("seen", [None, ""])
+@simulated()
+async def test_many_long_writes_of_one_record_go_in_short_calls(shop, monkeypatch, seen):
+    monkeypatch.setattr(stint, "HEAVY_US", 100_000)
+    monkeypatch.setattr(stint, "RUN_PIECES", 5)
+    calls, versions = watch_calls(shop.clients, "WriteRecords"), [chinese(n, 5) for n in range(4)]
+    reply = await shop.once("write_records", s.WriteRecords([record("a", *texts) for texts in versions], seen))
+    assert [result.status for result in reply.results] == ["stored"] * 4
+    assert [len(call.drafts) for call in calls] == [4, 3, 2, 1]
+    assert await shop.text("a") == "\n".join(versions[-1])
 
 
 @scenario(builtin_workers=False)

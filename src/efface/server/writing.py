@@ -176,16 +176,18 @@ class Writing(Erasing):
         failures: list[Unavailable] = []
         moving: list[int] = []
         fenced: list[int] = []
+        unsettled: dict[bytes, Outcome | None] = {}  # an id's later writes must go again too, to stay later
         sent = seen if retries_fenced else dict(seen)
 
         async def write(shard: int, places: list[int]) -> None:
             before, count = dict(sent), len(places)  # one `seen` for every part, as if they were one call
+            earlier = calls.Earlier()
             if sizes:
                 places = [places[n] for run in group([keys[at] for at in places]).values() for n in run]
             while places:
                 part = _first_part(places, keys, sizes) if sizes else places
                 try:
-                    places = places[await write_part(shard, part, before) :]
+                    places = places[await write_part(shard, part, before, earlier) :]
                 except Unavailable as failure:
                     failures.append(failure)
                     return
@@ -194,14 +196,15 @@ class Writing(Erasing):
                         raise
                     return  # a refusal would say that nothing has changed
 
-        async def write_part(shard: int, places: list[int], before: Seqnos) -> int:
-            """Returns how many the primary has taken on."""
-            fields = [key, before.get(shard, 0), *([column[at] for at in places] for column in columns)]
+        async def write_part(shard: int, places: list[int], before: Seqnos, earlier: calls.Earlier) -> int:
+            """Returns how many the primary has taken on, and adds them to `earlier`."""
+            fields = [key, before.get(shard, 0), earlier, *([column[at] for at in places] for column in columns)]
             fields += [before] * (kind is calls.WriteRecords)  # only records move between shards
             retried: list[None] = []
             reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
-            unsettled: dict[bytes, Outcome | None] = {}  # an id's later writes must go again too, to stay later
+            earlier.own = reply.own
+            earlier.fenced += [keys[at] for at, its in zip(places, reply.outcomes, strict=False) if its == calls.FENCED]
             replaced = set(reply.replaced)
             for at, answer in zip(places, reply.outcomes, strict=False):
                 given = REPLACED if keys[at] in replaced and answer == calls.FENCED else answer
@@ -221,6 +224,7 @@ class Writing(Erasing):
         while left and now_s() < deadline_s:
             shaped_at, by_shard = known.shaped_at, group(list(map(shard_of, left)))
             moving[:], fenced[:] = [left[n] for n in by_shard.pop(None, ())], ()
+            unsettled.clear()
             await attempt_all(write(shard, [left[n] for n in some]) for shard, some in by_shard.items())
             if len(moving) + len(fenced) < len(left):  # a long batch may have taken all the time
                 deadline_s = now_s() + MOVED_S
@@ -329,7 +333,7 @@ async def _check_record(record: s.Record, place: str) -> None:
 
 
 def _first_part(places: list[int], keys: list[bytes], sizes: Sequence[int]) -> list[int]:
-    """The writes of one id follow each other. They stay in one call, or the first would fence the next."""
+    """The writes of one id follow each other. The fence must see all that are left, to judge a repeat."""
     size = 0
     for n, at in enumerate(places):
         if size >= CALL_BYTES and keys[at] != keys[places[n - 1]]:

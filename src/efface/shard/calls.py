@@ -101,6 +101,7 @@ class Written(Struct, array_like=True):
     outcomes: list[Outcome | None]  # None for a record that is being moved, or belongs to another shard now
     seen: int
     replaced: list[bytes] = []  # the fenced keys that an earlier try of their write may have changed
+    own: list[int] = []  # the seqnos that this call and its earlier parts have given
 
 
 class ToPrimary(ToShard[Reply], Generic[Reply]):
@@ -116,8 +117,16 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     mark: bytes = b""  # the same for each try of a client's write
 
 
+class Earlier(Struct, array_like=True):
+    """What became of the earlier parts of a call that was cut, so that the rest is judged as if it had not been."""
+
+    own: list[int] = []
+    fenced: list[bytes] = []
+
+
 class WriteRecords(ToPrimary[Written]):
     seen: int
+    earlier: Earlier
     drafts: list[Item]
     terms: list[Terms]
     seen_by_shard: dict[int, int] | None = None  # for records that have moved here since an earlier try
@@ -143,6 +152,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
 
 class WriteArtifacts(ToPrimary[Written]):
     seen: int
+    earlier: Earlier
     drafts: list[ArtifactDraft]
 
 

@@ -36,7 +36,8 @@ async def condense(primary: Primary, tenant: bytes) -> int:
             key = primary.env.digests.of(tenant, "artifact", name)
             while alive := [head.key for head in group if catalog.readable(head.key)]:
                 draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
-                reply = await ask_primary(primary.mirror, known.shards[0], calls.WriteArtifacts, tenant, seen, [draft])
+                fields = tenant, seen, calls.Earlier(), [draft]
+                reply = await ask_primary(primary.mirror, known.shards[0], calls.WriteArtifacts, *fields)
                 [outcome], seen = reply.outcomes, reply.seen
                 status = outcome and outcome[0]
                 if status == "fenced":

@@ -36,7 +36,7 @@ SOURCES_A_US = 16  # that are inherited, screened and entered
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
     await primary.writable()
-    fence = Fence(primary, call.tenant, call.seen, (draft.key for draft in call.drafts))
+    fence = Fence(primary, call.tenant, call.seen, call.earlier, (draft.key for draft in call.drafts))
     if primary.state.tenants[call.tenant].gone:
         return fence.reply([("erased", None)] * len(call.drafts))
     publishing = primary.slice(call.tenant).publishing
@@ -62,8 +62,8 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     )
     await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
-    unpaused, fenced = 0, set[bytes]()
-    stint = Stint(primary, call.tenant, [draft.key for draft in call.drafts])
+    unpaused, fenced = 0, set(call.earlier.fenced)
+    stint = Stint(primary, call.tenant)
     for draft in call.drafts:
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
@@ -79,7 +79,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
         if draft.artifacts:
             stint.spend(_count_sources(slice_, draft.key) // SOURCES_A_US)
-        if await stint.ends_before(len(outcomes), may_end=not fenced):
+        if stint.is_over:
             break
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         unpaused += parsing * STEP_PARENTS // STEP_US

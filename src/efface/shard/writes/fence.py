@@ -22,20 +22,21 @@ WRITES_KEPT = 8
 
 
 class Fence:
-    """Of one call. It must be asked in the same step of the event loop that stores the item."""
+    """Of one call, or of its rest. It must be asked in the same step of the event loop that stores the item."""
 
     def __init__(
         self,
         primary: Primary,
         tenant: bytes,
         seen: int,
+        earlier: calls.Earlier,
         keys: Iterable[bytes] = (),
         by_shard: dict[int, int] | None = None,
     ) -> None:
         self._primary, self._tenant = primary, tenant
         self._seen = seen if seen <= self._last_seqno() else 0  # a higher one is from another history
         self._seen_by_shard = (by_shard or {}) | {primary.replica.number: seen}
-        self._own: set[int] = set()  # a call may name an id twice
+        self._own = set(earlier.own)  # a call may name an id twice
         self._named = Counter(keys)
         self._replaced: dict[bytes, None] = {}
 
@@ -66,7 +67,7 @@ class Fence:
 
     def reply(self, outcomes: Sequence[calls.Outcome | None]) -> calls.Written:
         """Only after a commit, for a refusal too: if what has fenced a try were lost, a copy of it could still land."""
-        return calls.Written(list(outcomes), self._last_seqno(), list(self._replaced))
+        return calls.Written(list(outcomes), self._last_seqno(), list(self._replaced), sorted(self._own))
 
     def _last_seqno(self) -> int:
         slice_ = self._primary.replica.find(self._tenant)

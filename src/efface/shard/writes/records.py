@@ -53,7 +53,8 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
     async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
         await primary.writable()
         primary.require_room()
-        fence = Fence(primary, call.tenant, call.seen, (draft.head.key for draft in call.drafts), call.seen_by_shard)
+        keys = (draft.head.key for draft in call.drafts)
+        fence = Fence(primary, call.tenant, call.seen, call.earlier, keys, call.seen_by_shard)
         outcomes, linked = await _write(primary, call, fence, turn)
     await primary.committed()
     if call.tenant in primary.state.links:
@@ -72,7 +73,7 @@ async def _write(
     state = primary.state
     outcomes: list[calls.Outcome | None] = []
     linked: dict[int, calls.Outcome | None] = {}
-    stint = Stint(primary, call.tenant, [draft.head.key for draft in call.drafts])
+    stint = Stint(primary, call.tenant)
     for step in stint.steps(call.drafts):
         if step.start:
             await asyncio.sleep(0)
@@ -85,7 +86,7 @@ async def _write(
         heads = [draft.head for draft, _ in drafts]
         outcomes += await turn.wait_for(_once_retracted(primary, call.tenant, fence, heads, plan.outcomes))
         stint.spend(sum(map(parsing_us, plan.changed.values())))
-        if await stint.ends_before(step.stop):
+        if stint.is_over:
             break
     return outcomes, linked
 

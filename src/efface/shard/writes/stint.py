@@ -17,20 +17,16 @@ _A_SUBJECT_US = 4
 
 
 class Stint:
-    def __init__(self, primary: Primary, tenant: bytes, keys: Sequence[bytes]) -> None:
-        self._primary, self._tenant, self._keys = primary, tenant, keys
+    def __init__(self, primary: Primary, tenant: bytes) -> None:
+        self._primary, self._tenant = primary, tenant
         self._spent_us = 0
 
     def spend(self, effort_us: int) -> None:
         self._spent_us += effort_us
 
-    async def ends_before(self, place: int, may_end: bool = True) -> bool:
-        """The writes of one id stay in one call, or the first would fence the next."""
-        if self._spent_us < HEAVY_US:
-            return False
-        await self._primary.committed()
-        self._spent_us = 0
-        return may_end and set(self._keys[:place]).isdisjoint(self._keys[place:])
+    @property
+    def is_over(self) -> bool:
+        return self._spent_us >= HEAVY_US
 
     def steps(self, drafts: Sequence[Item]) -> Iterator[slice]:
         """A small draft may stand for a large record. Of a run of one record's drafts, only the last is stored."""
