@@ -19,8 +19,8 @@ from efface.server.access import Access
 from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
 from efface.shard.replica import Replica
-from efface.shard.writes import artifacts
 from efface.shard.writes.fence import Fence
+from efface.shard.writes.inheriting import Inheritance
 
 
 class Bug(NamedTuple):
@@ -60,7 +60,7 @@ def _skipped_door() -> None:
 
 
 def _missed_nested_summary() -> None:
-    _replace(artifacts, "_sources_of", lambda *_: [])
+    _replace(Inheritance, "sources", lambda *_: b"")
 
 
 def _acknowledgement_before_fsync() -> None:

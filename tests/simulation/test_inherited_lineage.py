@@ -1,10 +1,14 @@
 """Artifacts that inherit many sources from their parents."""
 
+from collections import Counter
+
 import pytest
 
 from efface.api import schemas as s
+from efface.api.limits import SOURCES
 from efface.base.errors import Refused
-from efface.shard.writes import artifacts, stint
+from efface.engine.lineage import encoding
+from efface.shard.writes import artifacts, inheriting, stint
 from tests.set_up import need
 from tests.simulation.plain import summary
 from tests.simulation.scripted import simulated
@@ -67,3 +71,43 @@ def test_the_limit_on_sources_counts_each_record_once(monkeypatch):
         assert await shop.text("first") is None
 
     script()
+
+
+@pytest.mark.parametrize("is_checked", [False, True], ids=["small tenant", "tenant past the limit"])
+@simulated(nodes=1)
+async def test_no_step_decodes_more_sources_than_one_artifact_may_have(shop, monkeypatch, is_checked):
+    _, top = await roll_up(shop, 50, 200)
+    answers = [await post(shop, f"answer{n}", [], [top]) for n in range(200)]
+    by_step, decode = Counter(), encoding.decode
+
+    def counting(encoded):
+        by_step[shop.world.loop.steps] += encoding.count_of(encoded)
+        return decode(encoded)
+
+    monkeypatch.setattr(encoding, "decode", counting)
+    if is_checked:
+        monkeypatch.setattr(artifacts, "SOURCES", 10_000)
+    await post(shop, "digest", [], answers)
+    await shop.store(summary("built", [], None, *answers))
+    assert await shop.complete(*await shop.lease("summary")) == ["stored"]
+    assert max(by_step.values()) <= SOURCES
+    await shop.erase("p9999")
+    assert [await shop.text("digest"), await shop.text("built")] == [None, None]
+
+
+@simulated(nodes=1)
+async def test_a_parent_that_changes_between_two_steps_is_inherited_from_as_it_is_in_the_last(shop, monkeypatch):
+    await groups_of_records(shop, 1, 3)
+    old, other = await post(shop, "parent", ["r0"]), await post(shop, "other", ["r1"])
+    gather, changed = inheriting.Inheritance.gather, []
+
+    async def gather_then_change(inheritance, slice_):
+        await gather(inheritance, slice_)
+        if inheritance.effort_us and not changed:
+            changed.append(await post(shop, "parent", ["r2"]))
+
+    monkeypatch.setattr(inheriting.Inheritance, "gather", gather_then_change)
+    await post(shop, "child", [], [s.Parent(artifact="parent", version=old.version + 1), other])
+    assert (await shop.ask("lineage", s.LineageQuery(record="r0"))).artifacts == []
+    await shop.erase("p2")
+    assert await shop.text("child") is None

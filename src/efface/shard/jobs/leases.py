@@ -31,6 +31,7 @@ from efface.shard.jobs.queue import ALONE, JobId, JobQueue
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import derive, draft_of
+from efface.shard.writes.inheriting import Inheritance
 from efface.shard.writes.updates import body_of, rewritten_in
 
 PREPARE_S = 30.0
@@ -70,6 +71,7 @@ class Lease:
     attempt: Attempt = field(default_factory=Attempt)
     declared: int = 0  # a hash of an artifact's kind, recipe and parents
     draft: ArtifactDraft | None = None  # None for an embedding
+    inheritance: Inheritance = field(default_factory=Inheritance)  # from the draft's artifacts
     versions: list[int] = field(default_factory=list)  # of the draft's records
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
@@ -259,6 +261,8 @@ class Jobs:
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
                     await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
+                    if lease.course is Course.SET_ASIDE or lease.left_out:  # it may be stored with no content
+                        await lease.inheritance.gather(self.primary.replica.find(lease.job[0]))
                     if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
                         yield work
@@ -347,6 +351,7 @@ class Jobs:
         if lease.recipe != EMBED and lease.course is not Course.PROBE:
             lease.draft = draft = draft_of(slice_.catalog, item, body_of(item))
             draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
+            lease.inheritance = Inheritance(draft.artifacts)
             lease.left_out = {parent for parent, _ in draft.artifacts if _is_left_out(catalog, parent)}
             awaited = catalog.waiting.among(draft.records) or self.blocked.out_of_reach(slice_.tenant, draft.records)
             if awaited:
@@ -377,7 +382,7 @@ class Jobs:
     def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
         item, draft = slice_.stored(lease.job[1]), lease.draft
         if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
-            item = derive(self.primary, slice_, draft, lease.versions)
+            item = derive(self.primary, slice_, draft, lease.inheritance, lease.versions)
         lease.outcome = "expired"
         changes.store(self.primary, slice_, [states.set_aside(item, place)])
 
@@ -484,6 +489,8 @@ class Jobs:
         if lease.course is Course.PROBE:
             self._end(lease, "stored")
             return lease.outcome or "stored"
+        if not lease.outcome:
+            await lease.inheritance.gather(primary.replica.find(ticket.tenant))
         remote = RemoteParents(primary, ticket.tenant)
         if lease.draft and not lease.outcome and not just_leased:
             await remote.describe(lease.draft.records)
@@ -555,7 +562,7 @@ class Jobs:
         head, [content] = catalog.heads[key], outputs
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
-        built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.versions)
+        built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.inheritance, lease.versions)
         children = states.children_to_refresh(slice_, key, is_posted=False)
         return [*children, states.built(built, lease.recipe if lease.is_behind else "")]
 

@@ -6,7 +6,6 @@ at the versions that were read. Records of other shards take part through remote
 
 import asyncio
 from collections.abc import Iterable, Iterator
-from functools import cache
 from itertools import chain
 
 import numpy as np
@@ -16,22 +15,25 @@ from efface.api.limits import SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
+from efface.base.tasks import paced_by
 from efface.engine.catalog import Catalog
 from efface.engine.effort import STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, count_of, decode, encode, union
-from efface.engine.slice import Slice
+from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import WAIT_S
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.fence import Fence
+from efface.shard.writes.inheriting import Inheritance, unite
 from efface.shard.writes.stint import Stint
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
 SOURCES_A_US = 16  # that are inherited, screened and entered
+_A_READ_BYTES = STEP_BYTES // STEP_ITEMS
 
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
@@ -65,20 +67,22 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     unpaused, fenced = 0, set(call.earlier.fenced)
     stint = Stint(primary, call.tenant)
     for draft in call.drafts:
+        inheritance = Inheritance(draft.artifacts)
+        await inheritance.gather(primary.replica.find(call.tenant))
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
         is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
-            fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, remote)
+            fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, inheritance, remote)
         )
         if is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)  # its children in this call must be judged after it
             outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.mark))
         else:
-            outcomes.append(_publish(primary, slice_, draft, remote, fence))
+            outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence))
         stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
         if draft.artifacts:
-            stint.spend(_count_sources(slice_, draft.key) // SOURCES_A_US)
+            stint.spend(max(inheritance.effort_us, _count_sources(slice_, draft.key) // SOURCES_A_US))
         if stint.is_over:
             break
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
@@ -93,7 +97,7 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
     """Refuses the whole call before any of it is stored. A parent may be an earlier artifact of the same call."""
     parents = {key for draft in call.drafts for key, _ in draft.artifacts}
     posted: dict[bytes, bytes] = {}
-    count_stored = cache(lambda key: _count_sources(primary.slice(call.tenant), key))
+    counts: dict[bytes, int] = {}
     for at, draft in enumerate(call.drafts):
         if primary.state.tenants[call.tenant].gone:
             return
@@ -102,11 +106,12 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
         if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
             continue
         inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
-        stored = {key for key, _ in draft.artifacts if key in heads}
-        at_most = len(draft.records) + sum(map(count_of, inherited)) + sum(map(count_stored, stored))
+        stored = list(dict.fromkeys(key for key, _ in draft.artifacts if key in heads))
+        counts |= await _counts_of_sources(slice_, [key for key in stored if key not in counts])
+        at_most = len(draft.records) + sum(map(count_of, inherited)) + sum(map(counts.__getitem__, stored))
         if at_most > SOURCES or draft.key in parents:
             own = encode([heads[key].number for key in draft.records if key in heads])
-            sources = union(chain([own], inherited, _sources_of(slice_, stored)))
+            sources = await unite(chain([own], inherited, _sources_of(slice_, stored)))
             if count_of(sources) > SOURCES:
                 raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
             if draft.key in parents:
@@ -118,9 +123,16 @@ def _count_sources(slice_: Slice, artifact: bytes) -> int:
     return count_of(slice_.stored(artifact).head.sources) if artifact in slice_.catalog.heads else 0
 
 
+async def _counts_of_sources(slice_: Slice, artifacts: list[bytes]) -> dict[bytes, int]:
+    counts: list[int] = []
+    async for some in paced_by(_sources_of(slice_, artifacts), STEP_BYTES, lambda its: len(its) + _A_READ_BYTES):
+        counts += map(count_of, some)
+    return dict(zip(artifacts, counts, strict=True))
+
+
 def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
     """One at a time: there may be thousands, each with megabytes."""
-    return (slice_.stored(key).head.sources for key in artifacts)
+    return (slice_.stored(key).head.sources if key in slice_.catalog.heads else b"" for key in artifacts)
 
 
 def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> WriteStatus | None:
@@ -147,11 +159,16 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
 
 
 def _publish(
-    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents, fence: Fence
+    primary: Primary,
+    slice_: Slice,
+    draft: calls.ArtifactDraft,
+    inheritance: Inheritance,
+    remote: RemoteParents,
+    fence: Fence,
 ) -> calls.Outcome:
     if refusal := _refusal(slice_, draft, remote):
         return refusal, None
-    item = derive(primary, slice_, draft)
+    item = derive(primary, slice_, draft, inheritance)
     if old := _repeated(slice_, item):
         items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
@@ -162,10 +179,12 @@ def _publish(
     return "stored", item.head.version if item.head.chunks else None
 
 
-def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
+def _undoes_nothing(
+    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, inheritance: Inheritance, remote: RemoteParents
+) -> bool:
     if _refusal(slice_, draft, remote):
         return False
-    old = _repeated(slice_, item := derive(primary, slice_, draft))
+    old = _repeated(slice_, item := derive(primary, slice_, draft, inheritance))
     if old is None:
         return False
     is_own = any(mark == draft.mark for _, _, mark in writes_of(old)[-1:])  # then it may ask for its build again
@@ -193,9 +212,16 @@ def _repeats(old: Item, new: Item) -> bool:
     return not after.chunks or any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
 
 
-def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, versions: list[int] | None = None) -> Item:
+def derive(
+    primary: Primary,
+    slice_: Slice,
+    draft: calls.ArtifactDraft,
+    inheritance: Inheritance,
+    versions: list[int] | None = None,
+) -> Item:
     """The next version of an artifact whose parents are all alive and current, or its job if it has no content.
 
+    `inheritance` is of the draft's parent artifacts.
     `versions` are those of the parent records that were read, if they may be older than the current ones.
     """
     heads = slice_.catalog.heads
@@ -203,7 +229,7 @@ def derive(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, versions
     sources = records = encode(numbers)
     artifacts = list(dict.fromkeys(draft.artifacts))
     if artifacts:
-        sources = union(chain([records], _sources_of(slice_, (key for key, _ in artifacts))))
+        sources = union([records, inheritance.sources(slice_)])
     read = sum_of(current if versions is None else np.array(versions, np.uint64))
     order = _order(draft, numbers, [key for key, _ in artifacts])
     writes = _writes_of(slice_, draft.key)
