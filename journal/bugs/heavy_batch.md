@@ -10,7 +10,7 @@
   - `engine/effort.py` estimates an item's parsing, and steps are cut by that.
   - `engine/index/parser.py` finds a long record's words chunk by chunk, before the step that shows it.
   - A primary ends a call after half a second's parsing, and the serving process sends the rest again
-    (`shard/writes/stint.py`). The writes of one id stay in one call. Only two heavy calls are at work at once.
+    (`shard/writes/stint.py`). Only two heavy calls are at work at once.
   - Results of jobs wait for a commit after as much.
   - A member gets up to 4 s more to answer a batch that is long to parse, before it counts as silent.
   - `server/http/piecemeal.py` decodes a long batch in parts.

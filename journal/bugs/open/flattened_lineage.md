@@ -14,10 +14,6 @@ came back after 4 of 8, up from none. That is one run each, on a crowded machine
 about two fifths is reading the link's own records. With a real model, a link takes seconds whatever the cluster does. So no
 change can bring a chain or a roll-up back while erasures come faster than its builds: an older version holds the erased person.
 
-**Many large parents.** Their sources are united in one step, at about 20 ns each with repeats. For 1,000 parents of 200,000
-records that took 4.2 s, measured on `union` alone. Steps would let a parent change between its check and the write. A limit
-on the sum would refuse a digest of saved answers, which works today. Neither was built.
-
 **A rebuild may pass 1,000,000 sources**, if its parents were posted again with more. The limit is stated for posting. To
 refuse the rebuild would take a summary from its bystanders for good, so it goes on. Its sources are bounded by the tenant's records.
 
