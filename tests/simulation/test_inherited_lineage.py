@@ -111,3 +111,14 @@ async def test_a_parent_that_changes_between_two_steps_is_inherited_from_as_it_i
     assert (await shop.ask("lineage", s.LineageQuery(record="r0"))).artifacts == []
     await shop.erase("p2")
     assert await shop.text("child") is None
+
+
+@simulated(nodes=1)
+async def test_parents_that_one_call_could_not_unite_are_refused_and_fit_under_two_artifacts(shop, monkeypatch):
+    monkeypatch.setattr(artifacts, "INHERITED", 150)
+    _, top = await roll_up(shop, 3, 10)
+    answers = [await post(shop, f"answer{n}", [], [top]) for n in range(10)]
+    with pytest.raises(Refused, match="add up to more than 150"):
+        await shop.put(summary("first", ["r0"], "text"), summary("digest", [], "text", *answers[:6]))
+    assert await shop.text("first") is None
+    await post(shop, "digest", [], [await post(shop, f"half{n}", [], answers[n::2]) for n in range(2)])

@@ -34,6 +34,7 @@ SUBJECTS_IN_ALL = 50_000  # that a record gathers over all its writes
 PHRASES = 1000
 PARENTS = 10_000
 SOURCES = 1_000_000  # the records that one artifact descends from
+INHERITED = 250_000_000  # the same for each of its parents, added up; they are united within one call's time
 SHARDS = 4096
 SEEN_BYTES = 128 * KIB
 

@@ -11,7 +11,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
-from efface.api.limits import SOURCES
+from efface.api.limits import INHERITED, SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Overloaded, Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
@@ -103,13 +103,16 @@ async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
             return
         slice_ = primary.slice(call.tenant)
         heads = slice_.catalog.heads
-        if len(heads) <= SOURCES or not (draft.artifacts or draft.key in parents):
+        may_have_too_many = len(heads) > SOURCES and (draft.artifacts or draft.key in parents)
+        if not may_have_too_many and len(draft.artifacts) * len(heads) <= INHERITED:
             continue
         inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
         stored = list(dict.fromkeys(key for key, _ in draft.artifacts if key in heads))
         counts |= await _counts_of_sources(slice_, [key for key in stored if key not in counts])
-        at_most = len(draft.records) + sum(map(count_of, inherited)) + sum(map(counts.__getitem__, stored))
-        if at_most > SOURCES or draft.key in parents:
+        if (in_all := sum(map(count_of, inherited)) + sum(map(counts.__getitem__, stored))) > INHERITED:
+            problem = f"the records behind each parent of artifact {at} add up to more than {INHERITED}"
+            raise Refused(400, "too_many_sources", f"{problem}; put a level of artifacts between")
+        if may_have_too_many and (len(draft.records) + in_all > SOURCES or draft.key in parents):
             own = encode([heads[key].number for key in draft.records if key in heads])
             sources = await unite(chain([own], inherited, _sources_of(slice_, stored)))
             if count_of(sources) > SOURCES:
