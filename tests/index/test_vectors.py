@@ -121,3 +121,15 @@ def test_vectors_of_another_size(node):
     with pytest.raises(ValueError, match="same size"):
         node.add([record("r1", ("text", [1, 0, 0]))])
     assert node.ids([1, 0]) == ["r1"]
+
+
+@pytest.mark.parametrize("shape", ["clusters", "uniform", "curved"])
+async def test_a_hybrid_score_counts_a_deep_rank_of_the_vector_rightly(node, rng, shape):
+    data = shapes.SHAPES[shape](rng, 50)
+    deep = np.argsort(-data.queries.astype(np.float64) @ data.vectors.T)[:, 39].tolist()
+    await node.load(numbered(data.vectors))
+    right = 0
+    for query, row in zip(data.queries, deep, strict=True):
+        [score] = [hit["score"] for hit in node.search(query, text=f"row{row}") if hit["record"] == str(row)]
+        right += score == pytest.approx(1 / 61 + 1 / 100, abs=1e-5)
+    assert right >= 47

@@ -412,11 +412,11 @@ def _head(
     k, deep = max(k, 1), max(k, candidates, 1)
     if deep > HITS:
         raise ValueError(f"a search has at most {HITS} hits and candidates")
-    effort = max(candidates / _USUAL_CANDIDATES, math.sqrt(k / lib.REHEARSED))
-    rows = max(candidates, _ROWS_A_HIT * k)
+    depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k  # in a fusion, each rank counts
+    effort = max(candidates / _USUAL_CANDIDATES, math.sqrt(depth / lib.REHEARSED))
+    rows = max(candidates, _ROWS_A_HIT * depth)
     usual = (0.25, rows, False) if effort <= 1 else (1.5 * effort, rows, True)
-    thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * k), True
-    depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k
+    thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * depth), True
     sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes
     return _REQUEST.pack(*sizes, k, depth, flags, kinds, *usual, *thinned)
 

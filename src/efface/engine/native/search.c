@@ -374,7 +374,7 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
         }
     if (work->terms) weigh_terms(work);
     if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
-    Scan scan = {reader, .k = MAX(asked.k, REHEARSED), .floor = LOWEST};
+    Scan scan = {reader, .k = MAX(asked.depth, REHEARSED), .floor = LOWEST};
     scan.depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1);
     work->sources = asked.sources;
     FOR(s, asked.sources) {
