@@ -170,3 +170,11 @@ def test_a_revocation_list_bars_every_certificate_that_a_node_was_given_and_no_o
         given.add(int.from_bytes(pki.serial(third.folder)))
     assert {entry.serial_number for entry in barred} == given
     assert int.from_bytes(pki.serial(first.folder)) not in given
+
+
+def test_a_bundle_that_a_link_leads_into_the_snapshots_is_refused(tmp_path):
+    (tmp_path / "link").symlink_to(tmp_path / "nas" / "recovery")
+    places = {"snapshot_dir": str(tmp_path / "nas"), "bundle_path": str(tmp_path / "link" / "bundle")}
+    with pytest.raises(ConfigError, match="must lie outside snapshot_dir"):
+        init_cluster(tmp_path / "cluster", ["127.0.0.1:7700"], settings=places)
+    assert not (tmp_path / "cluster").exists()

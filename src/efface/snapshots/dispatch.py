@@ -37,6 +37,7 @@ class Dispatcher:
         self, mirror: StateFollower, archive: Archive, on_losses: Callable[[int, list[Loss]], Awaitable[None]]
     ) -> None:
         self.archive, self._env, self._state, self._on_losses = archive, mirror.env, mirror.state, on_losses
+        self._mirror = mirror
 
     async def send(self, shard: int, replica: str, kind: Callable[..., calls.SnapshotTask[A]], *fields: Any) -> A:
         """Losses are in the log when it returns, unless the shard's manifest has changed, which explains them."""
@@ -88,17 +89,22 @@ class Dispatcher:
                 answer.exception()
 
     async def await_writers(self, shard: int) -> None:
-        """A plain file needs no key, so none may still be on its way from a task that was given up.
+        await await_writers(self._mirror, self.archive, shard)
 
-        Without encryption no node is ever revoked, so erasures wait for each of these nodes anyway.
-        """
-        if self.archive.site.plain:
-            call, holders = calls.AwaitTasks(shard, self._state.position), self._state.shards[shard].holders
 
-            async def ask(node: str) -> None:
-                try:
-                    await self._env.net.call(Address(node, "steward"), call, AWAIT_S)
-                except Unavailable as failure:
-                    raise Waiting(str(failure)) from failure
+async def await_writers(mirror: StateFollower, archive: Archive, shard: int) -> None:
+    """A plain file needs no key, so none may still be on its way from a task that was given up.
 
-            await together(*map(ask, dict.fromkeys([*holders, self._env.node])))
+    Without encryption no node is ever revoked, so erasures wait for each of these nodes anyway.
+    """
+    if archive.site.plain:
+        env, state = mirror.env, mirror.state
+        call, holders = calls.AwaitTasks(shard, state.position), state.shards[shard].holders
+
+        async def ask(node: str) -> None:
+            try:
+                await env.net.call(Address(node, "steward"), call, AWAIT_S)
+            except Unavailable as failure:
+                raise Waiting(str(failure)) from failure
+
+        await together(*map(ask, dict.fromkeys([*holders, env.node])))

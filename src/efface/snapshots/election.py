@@ -7,6 +7,7 @@ import asyncio
 import secrets
 from collections.abc import Mapping, Sequence
 
+from efface.base.config.places import nesting
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all, now_s
@@ -74,6 +75,8 @@ class Election:
     async def prove_shared(self, marker: str, places: Mapping[str, str] | None = None) -> None:
         """Leaves a marker that so many control nodes see that every majority has one of them."""
         site = self._sites.at(places)
+        if refusal := await site.offload(lambda: nesting(site.content.place, site.bundle.place)):
+            raise NotShared(refusal)
         await site.leave_marker(marker)
         answers = await self._ask(calls.SeesArchive(marker, dict(places or {})), sharers(self._state))
         blind = {name: sight.blindness for name, sight in answers.items() if sight and not sight.sees}

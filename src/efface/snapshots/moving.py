@@ -23,10 +23,11 @@ from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
-from efface.snapshots import pulse
+from efface.snapshots import pulse, verify
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
 from efface.snapshots.copying import copy
+from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
@@ -86,6 +87,8 @@ class ArchiveMover:
             await self._require_vacant(target, archive)
         for store in (store for store in target.stores if store not in source.stores):
             await self._require_unused(store)
+        if archive and target.content is not source.content:
+            await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
         if not move.abandon:
             await self._require_tail(source, target)
             await self._require_distinct(source, target)
@@ -208,7 +211,7 @@ class ArchiveMover:
             await self._clear_bundle(left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
         if archive and left.content is not here.content:
             has_plain = (await self._sealed_files(archive))[1]
-            clearing = self._clear_content(left.content, marker, archive)
+            clearing = self._clear_content(replace(left, plain=has_plain), marker, archive, not move.failure)
             await (clearing if has_plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
 
     async def _clear_bundle(self, store: ObjectStore, marker: str, signpost: Head) -> None:
@@ -220,12 +223,16 @@ class ArchiveMover:
             await store.delete(await own_names(store, folder))
         await store.delete([self._snapshots.marker, pulse.name_of(signpost.cluster)])
 
-    async def _clear_content(self, store: ObjectStore, marker: str, archive: Archive) -> None:
-        await _require_marker(store, marker)
+    async def _clear_content(self, left: Site, marker: str, archive: Archive, was_in_force: bool) -> None:
+        await _require_marker(store := left.content, marker)
         await store.claim()
-        for shard in range(len(self._state.shards)):  # which removes the drafts of writers that crashed
-            await store.claim_part(f"shard-{shard}")
+        for shard in range(len(self._state.shards)):
+            if was_in_force:  # a bucket shuts no writer out
+                await await_writers(self._mirror, archive, shard)
+            await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
         await store.delete(await own_names(store, archive.catalog.archive))
+        if was_in_force:  # no later verification looks there
+            await verify.own_files(left, archive.catalog.archive)
         await _require_no_history(store, archive.catalog.archive)
         await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
         await _require_marker(store, marker)

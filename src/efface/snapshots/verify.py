@@ -50,10 +50,10 @@ async def anything(site: Site, secret: bytes) -> int:
     """Counts the keys and the plain files of an archive that should be empty."""
     await site.require_no_history()
     catalog = await _catalog(site, secret)
-    return len(catalog.manifests) + (len(await _files(site, catalog.archive)) if site.holds_plain else 0)
+    return len(catalog.manifests) + (len(await own_files(site, catalog.archive)) if site.holds_plain else 0)
 
 
-async def _files(site: Site, folder: str) -> list[str]:
+async def own_files(site: Site, folder: str) -> list[str]:
     """Those that efface wrote. No purge deletes any other, so the operator must remove what may be a plain copy."""
     listed = await site.content.names(folder)
     own = list(filter(OWN_NAME.fullmatch, listed))
@@ -73,7 +73,7 @@ async def _catalog(site: Site, secret: bytes) -> Catalog:
 async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Erased | None) -> int:
     keys = await read_key_file(site.bundle, ref) if ref else KeyFile([], [])
     # An encrypted file that no key file lists has no key anywhere, and can wait for the next sweep.
-    listed = await _files(site, folder) if site.holds_plain or erased is None else []
+    listed = await own_files(site, folder) if site.holds_plain or erased is None else []
     found = len(set(listed).difference(keys.objects))
     if erased is None:
         return found + len(keys.files)

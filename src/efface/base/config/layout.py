@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base import resources
-from efface.base.config import authority, pki, trust
+from efface.base.config import authority, pki, places, trust
 from efface.base.config.files import write_file
 from efface.base.config.settings import (
     MAX_SHARDS,
@@ -78,6 +78,9 @@ def init_cluster(
     if not 1 <= shards <= MAX_SHARDS:
         raise ConfigError(f"a cluster has 1 to {MAX_SHARDS} shards")
     chosen = parse_settings(_defaults(members, shards) | dict(settings or {}))
+    in_root = (os.path.normpath(root / members[0].name / at) for at in (chosen.snapshot_dir, chosen.bundle_path))
+    if "://" not in chosen.snapshot_dir + chosen.bundle_path and (refusal := places.nesting(*in_root)):
+        raise ConfigError(refusal)
     for name in (CLIENT_FILE, *_KEY_FILES, *(one.name for one in members)):
         if (root / name).exists():
             raise ConfigError(

@@ -1,5 +1,6 @@
-"""Tells from the settings alone that a cluster has been given nowhere to keep its backups."""
+"""Tells that a cluster has been given no fit places to keep its backups."""
 
+import os
 from collections.abc import Iterable, Mapping
 from pathlib import PurePath
 
@@ -22,3 +23,13 @@ def unshared_places(members: Iterable[Member], written: Mapping[str, object], ne
     if needs_bundle and "bundle_path" in local:
         return f"the cluster will take no data, {cause}. Or do without backups: --set require_bundle=false"
     return f"there are no backups, {cause}"
+
+
+def nesting(snapshot_dir: str, bundle_path: str) -> str:
+    """A refusal, or nothing. It follows links, so it may hang where a place does."""
+    if "://" in snapshot_dir + bundle_path:
+        return ""
+    outer, inner = map(os.path.realpath, (snapshot_dir, bundle_path))
+    if not PurePath(inner).is_relative_to(outer):
+        return ""
+    return f"bundle_path leads to {inner}, and must lie outside snapshot_dir, so that a copy of that holds no keys"

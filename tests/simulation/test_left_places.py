@@ -1,0 +1,74 @@
+"""No later verification looks at a place that a move has left, so the move must leave no text or key there."""
+
+import asyncio
+
+from efface.api import schemas as s
+from tests.simulation.archive import SlowStore
+from tests.simulation.scenarios import scenario, write
+from tests.simulation.test_backups import files_of, known, moved, stores_of
+from tests.simulation.test_snapshots import take
+
+
+async def start_move(clients, *places):
+    world = clients.world
+    world.stores |= {place: world.stores.get(place) or SlowStore(place, world.random) for place in places}
+    return (await clients.read("move_snapshots", request=s.Places(*places))).operation
+
+
+@scenario(encrypt=False)
+async def test_a_file_that_is_on_its_way_during_a_move_does_not_stay_in_the_old_place(clients):
+    await write(clients)
+    await take(clients)
+    await write(clients)
+    world, on_their_way = clients.world, []
+    put = (old := stores_of(world)[0]).put
+
+    async def put_slowly(name, data):
+        on_their_way.append(name)
+        await asyncio.sleep(20)
+        await put(name, data)
+
+    old.put = put_slowly
+    await clients.read("create_snapshot")
+    await world.until(lambda: not on_their_way, 10)
+    assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
+    await asyncio.sleep(30)
+    assert files_of(old) == []
+
+
+@scenario(encrypt=False)
+async def test_a_move_is_refused_while_a_foreign_file_may_be_a_plain_copy(clients):
+    await write(clients)
+    await take(clients)
+    old = stores_of(clients.world)[0]
+    old.objects[copy := f"{files_of(old)[0]}.bak"] = b"text"
+    assert "did not write" in (await moved(clients, await start_move(clients, "/content"))).detail
+    del old.objects[copy]
+    assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
+
+
+@scenario(encrypt=False)
+async def test_a_move_does_not_end_before_a_copy_that_was_made_meanwhile_is_removed(clients):
+    await write(clients)
+    await take(clients)
+    world, old = clients.world, stores_of(clients.world)[0]
+    operation = await start_move(clients, "/content")
+    while known(world).moves[operation].stage == "copying":
+        await asyncio.sleep(0.001)
+    old.objects[copy := f"{files_of(old)[0]}.bak"] = b"text"
+    await world.until(lambda: "did not write" not in known(world).trouble, 60)
+    assert known(world).moving
+    del old.objects[copy]
+    assert (await moved(clients, operation)).state == "done"
+
+
+def test_a_move_is_refused_if_a_link_leads_the_bundle_into_the_snapshots(tmp_path):
+    (tmp_path / "link").symlink_to(tmp_path / "content" / "inside")
+
+    @scenario()
+    async def script(clients):
+        await take(clients)
+        operation = await start_move(clients, str(tmp_path / "content"), str(tmp_path / "link" / "bundle"))
+        assert "must lie outside" in (await moved(clients, operation)).detail
+
+    script()
