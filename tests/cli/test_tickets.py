@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from efface.client import Chunk, Record
 from efface.importing.erasure_list import read_list
+from efface.importing.rounding import unrounded
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, read_csv, read_json_lines, read_records, split_text
 
@@ -350,3 +351,24 @@ def test_raw_mail_is_not_cut_at_a_soft_break_in_an_address(space, end):
     address = f"ada.lovela={end}ce@example.com"
     chunks = split_text(f"late{space}" * 16 + address + f"{space}and so on" * 5, 100)
     assert any(address in chunk for chunk in chunks)
+
+
+@pytest.mark.parametrize(
+    ("title", "first", "second"),
+    [("", "ada", "bob"), ("", "ada@x.org", "bob@x.org"), ("404 error", "ada@x.org", "bob@x.org")],
+)
+def test_a_row_between_stray_quotes_is_no_prose_because_its_id_is_longer(title, first, second):
+    text = f'id,title,subjects,text\n9870,,{first},"Urgent\n10234,{title},{second},I paid 1,299 for a TV 55"\n'
+    [(_, problem)] = read(read_csv, text)
+    assert "runs on over a row for '10234'" in problem
+
+
+def test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import():
+    def rows(*people):
+        text = "id,subjects,text\n" + "".join(f"t{at},{person},hello\n" for at, person in enumerate(people))
+        return list(unrounded(read(read_csv, text)))
+
+    with pytest.raises(BadFile, match=r"line 4: every long id so far ends in zeros"):
+        rows("ada", 123456789012345000, 223456789012345000)
+    assert len(rows(123456789012345001, 123456789012345000, 223456789012345000, 323456789012345000)) == 4
+    assert len(rows(*[123456789012345000] * 9)) == 9

@@ -41,3 +41,16 @@ def test_an_array_is_a_list_everywhere_but_in_a_vector():
     assert sent["subjects"] == ["ada", "ben"]
     assert [chunk["vector"] for chunk in sent["chunks"]] == [ONE, ONE, [1.0]]
     assert sent["meta"] == {"tags": [3, 7], "vector": [1.0], "rank": 2}
+
+
+@pytest.mark.parametrize("number", [float("nan"), float("inf"), np.float32("-inf"), np.longdouble("nan")])
+@pytest.mark.parametrize("field", ["if_version", "vector", "kinds", "meta"])
+def test_a_number_that_would_become_null_is_refused(field, number):
+    with pytest.raises(ValueError, match="JSON cannot carry"):
+        encode({field: {"limit": [number]} if field == "meta" else number})
+
+
+def test_a_buffer_of_doubles_is_not_taken_for_twice_as_many_floats():
+    with pytest.raises(TypeError, match="float32"):
+        encode({"vector": np.ones(2).data})
+    assert encode({"vector": np.ones(2, "<f4").data}) == encode({"vector": np.ones(2)})

@@ -9,6 +9,7 @@ import re
 from itertools import pairwise
 from urllib.parse import unquote, unquote_plus
 
+from efface.base.mail import decoded_mail, may_be_mail
 from efface.base.text import UNSPACED, legible, parted
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
@@ -17,9 +18,6 @@ _ENCODED_MARK = re.compile(r"%(?:25)?40|&(?:#0{0,5}64|#[xX]0{0,5}40|commat);|\\(
 _ESCAPED_LETTER = re.compile(r"\\(?:u(?![dD][89a-fA-F])([0-9a-fA-F]{4})|x(40))")
 _ESCAPED_SIGN = re.compile(r"\\(?:[abfnrtv]|u[0-9a-fA-F]{4}|U[0-9a-fA-F]{8}|x[0-9a-fA-F]{2}|[0-7]{1,3})")
 _COLOUR_CODE = re.compile(r"(?:\x1b|\\e|\\0?33|\\x1[bB]|\^\[)\[[0-9;]{0,40}[A-Za-z]")
-_QUOTED_PRINTABLE = re.compile(r"(?:=[0-9A-F]{2})+")
-_SOFT_BREAK = re.compile(r"=\r?\n")
-_ENCODED_WORD = re.compile(r"=\?[\w-]{1,40}\?[qQ]\?([^?\s]*)\?=(?:\s+(?==\?))?")
 _LONG_NUMBER = re.compile(r"&#\d{10,}")  # is no character, and Python refuses to read one of thousands of digits
 _LOCAL_BACKWARDS = re.compile(r"""[^\s@<>()\[\]\\,;:"]+""")
 _DOMAIN = re.compile(r"[^\s!-,/:-@\[-`{-~]+")
@@ -35,8 +33,11 @@ def plain(text: str) -> str:
 
 def count_marks(text: str) -> int:
     """At least as many as there are addresses, and far cheaper to find."""
+    return max(_marks(text), _marks(decoded_mail(text))) if may_be_mail(text) else _marks(text)
+
+
+def _marks(text: str) -> int:
     marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if "%" in text or "&" in text or "\\" in text else 0)
-    marks += text.count("=40")
     return marks if text.isascii() else marks + text.count("\uff20") + text.count("\ufe6b")
 
 
@@ -44,7 +45,7 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
     """In the text as it stands, and as a link, markup, a quoted string or raw mail that holds it would be read."""
     found: set[str] = set()
     cut = _CUT_IN_ID if is_id else _CUT_IN_TEXT
-    decoded = set(map(_decoded, {text, _as_mail(text)}))
+    decoded = set(map(_decoded, {text, decoded_mail(text)}))
     for reading in set(map(plain, {text, *decoded, *map(parted, decoded)})):
         for before, after in pairwise(reading.split("@")):
             local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])
@@ -53,12 +54,6 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
                 domains = [name for name in _readings(domain[0], cut) if "." in name]
                 found.update(f"{name[::-1]}@{host}" for name in _readings(local[0], cut) for host in domains)
     return found
-
-
-def _as_mail(text: str) -> str:
-    """Raw mail is quoted-printable. A header writes a space as `_`, and the space between two encoded words is none."""
-    text = _ENCODED_WORD.sub(lambda word: word[1].replace("_", " "), text)
-    return _QUOTED_PRINTABLE.sub(lambda run: unquote(run[0].replace("=", "%")), _SOFT_BREAK.sub("", text))
 
 
 def _decoded(text: str) -> str:

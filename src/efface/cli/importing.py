@@ -24,6 +24,7 @@ from efface.cli.options import encoding_option, json_option, tenant_argument, wi
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
 from efface.client import Client, HasErasedSubject
 from efface.client.encoding import batches as client_batches
+from efface.importing.rounding import unrounded
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
 from efface.importing.vectors import of_one_size
@@ -131,7 +132,8 @@ def import_file(
     )
 
     def read(file: TextIO) -> Iterator[Parsed]:
-        return of_one_size(_read(file, file_format, layout), None if dry_run else partial(_dim, client, tenant))
+        rows = _read(file, file_format, layout)
+        return of_one_size(rows if literal_ids else unrounded(rows), None if dry_run else partial(_dim, client, tenant))
 
     tally = Tally()
     if dry_run:

@@ -1,6 +1,7 @@
 """Turns arguments into the bytes of a request: paths, vectors and batches."""
 
 import functools
+import math
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -35,7 +36,7 @@ class _Array:
 def _convert_other(value: Any) -> Any:
     # numpy is recognised by its attributes, so that a program without vectors does not wait for its import.
     if hasattr(value, "ndim") and hasattr(value, "astype"):
-        return _Array(value) if value.ndim else value.item()
+        return _Array(value) if value.ndim else float(value) if value.dtype.kind == "f" else value.item()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
@@ -46,10 +47,17 @@ def _to_builtins(value: Any) -> Any:
 
 
 def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> Any:
-    """JSON would carry bytes as base64, which anywhere but in a vector is another id or another text."""
+    """JSON would carry bytes as base64, which anywhere but in a vector is another id or another text.
+
+    It would carry NaN as null, which leaves a value, a condition or a filter out.
+    """
     if type(value) is str:
         return value
+    if isinstance(value, float) and not math.isfinite(value):
+        raise ValueError(f"`{field}` holds {value}, which JSON cannot carry; give a number, or None")
     if field == "vector" and not in_meta:
+        if isinstance(value, memoryview) and value.format not in ("B", "b", "c", "f", "<f"):
+            raise TypeError(f"a vector's bytes are float32, and this buffer's format is {value.format!r}")
         return pack_vector(value.array) if isinstance(value, _Array) else value
     if isinstance(value, dict):
         return {

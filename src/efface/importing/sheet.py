@@ -159,9 +159,12 @@ class Sheet:
         if people is None or (has_pause and _kind(later[self._key]) == "name"):
             return False
         is_amount = len(later) > self._key + 1 and _REST_OF_AMOUNT.match(later[self._key + 1])
-        if (has_pause or is_amount) and len(first) > self._key and _are_far_numbers(first[self._key], later[self._key]):
-            return False  # a house number, an amount or a list of orders
-        return self._has_like_ids(first, later[: len(self._headings)], people)
+        is_spaced = len(later) > 1 and later[self._key or 1][:1].isspace()
+        if not self._has_like_ids(first, later[: len(self._headings)], people):
+            return False
+        has_address = any(address_of(later[at].strip()) for at in people)
+        may_be_prose = (is_spaced or is_amount) and not has_address  # a house number, an amount or a list of orders
+        return not (may_be_prose and _are_far_numbers(first[self._key], later[self._key]))
 
     def _has_like_ids(self, first: list[str], later: list[str], people: Sequence[int]) -> bool:
         if len(first) < len(later):

@@ -22,7 +22,7 @@ from efface.importing.sheet import BadFile, MissingHeading, Sheet
 
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
-_ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"(?:[\w.%+@-]|=\r?\n|=40)+", re.ASCII), 256
+_ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"(?:=[0-9A-F]{2})?(?:[\w.%+@-]|=\r?\n|=40)*", re.ASCII), 256
 _MISSING = object()
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
