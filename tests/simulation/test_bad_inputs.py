@@ -45,7 +45,7 @@ def test_a_chunk_that_kills_its_worker_is_set_aside_alone_and_its_summary_comes_
         assert await plain.work(3) == []
         assert (await plain.ask("retry_jobs", s.RetryJobs(TENANT, ["another"]))).queued == 0
         assert (await plain.ask("retry_jobs", s.RetryJobs(TENANT, [bad]))).queued == 1
-        assert [given.text for job in await plain.work(1) for given in job.inputs] == [POISON]
+        assert [given.text for job in await plain.work(1) for given in job.inputs] == [POISON, whole]
         assert await backlog(plain) == s.Backlog(0, 0, [], None)
 
     script()

@@ -49,6 +49,7 @@ async def post_again(plain, _):
 
 async def give_a_vector(plain, name):
     await plain.store(s.Record(name, ["ada"], [s.Chunk("hard", vector_of("hard"))]))
+    await plain.ask("put_settings", s.Settings(refresh_after_s=10))
 
 
 @pytest.mark.parametrize("is_under_way", [False, True])
@@ -63,7 +64,6 @@ def test_a_roll_up_follows_a_parent_that_is_embedded_after_a_retry(parent, cure,
         if not is_under_way:
             assert await plain.complete(build) == ["stored"]
         await cure(plain, name)
-        await plain.ask("put_settings", s.Settings(refresh_after_s=10))
         done = await plain.work(15)
         if is_under_way:
             assert await plain.complete(build) == ["expired"]

@@ -5,11 +5,11 @@ import math
 
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Item, artifact_detail, record_detail
-from efface.base.tasks import paced
+from efface.base.tasks import attempt, paced
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move
 from efface.engine.slice import Slice
-from efface.shard.jobs import calls, changes, states
+from efface.shard.jobs import calls, changes, refresh, states
 from efface.shard.jobs.leases import Jobs
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.artifacts import draft_of
@@ -49,6 +49,8 @@ async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
     for slice_ in slices_of(primary, call.tenant):
         keys = [key for key in _set_aside_in(slice_) if wanted is None or key in wanted]
         queued += await changes.change_all(primary, slice_.tenant, keys, _retried, states.with_children)
+        if keys and slice_.catalog.unreported:  # so that the operator sees the rebuilds wait, too
+            await attempt(refresh.report(primary, slice_.tenant))
     return queued
 
 
