@@ -7,14 +7,14 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 
 | Outcome | Rows | Means |
 | --- | --- | --- |
-| Fixed | 23 | The test named shows it |
+| Fixed | 24 | The test named shows it |
 | Partly fixed | 40 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 4 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 6 | Left, since this release is about correctness |
-| Not reached | 24 | A fix may exist, however large, and none was built |
+| Not reached | 23 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -119,9 +119,9 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
 | K15 | A person whose record went with another's is "not found" | Not reached | [It needs a new kind of item](bugs/open/shared_record_not_found.md). Shown by `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown` |
-| K16 | An emptied cell, and a rounded id | Not reached | In one column, an emptied cell is a blank row. One id that ends in zeros may be true, but a column of them could be noticed |
+| K16 | An emptied cell, and a rounded id | Partly fixed | `test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import`. In one column, an emptied cell is the same bytes as a blank line, so nothing can tell them apart |
 | K17 | A bare cursor is taken from any history | Fixed | `test_a_cursor_from_another_history_is_refused` |
-| K18 | Tied hits swap, and a deep hybrid rank is off by one | Partly fixed | `test_tied_hits_whose_keys_share_32_bits_come_in_one_order`. The deep rank was not reached |
+| K18 | Tied hits swap, and a deep hybrid rank is off by one | Fixed | `test_tied_hits_whose_keys_share_32_bits_come_in_one_order`, `test_a_hybrid_score_counts_a_deep_rank_of_the_vector_rightly` |
 | K19 | A broken worker gets a sound input set aside | Partly fixed | `test_a_broken_worker_beside_a_sound_one_sets_nothing_aside`. Not for workers with one token and no lasting name |
 | K20 | A rebuild may pass 1,000,000 sources | Not a bug | The limit is for posting. To refuse the rebuild would take a summary from its bystanders |
 | K21 | A killed process loses lines of the audit trail | Partly fixed | `test_who_looked_or_was_refused_is_in_the_trail_though_the_process_is_killed_as_it_replies`. [The count of repeats](bugs/killed_process_loses_look_ups.md) can be lost, or any token could grow the log without bound |

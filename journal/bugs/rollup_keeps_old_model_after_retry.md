@@ -16,6 +16,9 @@ We weighed three other ways. If builds waited for what is set aside, one bad inp
 erasure. If every new vector queued a rebuild, a plain `reembed` would rebuild everything. If builds were not shown an
 outdated vector, the roll-up would stay short of that parent.
 
+The script still failed at first: the mark waited up to five minutes for the next report, while no job was listed. So a retry now
+reports at once.
+
 **Test.** tests/simulation/test_retried_embeddings.py, in ten cases.
 
 **Cost.** One more field in a record's detail, and a rebuild of each descendant after such a retry.
