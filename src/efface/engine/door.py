@@ -69,14 +69,6 @@ class Door:
         erased = self._erased_among(subjects)
         return {key: b"".join(s for s in unpack(packed) if s not in erased) for key, packed in subjects.items()}
 
-    def with_lost_subjects(self, items: Sequence[Item], only_if_erased: bool) -> list[Item]:
-        """Each itself, or with the subjects that writes which may be lost have given it."""
-        gained = self._logged_subjects([item.head for item in items], self._state.losses.latest_at)
-        if only_if_erased:
-            erased = self._erased_among(gained)
-            gained = {key: packed for key, packed in gained.items() if not erased.isdisjoint(unpack(packed))}
-        return [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
-
     def _logged_subjects(self, heads: Sequence[Head], through: int) -> dict[bytes, bytes]:
         found: dict[bytes, list[bytes]] = {}
         for key, subject, _ in self.logged.subjects([head.key for head in heads], through) if through else ():

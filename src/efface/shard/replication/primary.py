@@ -7,36 +7,32 @@ until they are reconciled. A deposed primary cannot commit: its successor was a 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Container, Sequence
 from functools import partial
 from typing import NoReturn, cast
-
-from msgspec.structs import replace
 
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on
-from efface.base.tasks import Signal, attempt_all, every, insist, together
+from efface.base.tasks import Signal, every, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
-from efface.cluster.control.placement import ranked, spare_order
 from efface.engine.catalog import TERM_SHIFT
-from efface.engine.lineage.encoding import decode
 from efface.engine.slice import Slice, size_of, steps
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replica import Replica
+from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.steering import steer
 from efface.shard.replication.turns import Turns
 
 log = logging.getLogger(__name__)
 
-PROBE_S = 0.4
 WRITABLE_S = 4.0
 COMMIT_S = 8.0
 WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits for the replicas
@@ -221,7 +217,7 @@ class Primary:
             while link.node not in self.replica.uncompared and not self.replica.is_vouched:
                 await self._progress.wait(1.0)
             for artifacts in False, True:  # an artifact is judged by its sources
-                await insist(partial(link.merge, partial(self._adopt_late, link.node, artifacts)))
+                await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
         if link.merged:
             self.replica.note_merged(link.node)
         while not self.replica.is_vouched:  # or an old copy might overwrite the member
@@ -253,32 +249,9 @@ class Primary:
         nodes = self.state.losses.unmerged.get(self.replica.number, ())
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
 
-    def _adopt_late(self, node: str, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
-        """Life has gone on without these. A range may have moved, and an id may have been given another number."""
-        known, catalog = self.state.tenants[tenant], self.slice(tenant).catalog
-
-        def fits(item: Item) -> bool:
-            head = item.head
-            if head.kind is Kind.ARTIFACT:
-                return artifacts and catalog.knows_all(decode(head.sources))
-            return head.kind is Kind.REMOTE_RECORD or known.shard_of(head.key) == self.replica.number
-
-        items = list(filter(fits, items))
-        if node in self._unmerged() and self.replica.is_vouched and not artifacts:
-            items = self._with_lost_subjects(self.slice(tenant), items)
-        self._adopt(tenant, items)
-
-    def _with_lost_subjects(self, slice_: Slice, items: list[Item]) -> list[Item]:
-        """A record may have gained a person in a version that no member has any more.
-
-        It then gets a new seqno, and beats every other copy. So while more holders are to be merged, only if it dies.
-        """
-        items, seqno = list(filter(slice_.is_better, items)), self.last_seqno(slice_)
-        widened = slice_.context.door.with_lost_subjects(items, only_if_erased=len(self._unmerged()) > 1)
-        return [
-            item if item is before else Item(replace(item.head, seqno=(seqno := seqno + 1)), item.body)
-            for before, item in zip(items, widened, strict=True)
-        ]
+    def _adopt_late(self, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
+        items = late_merge.fitting(slice_ := self.slice(tenant), items, artifacts)
+        self._adopt(tenant, late_merge.harmless(slice_, items) if self.replica.is_vouched else items)
 
     async def _report_merged(self) -> None:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
@@ -293,7 +266,8 @@ class Primary:
             shard, links = self.replica.shard, [link for link, _ in self._links.values()]
             silent = [link.node for link in links if link.tick()]
             silent += [node for node in self._failing_disks() if node not in silent]
-            available = await self._available(len(shard.members) - len(silent))
+            owed, answering = [*self._to_merge(), *self._unmerged()], len(shard.members) - len(silent)
+            available = await recruiting.available(self.replica, self._probations, owed, answering)
             reconciled = [link.node for link in links if link.reconciled] + [self.env.node] * self._whole
             me, unfit = self.env.node, self.env.notices.unfit
             change = steer(
@@ -323,40 +297,6 @@ class Primary:
     def _rooms(self) -> dict[str, Room]:
         rooms = {node: link.room for node, (link, _) in self._links.items() if link.room}
         return {self.env.node: room_on(self.env.disk)} | rooms
-
-    async def _available(self, answering: int) -> list[str]:
-        """Nodes that should join and answer a probe: the wanted ones, and spares if there are too few disks."""
-        shard, nodes = self.replica.shard, self.state.nodes
-        needed = dict.fromkeys([*shard.wanted, *self._to_merge(), *self._unmerged()])
-        considered = nodes if answering < self.state.min_disks else needed
-        outside = [n for n in considered if n not in shard.members and self.state.usable(n) and not nodes[n].stopping]
-        candidates = [name for name in needed if name in outside]
-        if answering < self.state.min_disks:
-            order = spare_order(self.replica.number, outside)
-            if self.state.size >= 3 * len(self.state.control):  # every search and erasure waits for these few
-                order |= dict.fromkeys(self.state.control, 1 << 64)
-            order |= dict.fromkeys(shard.holders, -1)  # they have the least to copy
-            spares = [nodes[name].member for name in outside if name not in candidates and not nodes[name].leaving]
-            by_zone: dict[str, list[str]] = {}
-            for member in ranked(spares, [nodes[name].member for name in shard.members], order):
-                by_zone.setdefault(member.zone, []).append(member.name)
-            candidates += [name for names in by_zone.values() for name in names[:4]]
-
-        async def probe(node: str) -> str:
-            call = calls.Probe(self.replica.number, self.state.position)
-            await self.env.net.call(self.env.store_of(node, self.replica.number), call, PROBE_S)
-            return node
-
-        found = [node for node in await attempt_all(map(probe, candidates)) if node] if candidates else []
-        return self._steady(candidates, found, self.state.min_disks - answering)
-
-    def _steady(self, probed: list[str], found: list[str], lacking: int) -> list[str]:
-        """Those found, without the ones that keep dropping out, unless the shard cannot do without them."""
-        for node in self._probations.keys() & probed:
-            self._probations[node].note(node in found)
-        held_back = [node for node in found if node in self._probations and self._probations[node].is_running]
-        steady = [node for node in found if node not in held_back]
-        return steady + held_back if len(steady) < lacking or not self.replica.shard.trusted else steady
 
     # Writing
 
@@ -498,6 +438,10 @@ class Primary:
         """Records that have gained subjects and are otherwise as they were."""
         self.put(slice_, items)
         self._subjects_ticket = self._ticket
+
+    def is_uncommitted(self, keys: Container[bytes]) -> bool:
+        """Whether any of these items is."""
+        return any(item.head.key in keys for change, _, _ in self._uncommitted for item in change.items)
 
     async def subjects_committed(self) -> None:
         """Before a record's content changes, so that no reader sees words whose subject could still be lost."""

@@ -114,6 +114,9 @@ async def _put(
             async with primary.slice(tenant).writing:
                 await primary.subjects_committed()
                 plan, began_at = _Plan(primary, tenant, drafts, fence, learnt), state.position
+                if plan.gained and not plan.unbundled and primary.is_uncommitted(plan.gained):
+                    await primary.committed()  # subjects go onto a committed version (replication/late_merge.py)
+                    plan, began_at = _Plan(primary, tenant, drafts, fence, learnt), state.position
                 while not plan.unbundled and (links := plan.unlinked(began_at)):
                     places = (at for at, (draft, _) in enumerate(drafts) if draft.head.key in links)
                     linked |= {first + at: plan.outcomes[at] for at in places}

@@ -1,0 +1,84 @@
+"""A holder comes back with a write that the shard has gone on without."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from efface.api import schemas as s
+from efface.cluster.etcd.calls import Standing
+from efface.shard.writes.fence import Fence
+from tests.set_up import need
+from tests.simulation.bundling import Backup
+from tests.simulation.plain import record, summary
+from tests.simulation.scenarios import is_a
+from tests.simulation.scripted import reach, simulated
+
+GAINS_BOB = s.Record("r", ["ann", "bob"], [s.Chunk("ticket")])
+UNCOMMITTED = {
+    "a subject": [GAINS_BOB],
+    "an update and a subject": [record("r", "edited ticket", who="ann"), GAINS_BOB],
+    "an artifact": [summary("digest", ["q"], "of bob")],
+}
+
+
+async def begin(shop):
+    await shop.store(record("r", "ticket", who="ann"), record("q", "other", who="bob"))
+    await shop.store(summary("digest", ["r"], "summary"))
+    return list(map(shop.world.machines.get, shop.shards[0].members))
+
+
+async def go_on_with(shop, machines):
+    for machine in machines:
+        machine.standing = Standing(unvouched=len(shop.world.machines) == 3)
+        machine.start()
+    await shop.store(record("later", "text"))
+
+
+async def take_back(shop, machine, erasure):
+    need(machine.name in shop.world.etcd.state.losses.unmerged[0], "a merge to be owed")
+    machine.start()
+    await shop.certificate(erasure)
+    await reach("the merge", lambda: not shop.world.etcd.state.losses.unmerged)
+    await shop.settle()
+
+
+@pytest.mark.parametrize("write", UNCOMMITTED)
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_a_write_that_was_never_committed_takes_nothing_that_an_erasure_has_left(nodes, write):
+    @simulated(nodes=nodes)
+    async def run(shop):
+        primary, *backups = await begin(shop)
+        shop.world.wires.taps.append(lambda _, __, call: 1e6 if is_a(call, "Replicate") else None)
+        with mock.patch.object(Fence, "refuses", return_value=False):  # as after a reply that came between the two
+            for item in UNCOMMITTED[write]:
+                shop.world.spawn(shop.through(primary.name).is_stored(item))
+                await asyncio.sleep(0.4)
+        for machine in primary, *backups:
+            machine.kill(power=True)
+        shop.world.wires.taps.clear()
+        await go_on_with(shop, backups)
+        erasure = await shop.erase("bob")
+        await asyncio.sleep(10)
+        need(await shop.found("ticket summary") == ["digest", "r"], "both to be served")
+        await take_back(shop, primary, erasure)
+        for node in shop.world.machines:
+            assert await shop.through(node).found("ticket summary") == ["digest", "r"]
+
+    run()
+
+
+@simulated()
+async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its_record(shop):
+    old, behind, whole = await begin(shop)
+    behind.kill()
+    await shop.store(record("first", "text"))
+    backup = Backup(shop.world)
+    await shop.store(GAINS_BOB)
+    for machine in old, whole:
+        machine.kill(power=True)
+    old.disk, old.databases = backup.images[old.name]
+    await go_on_with(shop, [old, behind])
+    await take_back(shop, whole, await shop.erase("bob"))
+    for node in shop.world.machines:
+        assert await shop.through(node).found("ticket summary") == []
