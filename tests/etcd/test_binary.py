@@ -21,8 +21,8 @@ def test_the_setting_comes_before_path(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
     on_path = fake_etcd(tmp_path / "etcd", "etcd Version: 3.5.21")
     named = fake_etcd(tmp_path / "named", "etcd Version: 3.10.0")
-    assert find_etcd(None) == (on_path, (3, 5))
-    assert find_etcd(named) == (named, (3, 10))
+    assert find_etcd(None) == (on_path, (3, 5), 21)
+    assert find_etcd(named) == (named, (3, 10), 0)
 
 
 @pytest.mark.parametrize(("says", "cause"), [("etcd Version: 3.3.27", "too old"), ("hello", "does not report")])
@@ -56,7 +56,7 @@ def test_nodes_that_start_together_fetch_once(tmp_path, monkeypatch):
     with ThreadPoolExecutor(8) as pool:
         found = set(pool.map(find_etcd, [None] * 8))
     assert fetches == [tmp_path / "efface" / "etcd-3.4"]
-    assert found == {(str(fetches[0]), (3, 4))}
+    assert found == {(str(fetches[0]), (3, 4), 16)}
 
 
 @pytest.mark.parametrize("version", ["3.4.16", "3.7.4"])
@@ -69,8 +69,8 @@ def test_a_step_back_or_a_jump_is_refused_or_passed_over(tmp_path, monkeypatch, 
     monkeypatch.setattr(
         binary, "_fetch", lambda to, package: package == "etcd 3.5.*" and fake_etcd(to, "etcd Version: 3.5.30")
     )
-    assert find_etcd(None, (3, 5)) == (str(tmp_path / "efface" / "etcd-3.5"), (3, 5))
-    assert find_etcd(fake_etcd(tmp_path / "next", "etcd Version: 3.6.1"), (3, 5)).version == (3, 6)
+    assert find_etcd(None, (3, 5)) == (str(tmp_path / "efface" / "etcd-3.5"), (3, 5), 30)
+    assert find_etcd(fake_etcd(tmp_path / "next", "etcd Version: 3.6.1"), (3, 5), True).version == (3, 6)
 
 
 def test_a_node_given_an_etcd_that_jumps_stops_and_keeps_its_folder(tmp_path):

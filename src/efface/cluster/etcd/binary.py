@@ -15,6 +15,7 @@ log = logging.getLogger(__name__)
 
 OLDEST_VERSION = (3, 4)  # the first with learners
 DIVERGING = ((3, 5, 0), (3, 5, 1), (3, 5, 2))  # after a crash their members can disagree, even on a compare-and-swap
+STEPPING_STONE = (3, 5, 26)  # mends the list of members, which 3.6 would read with removed ones and learners in it
 TESTED_VERSION = (3, 4, 16)
 TESTED_SHA256 = {"x86_64": "0ecaf7feef2caa0eb0d9f7fb5054c40a54d269167020ec870f8697617361e8a4"}
 FETCH_TIMEOUT_S = 300
@@ -38,24 +39,27 @@ class WrongVersion(NoEtcd):
 class Binary(NamedTuple):
     path: str
     version: Minor
+    patch: int = 0
 
 
-def find_etcd(etcd_bin: str | None, cluster: Minor | None = None) -> Binary:
+def find_etcd(etcd_bin: str | None, cluster: Minor | None = None, is_mended: bool = False) -> Binary:
     """One that can be a member of a cluster of this version, if that is known.
+
+    `is_mended` says that this node has run STEPPING_STONE, or a later release.
 
     Blocks, for several seconds if it has to fetch. Any number of processes may call it at once.
     """
     if etcd_bin:
-        return _usable(etcd_bin, cluster)
+        return _usable(etcd_bin, cluster, is_mended)
     if on_path := shutil.which("etcd"):
         try:
-            return _usable(on_path, cluster)
+            return _usable(on_path, cluster, is_mended)
         except WrongVersion as error:
             log.warning("%s Using a copy of the cluster's version instead.", error)
-    return _usable(str(_cached(cluster)), cluster)
+    return _usable(str(_cached(cluster)), cluster, is_mended)
 
 
-def _usable(path: str, cluster: Minor | None) -> Binary:
+def _usable(path: str, cluster: Minor | None, is_mended: bool) -> Binary:
     version = _version(path)
     if version < OLDEST_VERSION:
         raise NoEtcd(f"{path} is etcd {dotted(version)}, which is too old. {ADVICE}")
@@ -66,7 +70,12 @@ def _usable(path: str, cluster: Minor | None) -> Binary:
             f"{path} is etcd {dotted(version)}, and this cluster runs {dotted(cluster)}. "
             "etcd cannot go back, and goes forward one minor version at a time."
         )
-    return Binary(path, version[:2])
+    if cluster == STEPPING_STONE[:2] and version[:2] > cluster and not is_mended:
+        raise WrongVersion(
+            f"{path} is etcd {dotted(version)}, which would bring removed members back. "
+            f"Run this node once with {dotted(STEPPING_STONE)} or a later {dotted(cluster)} first."
+        )
+    return Binary(path, version[:2], version[2])
 
 
 def dotted(version: tuple[int, ...]) -> str:

@@ -11,7 +11,7 @@ from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
 from efface.base.tasks import attempt_all
-from efface.cluster.etcd.binary import Binary, Minor, dotted, find_etcd
+from efface.cluster.etcd.binary import STEPPING_STONE, Binary, Minor, dotted, find_etcd
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.process import Folder
 from efface.cluster.etcd.roster import client_url
@@ -26,6 +26,7 @@ class _Versions(msgspec.Struct):
 class Program:
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._note = config, config.data / "etcd" / "version"
+        self._mended = config.data / "etcd" / "mended"  # exists if the last program that ran was STEPPING_STONE or later
         self._binary: Binary | None = None
 
     async def find(self, others: Sequence[str]) -> Binary:
@@ -34,11 +35,16 @@ class Program:
         note = self._read_note() if Folder(self._config).has_log() else ""
         # Earlier releases' notes have no checksum, so they count only if no member answers.
         cluster = _checked(note) or await self._ask(others) or _unchecked(note)
-        self._binary = await asyncio.to_thread(find_etcd, None if named is None else str(named), cluster)
+        path = None if named is None else str(named)
+        self._binary = await asyncio.to_thread(find_etcd, path, cluster, self._mended.exists())
         return self._binary
 
     async def note(self) -> None:
         """While the member runs. The cluster's version can only rise, and only as far as this member's own."""
+        if self._binary and (*self._binary.version, self._binary.patch) < STEPPING_STONE:
+            self._mended.unlink(missing_ok=True)
+        elif self._binary and not self._mended.exists():
+            await asyncio.to_thread(write_file, self._mended, b"")
         if self._binary and self._noted() != self._binary.version:
             cluster = await self._ask([client_url(self._config.me)])
             if cluster and cluster != self._noted():
