@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
+from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
@@ -190,3 +192,20 @@ async def test_a_look_up_is_not_answered_while_the_trail_cannot_list_it(clients)
     with pytest.raises(Unavailable, match="audit trail"):
         await ask_as(clients, token, "preview", TENANT, s.Preview([s.Target("ada")]))
     clients.world.wires.taps.clear()
+
+
+@scenario()
+async def test_a_tenant_at_its_limit_of_tokens_gets_no_more_and_still_erases(clients):
+    own = await new_token(clients, "admin", "own")
+
+    def make():
+        return ask_as(clients, own, "create_token", request=s.NewToken("read", "own"))
+
+    with mock.patch.object(limits, "TOKENS", 5):
+        made = await asyncio.gather(*(make() for _ in range(10)), return_exceptions=True)
+        assert [each.code for each in made if isinstance(each, Refused)] == 6 * ["too_many_tokens"]
+        assert await refusal(make()) == "too_many_tokens"
+        assert await new_token(clients, "read", "other") and await new_token(clients, "admin")
+        assert await ask_as(clients, own, "erase", "own", s.Erase([s.Target("ada")]))
+        await ask_as(clients, own, "revoke_token", id=next(each.id for each in made if isinstance(each, s.IssuedToken)))
+        assert await make()

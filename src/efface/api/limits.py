@@ -36,6 +36,7 @@ PARENTS = 10_000
 SOURCES = 1_000_000  # the records that one artifact descends from
 INHERITED = 250_000_000  # the same for each of its parents, added up; they are united within one call's time
 SHARDS = 4096
+TOKENS = 10_000  # of one tenant, in force at once
 SEEN_BYTES = 128 * KIB
 
 # Reads

@@ -2,8 +2,10 @@
 
 import hashlib
 import secrets
+from collections import Counter
 from typing import cast
 
+from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.cluster.control import commands as c
@@ -18,6 +20,7 @@ class Access(Front):
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
         self._by_id: dict[str, tuple[bytes, Token]] = {}  # each with its hash
         self._of_tenant: dict[bytes | None, dict[str, Token]] = {}  # so that no tenant's call reads another's tokens
+        self._issuing = Counter[bytes | None]()  # tokens on their way, by tenant
         self.kept_its_log = False
         self._index(self.state.tokens)
         mirror.on_command.append(self._follow_tokens)
@@ -58,9 +61,15 @@ class Access(Front):
         await self.mirror.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
         issued = s.IssuedToken(f"tok-{secrets.token_hex(6)}", f"efface-{secrets.token_urlsafe(32)}")
         sealed = self.sealer.seal_name(request.tenant) if request.tenant else None
-        await self.decide(
-            c.AddToken(issued.id, hashlib.sha256(issued.token.encode()).digest(), request.role, sealed, grant.id)
-        )
+        if sealed and len(self._of_tenant.get(sealed, ())) + self._issuing[sealed] >= limits.TOKENS:
+            raise Refused(409, "too_many_tokens", f"this tenant has {limits.TOKENS:,} tokens; revoke some first")
+        self._issuing[sealed] += 1
+        try:
+            await self.decide(
+                c.AddToken(issued.id, hashlib.sha256(issued.token.encode()).digest(), request.role, sealed, grant.id)
+            )
+        finally:
+            self._issuing -= Counter([sealed])
         return issued
 
     def list_tokens(self, grant: s.Grant) -> s.Tokens:

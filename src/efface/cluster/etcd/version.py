@@ -26,7 +26,7 @@ class _Versions(msgspec.Struct):
 class Program:
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._note = config, config.data / "etcd" / "version"
-        self._mended = config.data / "etcd" / "mended"  # exists if the last program that ran was STEPPING_STONE or later
+        self._mended = config.data / "etcd" / "mended"  # exists if STEPPING_STONE, or a later one, ran last
         self._binary: Binary | None = None
 
     async def find(self, others: Sequence[str]) -> Binary:
