@@ -60,6 +60,13 @@ async def run(context: Context) -> None:
         raise
 
 
+def kill_unless_spared(pid: int, number: int, kill=os.kill) -> None:
+    """As a process is that waits for a frozen disk."""
+    if not Path(sys.argv[1], f"spare-{pid}").exists():
+        kill(pid, number)
+
+
 if __name__ == "__main__":
+    os.kill = kill_unless_spared
     watchdog.LOOK_S, watchdog.STUCK_LOOKS = 0.1, 6
     run_node(load(Path(sys.argv[1])), run)

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -159,3 +160,18 @@ async def test_a_child_that_is_stuck_is_started_again_and_one_that_is_busy_is_no
     os.kill(before["log", 0].pid, signal.SIGSTOP)
     assert (await node.replacement(("store", 0), before["store", 0].pid)).boot != before["store", 0].boot
     assert "log is stuck, and is killed" in node.log.read_text()
+
+
+async def test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index(node):
+    before = await node.look()
+    stuck = before.pop(("store", 0))
+    (spared := node.config.folder / f"spare-{stuck.pid}").touch()
+    os.kill(stuck.pid, signal.SIGSTOP)
+    await all_end([psutil.Process(report.pid) for report in before.values()])
+    (index,) = {fd for fd in Path(f"/proc/{node.process.pid}/fd").iterdir() if "efface-index" in os.readlink(fd)}
+    async with asyncio.timeout(30):
+        while index.stat().st_size:
+            await asyncio.sleep(0.02)
+    spared.unlink()
+    os.kill(stuck.pid, signal.SIGKILL)
+    assert (await node.replacement(("store", 0), stuck.pid)).boot != stuck.boot

@@ -112,6 +112,7 @@ class _Supervisor:
         self._neighbours = max(1, sum(member.machine == config.me.machine for member in config.founders))
         self._pids: dict[Address, int] = {}
         self._pulses: dict[Address, Pulse] = {}
+        self._stuck: set[int] = set()  # pids that have been killed. One that waits for a frozen disk does not end
         self._started: dict[Address, tuple[float, float]] = {}  # when, and the pause that its early death costs
 
     def run(self) -> None:
@@ -166,13 +167,17 @@ class _Supervisor:
 
         for address in (*self._writing, *self._serving):
             start(address)
-        while not (dead := [address for address in (self._warden, *self._writing) if address not in self._pids]):
+        while not (dead := list(filter(self._has_ended, (self._warden, *self._writing)))):
             missing = [address for address in self._serving if address not in self._pids]
             for address in missing:
                 if time.monotonic() >= self._restart_at(address):
                     start(address)
             self._wait(0.02 if missing else 0.5)
+        self._signal((*self._serving, *self._writing), signal.SIGKILL)
+        if self._stuck:
+            os.ftruncate(arena, 0)  # or the index would last for as long as that child's mapping of it
         self._kill((*self._serving, *self._writing))
+        self._stuck.clear()
         for shared in board, arena, *indexes.values():
             os.close(shared)
         for inbox in inboxes:
@@ -180,6 +185,9 @@ class _Supervisor:
         self._ended = _label(dead[0])
         self._early_ends = self._early_ends + 1 if time.monotonic() < began_s + SETTLED_S else 0
         self._pause(dead[0])
+
+    def _has_ended(self, address: Address) -> bool:
+        return address not in self._pids or self._pids[address] in self._stuck
 
     def _require_folder(self) -> None:
         """Only a new start can judge another disk, and have the one that has gone revoked."""
@@ -220,6 +228,8 @@ class _Supervisor:
         for address in [address for address, pid in self._pids.items() if self._pulses[address].has_stopped(pid)]:
             logger.error("%s is stuck, and is killed", _label(address))
             self._pulses[address] = Pulse()
+            if address in self._writing:
+                self._stuck.add(self._pids[address])
             self._signal([address], signal.SIGKILL)
 
     def _reap(self) -> list[tuple[Address, int]]:
