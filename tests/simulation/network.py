@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from efface.base.errors import NotListening
 from efface.base.net import wire
 from efface.base.net.handlers import Answer, Handlers
 from efface.base.net.roll import Roll
@@ -60,7 +61,7 @@ class Wires:
             end.answering[answer] = None
             self.loop.call_soon(end.receive, sender, kind, body, answer, context=end.process.context)
         elif to.node not in self.unpowered:
-            answer(wire.UNAVAILABLE, wire.encode("cannot connect"))
+            answer(wire.UNAVAILABLE, _NOT_LISTENING)
 
 
 class Endpoint:
@@ -105,6 +106,8 @@ class Endpoint:
                 return
             if outcome == wire.OK:
                 reply.set_result(wire.codec(kind).reply.decode(answered))
+            elif answered is _NOT_LISTENING:
+                reply.set_exception(NotListening("cannot connect"))
             else:
                 reply.set_exception(wire.decode_failure(outcome, answered))
 
@@ -125,4 +128,5 @@ class Endpoint:
         self._handlers.take(wire.codec(kind).code, body, peer, answer_if_alive)
 
 
+_NOT_LISTENING = wire.encode("cannot connect")
 _TIMED_OUT = wire.encode("no answer in time")

@@ -61,7 +61,7 @@ async def test_remove_drops_no_replica_while_the_node_that_would_take_it_is_away
     await reach("n1 to be removed", lambda: etcd.state.nodes["n1"].state == "removed")
 
 
-@simulated(shards=2)
+@simulated(shards=2, evict_after_s=120.0)
 async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed(shop):
     etcd = shop.world.etcd
     await shop.store(record("r1", "text", who="ada"))

@@ -155,3 +155,33 @@ async def test_rolling_restarts_do_not_put_off_the_abandonment_of_a_dead_node_th
             break
         await restart(shop, name)
     assert status.state == "complete", status.waiting_on
+
+
+@pytest.mark.parametrize("how", ["removed", "replaced"])
+@simulated(nodes=4, evict_after_s=90.0)
+async def test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key(shop, how):
+    await shop.store(*ADAS)
+    node = shop.shards[0].members[-1]
+    store, shop = store_of(shop, node), shop.through(shop.shards[0].primary)
+    cut_off(shop, node)
+    if how == "removed":
+        await shop.ask("remove_node", id=node)
+    else:
+        (await shop.admit(replaces=node)).start()
+    erasure = await shop.erase("ada")
+    await reach("its folder to open nothing", lambda: node in shop.world.etcd.state.admissions.withdrawn)
+    status = await shop.status_after(20, erasure)
+    assert not store.dead and ["in memory" in each.reason for each in status.waiting_on] == [True]
+    assert (await shop.ask("cluster")).changes == []
+    for name in shop.shards[0].members:
+        await restart(shop, name)
+    assert (node, "revoked") in await shop.outcomes(erasure)
+    assert store.dead
+
+
+@simulated(nodes=4)
+async def test_a_removed_node_whose_machine_shows_that_it_has_stopped_holds_up_no_erasure(shop):
+    await shop.store(*ADAS)
+    shop.world.machines[node := shop.shards[0].members[-1]].kill()
+    await shop.ask("remove_node", id=node)
+    assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"

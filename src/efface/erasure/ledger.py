@@ -173,7 +173,7 @@ class Ledger:
                     tally.receipts.pop(command.node, None)
             case c.Revoke() | c.RevokeReplicas():
                 self._revoked(entry, command.node)
-            case c.Swept():
+            case c.Swept() | c.Lapsed():
                 self._swept()
             case c.ShareBundle() if not self.state.needs_bundle:
                 self.show(entry.position)
@@ -275,7 +275,7 @@ class Ledger:
     def _swept(self) -> None:
         state, tally = self.state, self.tally
         for name, revoking in list(tally.revoking.items()):
-            if state.is_destroyed(revoking.secret):
+            if state.is_destroyed(revoking.secret) and not state.nodes[name].has_lease:
                 keepers = [keeper for keeper in revoking.keepers if state.swept.get(keeper, 0) >= revoking.position]
                 keepers = [k for k in keepers if not state.has_stray_share(k, revoking.dealt_at)] or keepers
                 listed = Custodian(name, "node", "revoked", revoking.shards, [], revoking.at_ms, keepers)

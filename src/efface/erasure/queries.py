@@ -199,7 +199,9 @@ class StatusQueries:
             return s.Waiting(
                 name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items"
             )
-        if node.revoked_at or node.shed_at:
+        if node.has_lease and self._state.is_destroyed(node.secret):
+            reason = "is removed, and may hold its key in memory until it has been away for evict_after_s"
+        elif node.revoked_at or node.shed_at:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):
             end = "revoked" if self._env.settings.encrypt else "removed, and is then abandoned"

@@ -20,7 +20,7 @@ class AbsenceNotes:
     async def _step(self) -> None:
         """Every node counts, in its own beats, so that the next leader has its count ready."""
         state, absences, notes = self._state, self._state.absences, list[c.Command]()
-        silent = [node for node in self._health.silent if state.usable(node) and state.nodes[node].started]
+        silent = [node for node in self._health.silent if state.may_hold_key(node) and state.nodes[node].started]
         marks = [(node, absences.mark(node).position) for node in silent]
         self._unlogged_s = {mark: self._unlogged_s.get(mark, -BEAT_S) + BEAT_S for mark in marks}
         for (node, follows), unlogged_s in self._unlogged_s.items():

@@ -152,7 +152,8 @@ class Health:
 
     async def _count(self) -> None:
         state, limit_s = self._state, AWAY_S * slowdown(self._state)
-        watched = [name for name, node in state.nodes.items() if node.state != "removed"] if self._controls else []
+        nodes = state.nodes.items() if self._controls else ()
+        watched = [name for name, node in nodes if node.state != "removed" or node.has_lease]
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
         self._rejoined_s = {node: s + BEAT_S for node, s in self._rejoined_s.items() if s + BEAT_S < limit_s}

@@ -21,6 +21,7 @@ from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
 from efface.placement.health import Health
+from efface.placement.leases import Leases
 from efface.placement.load import Meter
 
 log = logging.getLogger(__name__)
@@ -45,6 +46,7 @@ class Overseer:
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, int, int], float] = {}
         self._etcd_in_step = False
+        self._leases = Leases(mirror, health)
         self._meter = Meter(mirror, health)
         self._weights: list[float] = []  # of the shards, at the last survey
         self._stirred_at = 0
@@ -60,6 +62,7 @@ class Overseer:
             overseeing=lambda: every(STEP_S, self._oversee),
             voting=lambda: every(1.0, self._look_after_node),
             noting=AbsenceNotes(self._mirror, self._health).run,
+            outwaiting=self._leases.run,
             metering=self._meter.run,
             balancing=lambda: every(BALANCE_S, self._balance),
         )
@@ -139,7 +142,8 @@ class Overseer:
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)
-        for some in plan.replica_revocations(state, away, lost) if settings.encrypt else ():
+        keyless = [name for name in lost if not state.nodes[name].leaving or self._leases.has_ended(name)]
+        for some in plan.replica_revocations(state, away, keyless) if settings.encrypt else ():
             log.warning("revoking the replicas of %s, except those of lost shards", some.node)
             await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
             await self._mirror.propose(some)

@@ -70,14 +70,18 @@ def revocations(
         drained = node.leaving and not held and (not keeps or name in away)
         is_gone = (name in lost or name in away) if encrypt else (node.leaving and name in long_gone)
         if drained or (node.started and is_gone and copies >= state.min_disks):
-            return [c.Revoke(name, node.incarnation, abandons=bool(held) and not encrypt)]
+            is_early = bool(held) and encrypt and node.leaving and name not in long_gone
+            return [c.Revoke(name, node.incarnation, bool(held) and not encrypt, is_early)]
     return []
 
 
 def replica_revocations(state: ClusterState, away: Collection[str], lost: Collection[str]) -> list[c.RevokeReplicas]:
-    """A lost node that holds a lost shard keeps that replica's key, and holds up no other shard's erasures."""
+    """A lost node that holds a lost shard keeps that replica's key, and holds up no other shard's erasures.
+
+    A node counts as `lost` here only if it has its key in memory no longer.
+    """
     for name, node in state.nodes.items():
-        if name in away and (name in lost or node.leaving) and state.usable(name) and not node.shed_at:
+        if name in away and name in lost and state.usable(name) and not node.shed_at:
             held = {number: shard for number, shard in enumerate(state.shards) if name in shard.holders}
             kept = tuple(
                 number
@@ -154,7 +158,7 @@ def changes(state: ClusterState, away: Collection[str] = ()) -> list[str]:
         for name in lacking:
             doing = "copying to" if name in shard.members else "waiting to copy to"
             found.setdefault(f"{doing} {name}", []).append(number)
-        for name in (name for name in shard.holders if name not in shard.wanted):
+        for name in (name for name in shard.holders if name not in shard.wanted and not state.nodes[name].has_lease):
             if name in shard.joining:
                 found.setdefault(f"filling the spare {name}", []).append(number)
             elif name in shard.members and lacking:

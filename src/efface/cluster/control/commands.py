@@ -297,6 +297,13 @@ class Revoke(Base):
     node: str
     incarnation: int
     abandons: bool = False  # it holds replicas, and has no key that could be destroyed
+    is_early: bool = False  # it is removed before its lease has run out, and may not hear of that
+
+
+class Lapsed(Base):
+    """A node that was revoked early has its key in memory no longer: its lease has run out, or it has stopped."""
+
+    node: str
 
 
 class RevokeReplicas(Base):
@@ -688,6 +695,7 @@ Command = (
     | Barred
     | Retire
     | Revoke
+    | Lapsed
     | RevokeReplicas
     | Rejoin
     | ChangeControl

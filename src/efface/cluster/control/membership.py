@@ -46,6 +46,9 @@ class Membership(Struct):
     def usable(self, name: str) -> bool:
         return name in self.nodes and not self.nodes[name].revoked_at
 
+    def may_hold_key(self, name: str) -> bool:
+        return self.usable(name) or (name in self.nodes and self.nodes[name].has_lease)
+
     def count_members(self) -> None:
         self.size = len(self.members)
         spoken = [node.speaks for node in self.nodes.values() if node.started and node.state != "removed"] or [1]

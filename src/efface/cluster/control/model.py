@@ -40,6 +40,7 @@ class Node(Struct):
     derives_keys: bool = False  # its replicas are sealed under keys derived from its own, and can be revoked singly
     kept: dict[int, int] = {}  # by shard: the earlier incarnation whose key and folder that replica still has
     shed_at: int = 0  # the position at which its other replicas were revoked, until their key is destroyed
+    has_lease: bool = False  # it is removed, and yet may run on with its key in memory
 
     @property
     def is_rotating(self) -> bool:

@@ -37,6 +37,7 @@ def revoke(state: "ClusterState", command: c.Revoke) -> None:
     if not can_revoke(state, name, ()) or (node := state.nodes[name]).incarnation != command.incarnation:
         return
     node.revoked_at, node.stray_key, node.kept = state.position, False, {}
+    node.has_lease = command.is_early
     _take_out(state, node)
 
 
@@ -74,9 +75,9 @@ def _take_out(state: "ClusterState", node: Node) -> None:
 
 
 def release_destroyed(state: "ClusterState") -> None:
-    """A revoked replica stops being a custodian only when too few shares of its key are left to open it."""
+    """A revoked replica stops being a custodian only when no process has its key, and too few shares are left."""
     for name, node in state.nodes.items():
-        if (node.revoked_at or node.shed_at) and state.is_destroyed(node.secret):
+        if (node.revoked_at or node.shed_at) and state.is_destroyed(node.secret) and not node.has_lease:
             for number, shard in enumerate(state.shards):
                 # One that is a member again is so under its next key.
                 if name in shard.holders and (

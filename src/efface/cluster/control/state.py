@@ -96,7 +96,7 @@ class ClusterState(Keyring, Struct):
                     regrouping.strike(self, node, [command.shard])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
-            case c.Away() if self.usable(command.node):
+            case c.Away() if self.may_hold_key(command.node):
                 self.absences.away(command, self.position)
             case c.Present():
                 self.absences.present(command.node, command.seen)
@@ -110,6 +110,9 @@ class ClusterState(Keyring, Struct):
                 self.admissions.bar(command)
             case c.Revoke():
                 revocation.revoke(self, command)
+            case c.Lapsed():
+                self.nodes[command.node].has_lease = False
+                revocation.release_destroyed(self)
             case c.RevokeReplicas():
                 revocation.revoke_replicas(self, command)
             case c.GiveUp():
@@ -141,7 +144,7 @@ class ClusterState(Keyring, Struct):
                 have_run = (name for name, node in self.nodes.items() if node.boot and not node.leaving)
                 self.settings.seed(command, self.position, have_run)
             case c.ChangeSettings() if command.changed_at == self.settings.changed_at:
-                running = (name for name, node in self.nodes.items() if node.boot and not node.revoked_at)
+                running = (name for name, node in self.nodes.items() if node.boot and self.may_hold_key(name))
                 self.absences.settings_change(self.settings.values, command.values, running, self.position)
                 self.settings.change(command.values, self.position)
             case c.Spread():
@@ -196,7 +199,7 @@ class ClusterState(Keyring, Struct):
     def _restored(self, command: c.Restored) -> None:
         """Versions, stamps and lineage numbers all start from the term, so skipping terms keeps lost ones unused."""
         for node in self.nodes.values():
-            node.leaving, node.revoked_at = True, node.revoked_at or self.position
+            node.leaving, node.revoked_at, node.has_lease = True, node.revoked_at or self.position, False
         self.nodes |= {member.name: Node(member) for member in command.members}
         self.control, self.former_control, self.control_changed_at = tuple(command.control), (), self.position
         self.forget_keys()
