@@ -1,12 +1,14 @@
 """A node is revoked only once its key has left its memory, and soon after that."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest import mock
 
 import pytest
 
 from efface.base.net.rpc import Address
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
+from efface.placement.checkup import Checkups
 from tests.simulation.plain import record
 from tests.simulation.scripted import Tenant, reach, simulated
 
@@ -185,3 +187,39 @@ async def test_a_removed_node_whose_machine_shows_that_it_has_stopped_holds_up_n
     shop.world.machines[node := shop.shards[0].members[-1]].kill()
     await shop.ask("remove_node", id=node)
     assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"
+
+
+def sick(node: str):
+    diagnose = Checkups._diagnose
+    return mock.patch.object(Checkups, "_diagnose", lambda self: "ill" if self._env.node == node else diagnose(self))
+
+
+def owing(node: str):
+    due = NodeCustodian._due
+    return mock.patch.object(NodeCustodian, "_due", lambda self: self._env.node != node and due(self))
+
+
+@pytest.mark.parametrize("is_sick", [False, True])
+@simulated(nodes=5, shards=5, evict_after_s=LEAST_OVERDUE_S, purge_interval_s=1.0)
+async def test_rolling_restarts_do_not_put_off_the_eviction_of_a_running_node(shop, is_sick):
+    await shop.spread(5)
+    await shop.store(*ADAS)
+    *living, last = shop.world.machines
+    with owing(last), sick(last) if is_sick else nullcontext():
+        erasure = await shop.erase("ada")
+        for name in 8 * living:
+            if (status := await shop.status_after(10, erasure)).state == "complete":
+                break
+            await restart(shop, name)
+    assert status.state == "complete", status.waiting_on
+    assert not is_sick or (last, "revoked") in await shop.outcomes(erasure)
+
+
+@simulated(evict_after_s=60.0)
+async def test_sicknesses_do_not_add_up_if_the_node_is_well_between_them(shop):
+    await shop.store(*ADAS)
+    for _ in range(3):
+        with sick("n3"):
+            await asyncio.sleep(35)
+        await asyncio.sleep(35)
+    assert shop.world.etcd.state.nodes["n3"].incarnation == 1

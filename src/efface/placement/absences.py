@@ -1,17 +1,20 @@
-"""Writes into the log how long nodes have been silent, so that no restart of the voters begins the wait again."""
+"""Writes into the log how long nodes have been silent, sick or owing, so that no restart begins the wait again."""
+
+from collections.abc import Callable, Iterator
 
 from efface.base.tasks import every
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.placement.health import BEAT_S, Health
+from efface.placement.health import BEAT_S, RELAPSE_S, Health
 
 NOTES = 60  # of one absence, at most
 LEAST_GAP_S = 2.0
 
 
 class AbsenceNotes:
-    def __init__(self, mirror: StateFollower, health: Health) -> None:
-        self._mirror, self._state, self._health = mirror, mirror.state, health
+    def __init__(self, mirror: StateFollower, health: Health, owing: Callable[[], list[c.Waited]]) -> None:
+        self._mirror, self._state, self._health, self._owing = mirror, mirror.state, health, owing
+        self._well_s: dict[str, float] = {}  # of those that the log calls sick
         self._unlogged_s: dict[tuple[str, int], float] = {}  # by node and the position of its mark
 
     async def run(self) -> None:
@@ -24,8 +27,28 @@ class AbsenceNotes:
         marks = [(node, absences.mark(node).position) for node in silent]
         self._unlogged_s = {mark: self._unlogged_s.get(mark, -BEAT_S) + BEAT_S for mark in marks}
         for (node, follows), unlogged_s in self._unlogged_s.items():
-            limit_s = self._health.limit_s(node)
-            if unlogged_s >= max(limit_s / NOTES, LEAST_GAP_S) and absences.mark(node).away_s < limit_s:
+            if unlogged_s >= self._gap_s(node) and absences.mark(node).away_s < self._health.limit_s(node):
                 notes.append(c.Away(node, follows, unlogged_s if follows else 0))
+        notes += [*filter(self._is_news, [*self._sicknesses(), *self._owing()]), *self._recoveries()]
         if notes and self._health.leads and self._mirror.booted:
             await self._mirror.propose(*notes)
+
+    def _gap_s(self, node: str) -> float:
+        return max(self._health.limit_s(node) / NOTES, LEAST_GAP_S)
+
+    def _is_news(self, wait: c.Waited) -> bool:
+        logged_s = self._state.absences.waited_s(wait.node, wait.what, wait.case)
+        return wait.waited_s >= logged_s + max(self._gap_s(wait.node), logged_s / NOTES)
+
+    def _sickness(self, node: str, sick_s: float) -> c.Waited:
+        return c.Waited(node, "sick", (self._state.nodes[node].incarnation,), sick_s)
+
+    def _sicknesses(self) -> list[c.Waited]:
+        return [self._sickness(*each) for each in self._health.sick_s.items() if self._state.usable(each[0])]
+
+    def _recoveries(self) -> Iterator[c.Waited]:
+        health = self._health
+        logged = filter(health.logged_sick_s, self._state.absences.waits.get("sick", ()))
+        well = [node for node in logged if health.in_touch and not health.is_away(node) and not health.is_sick(node)]
+        self._well_s = {node: self._well_s.get(node, 0) + BEAT_S for node in well}
+        return (self._sickness(node, 0) for node, well_s in self._well_s.items() if well_s >= RELAPSE_S)

@@ -2,6 +2,7 @@
 
 import zlib
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 
 import msgspec
 from msgspec import Struct
@@ -100,6 +101,15 @@ class Health:
 
     def is_sick(self, node: str) -> bool:
         return any(notice.name in (SICK, MUTE.name) for notice in self._said.get(node, ()))
+
+    @property
+    def sick_s(self) -> Mapping[str, float]:
+        """How long each node has been sick by its own word."""
+        return self._sick_s
+
+    def logged_sick_s(self, node: str) -> float:
+        known = self._state.nodes.get(node)
+        return self._state.absences.waited_s(node, "sick", (known.incarnation,)) if known else 0
 
     def is_away(self, node: str) -> bool:
         return node in self.away_s
@@ -214,7 +224,9 @@ class Health:
         if len(sick) >= majority(self._state.size) or not self.in_touch:
             sick = []  # what ails most nodes, such as overload, is not mended by moving anything
         beat_s = BEAT_S * (1 if self._controls else slowdown(self._state))
-        self._sick_s = {node: self._ailments.get(node, (0.0, 0))[0] + beat_s for node in sick}
+        self._sick_s = {
+            node: max(self._ailments.get(node, (0.0, 0))[0] + beat_s, self.logged_sick_s(node)) for node in sick
+        }
         kept = {node: one for node, one in self._ailments.items() if (self._ticks - one[1]) * BEAT_S < RELAPSE_S}
         self._ailments = kept | {node: (sick_s, self._ticks) for node, sick_s in self._sick_s.items()}
         self.away_s = self._sick_s | self.away_s

@@ -44,7 +44,7 @@ class Overseer:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
-        self._owing_s: dict[tuple[str, int, int], float] = {}
+        self._owing_s: dict[tuple[str, tuple[int, ...]], float] = {}  # by node and case
         self._etcd_in_step = False
         self._leases = Leases(mirror, health)
         self._meter = Meter(mirror, health)
@@ -61,7 +61,7 @@ class Overseer:
             self._env,
             overseeing=lambda: every(STEP_S, self._oversee),
             voting=lambda: every(1.0, self._look_after_node),
-            noting=AbsenceNotes(self._mirror, self._health).run,
+            noting=AbsenceNotes(self._mirror, self._health, self._longest_debts).run,
             outwaiting=self._leases.run,
             metering=self._meter.run,
             balancing=lambda: every(BALANCE_S, self._balance),
@@ -218,6 +218,12 @@ class Overseer:
                 if through < position <= max(signed.values()) and self._state.usable(name):
                     is_copying = name not in shard.trusted and bool(shard.joining or shard.suspect)
                     step_s = STEP_S * min(1.0, limit_s(name) / LEAST_CATCH_UP_S) if is_copying else STEP_S
-                    owing_s[name, number, through] = self._owing_s.get((name, number, through), 0) + step_s
+                    case = self._state.nodes[name].incarnation, number, through, position
+                    logged_s = self._state.absences.waited_s(name, "owing", case)
+                    owing_s[name, case] = max(self._owing_s.get((name, case), 0), logged_s) + step_s
         self._owing_s = owing_s
-        return {name for (name, _, _), owed_s in owing_s.items() if owed_s >= limit_s(name)}
+        return {name for (name, _), owed_s in owing_s.items() if owed_s >= limit_s(name)}
+
+    def _longest_debts(self) -> list[c.Waited]:
+        debts = sorted(self._owing_s.items(), key=lambda debt: debt[1])
+        return list({name: c.Waited(name, "owing", case, owed_s) for (name, case), owed_s in debts}.values())

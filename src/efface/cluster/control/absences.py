@@ -23,6 +23,7 @@ class Absences(Struct):
     marks: dict[str, Mark] = {}
     unlowered_s: dict[str, float] = {}  # by node: a higher `evict_after_s` of earlier, which it may still go by
     lowered_at: int = 0  # a position
+    waits: dict[str, dict[str, c.Waited]] = {}  # the latest, by what and by node. They do not run against a lease
 
     def mark(self, node: str) -> Mark:
         return self.marks.get(node, Mark())
@@ -37,6 +38,13 @@ class Absences(Struct):
     def away(self, command: c.Away, position: int) -> None:
         if (mark := self.mark(command.node)).position == command.follows:
             self.marks[command.node] = Mark(position, mark.away_s + command.more_s)
+
+    def waited_s(self, node: str, what: str, case: tuple[int, ...]) -> float:
+        wait = self.waits.get(what, {}).get(node)
+        return wait.waited_s if wait and wait.case == case else 0
+
+    def wait(self, command: c.Waited) -> None:
+        self.waits.setdefault(command.what, {})[command.node] = command
 
     def present(self, node: str, seen: int) -> None:
         self.marks.pop(node, None)

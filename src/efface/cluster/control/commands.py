@@ -246,6 +246,15 @@ class Away(Base):
     more_s: float
 
 
+class Waited(Base):
+    """How long a running node has been sick, or has owed a receipt. With 0, it is no longer."""
+
+    node: str
+    what: Literal["sick", "owing"]
+    case: tuple[int, ...]  # tells this wait from any earlier one
+    waited_s: float
+
+
 class Present(Base):
     """The node is in touch, and goes by the settings of this position or a later one."""
 
@@ -688,6 +697,7 @@ Command = (
     | Restarted
     | Stopping
     | Away
+    | Waited
     | Present
     | AddNode
     | Entrust

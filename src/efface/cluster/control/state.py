@@ -98,6 +98,8 @@ class ClusterState(Keyring, Struct):
                 self._restarted(command)
             case c.Away() if self.may_hold_key(command.node):
                 self.absences.away(command, self.position)
+            case c.Waited():
+                self.absences.wait(command)
             case c.Present():
                 self.absences.present(command.node, command.seen)
             case c.AddNode() if command.member.name not in (*self.nodes, CUSTODIAN):
