@@ -18,7 +18,7 @@ on x86-64. A number such as #14370 is an etcd issue or pull request. **Wrong** r
 | A client certificate is enough for it | `cluster/etcd/client.py` | #10366, #10392, #17025 | Only while etcd's users and roles are off: the gateway cannot log in by certificate. Now in the manual |
 | Debian's build works too | `etcd/` | All 89 tests of `tests/etcd` on 3.4.23 | Holds |
 | 3.6 takes `--peer-skip-client-san-verification`, and its gateway keeps the field names | `cluster/etcd/process.py`, `cluster/etcd/gateway.py` | Other projects' lists of 3.6.4's flags, and a copy of its gateway's options | Holds at second hand. Neither conda-forge (3.4.16) nor Debian 12 offered 3.6, so it has still never been run |
-| A member's folder opens under any later etcd | `cluster/etcd/member.py` | etcd's two posts of 2025 on upgrading to 3.6 | **Wrong** from a 3.5 before 3.5.26: promoted learners and removed members come back, and every repair of ours makes both. Now in the manual |
+| A member's folder opens under any later etcd | `cluster/etcd/member.py` | etcd's two posts of 2025 on upgrading to 3.6 | **Wrong** from a 3.5 before 3.5.26: promoted learners and removed members come back, and every repair of ours makes both. A node now refuses that step |
 | A crash during our defragmenting does no harm in 3.5.3 to 3.5.5 | `cluster/etcd/upkeep.py` | #14685, #14730 | Holds by reasoning: entries are applied twice there, and a repeated compare-and-swap or trim changes nothing |
 | etcd's memory follows what it stores | `cluster/etcd/client.py` | #2403, #15033, #17098; a measurement | **Wrong**: see [control-log-size.md](control-log-size.md) |
 

@@ -52,8 +52,7 @@ It now ends its processes after nine tenths of `evict_after_s` out of touch. The
 steward may be stuck.
 
 A lease of some 20 s would also let the removal of an absent node wait for it. We did not choose it: every partition or
-loss of quorum of that length would then end with all indexes being loaded again. So a removal remains the operator's word
-that the machine is off.
+loss of quorum of that length would then end with all indexes being loaded again. [Erasures wait for the long lease](bugs/removed_node_keeps_key.md) instead.
 
 ## A disk that is swapped
 

@@ -7,14 +7,14 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 
 | Outcome | Rows | Means |
 | --- | --- | --- |
-| Fixed | 24 | The test named shows it |
-| Partly fixed | 40 | The test shows a part, and the row says what is left |
+| Fixed | 25 | The test named shows it |
+| Partly fixed | 43 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 4 | An attempt did not fix it, or could not make it happen |
-| No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
+| No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 6 | Left, since this release is about correctness |
-| Not reached | 23 | A fix may exist, however large, and none was built |
+| Not reached | 18 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N9 | A restore forgets whose a new record was | Not reached | Each first write would have to log its subjects and wait for the bundle |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
-| N12 | A revoked node keeps its key in memory | Not reached | Nothing can make a frozen machine forget. But `remove` of a node that is cut off could wait for its lease, and does not |
+| N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md), and a firewall can make a node look stopped |
 | N13 | A swapped disk stays readable | No fix possible | The disk is out of reach. With `encrypt=false` it has no key, and a lone voter must keep its whole key on it |
 | N14 | No erasure reaches a drill | No fix possible | It is a copy made with the recovery key, of which the cluster is never told |
 | N15 | Old copies of the bundle or of half the disks | No fix possible | They are out of reach, and hold all that a restore or a restart needed on their day |
@@ -63,7 +63,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |
 | N44 | One nearly full disk stops its shards' writes | Not reached | Moving replicas needs placement that knows sizes and free space, or it fills the next disk. Dropping the node ends with wiping a sound copy. Shown by `test_one_nearly_full_disk_of_four_stops_no_writes_for_long` |
 | N45 | Bystanders lose shared records, and wait for summaries | No fix possible | The cluster was never told which words are whose, and the old summary holds the erased person. Hiding wins. How long a rebuild takes is speed |
-| N46 | Five lost voters stop a large cluster | Not reached | [A design in which all vote](not-landed/relays.md) did not land. Shown by `test_six_of_eleven_nodes_go_on_without_five_voters` |
+| N46 | Five lost voters stop a large cluster | Partly fixed | [The nodes recover by themselves](bugs/five_voters_of_eleven.md): `test_six_of_eleven_nodes_go_on_without_five_voters`. Calls fail for about a minute first. Above 51 nodes, 26 keepers must still be left |
 | N47 | A node with no data counts as lost | No fix possible | It cannot vouch for what it has forgotten, nor give shares that it lacks. A dead node cannot be told from one that is cut off |
 | N48 | A lost shard's erasures wait | No fix possible | To complete them, the keys of the only copies must go. Stored data wins over time, and the people are hidden meanwhile |
 | N49 | With `encrypt=false`, a dead node holds up erasures | Partly fixed | Not once it is removed or replaced: `test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasure`. Until then there is no key to destroy, and no word to rest on |
@@ -95,7 +95,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | D15 | With no majority, every call but three fails | Corrected | `recover` is a fourth |
 | D16 | Five lost voters take one command | Corrected | While a majority of all nodes is left |
 | D17 | A write is on two disks | Corrected | A lone node has one |
-| D18 | A revoked token works on no node | Not reached | A node that is cut off cannot know, and its status and metrics are promised to answer. Refusing every token there would fix it, at that price |
+| D18 | A revoked token works on no node | No fix possible | A node that is cut off holds the same bytes whether or not the token was revoked. So it takes every token that it knew, or none, and with none nobody could ask it what is wrong or run `cluster recover`. It tries a freshness round first, and those calls show no tenant's data. The pages name the exception |
 | D19 | A restore takes back no link | Not reached | N9. The bundle's page now names it |
 | D20 | Rebuilds are held for two minutes at most | Corrected | Also while a purge runs |
 | D21 | Five nodes run etcd | Corrected | Up to nine |
@@ -115,7 +115,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K9 | A ticket that was first written under the wrong person goes with them | No fix possible | A correction looks like any update that lists fewer people, whose words may remain. Hiding wins |
 | K10 | A new ticket of an erased and a living person is left out | Not a bug | A record goes whole, and the importer counts it as erased |
 | K11 | Verification cannot see a skipped `fsync` | No fix possible | A file reads the same either way, and a deleted one cannot be read |
-| K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7 and N25 gained a fix |
+| K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7, N12 and N25 gained a fix |
 | K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
 | K15 | A person whose record went with another's is "not found" | Not reached | [It needs a new kind of item](bugs/open/shared_record_not_found.md). Shown by `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown` |
@@ -145,19 +145,19 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place |
 | K40 | A store ends when its table of heads has no memory | Not reached | |
 | K41 | Expired certificates, and a lost admin token or `ca.key` | Partly fixed | As N55. A cure for the other two would be a new command |
-| K42 | Going to etcd 3.6 too early | Not reached | A node notes only the minor version, and 3.6 was never run |
+| K42 | Going to etcd 3.6 too early | Fixed | `test_a_node_goes_to_3_6_only_from_a_release_that_mends_the_list_of_members`, with programs that only report a version. 3.6 itself was not to be had |
 | K43 | A node on an empty disk cannot find the cluster | Not a bug | [It does](bugs/two_waits_that_did_not_repeat.md), on real nodes with two of three founders replaced. No test has that case |
 | K44 | The fixes for 45 machines were never tried there | Speed or scale | |
 | K45 | Former nodes sign a certificate | Partly fixed | `test_two_nodes_that_have_left_sign_no_certificate`. A `cluster.pub` from before they left cannot know of it |
 | K46 | A removed node keeps its connections to etcd | Partly fixed | `test_a_removal_ends_only_once_the_nodes_open_connections_to_etcd_are_closed`. A node that has not caught up [cannot know of the removal](bugs/removed_node_keeps_etcd_connection.md) |
 | K47 | A local user relays the nodes' handshake | Fixed | `test_whoever_held_a_port_before_its_node_started_cannot_relay_the_handshake`. A client with no TLS still cannot tell who listens |
-| K48 | Nothing bounds a tenant's tokens or tombstones | Not reached | |
+| K48 | Nothing bounds a tenant's tokens or tombstones | Partly fixed | `test_a_tenant_at_its_limit_of_tokens_gets_no_more_and_still_erases`. [Tombstones can have no limit](bugs/unbounded_tokens.md), and revoked tokens leave their ids |
 | K49 | The cluster's secret cannot change, and `read` tokens test people unlisted | Not reached | See also N20, N30 and N31 |
 | K50 | An edit deletes an artifact | Fixed | `test_an_edit_is_followed_through_a_parent_that_is_gone` |
 | K51 | A planted status that goes back was missed | Fixed | `test_a_status_that_goes_back_is_caught_on_real_nodes` |
 | K52 | Milder figures were put beside those that missed | Speed or scale | |
 | K53 | Recall was measured where it was tuned | Not a bug | It is [0.972 to 0.989](bugs/recall_on_unseen_data.md) on five new kinds of data |
-| K54 | Limits that came with fixes | Partly fixed | It names N1, N6 to N9, N12, N34, N35 and N37. Of those, N1, N6 to N8 and N35 gained a fix. A removal still waits for all other nodes |
+| K54 | Limits that came with fixes | Partly fixed | It names N1, N6 to N9, N12, N34, N35 and N37. Of those, N1, N6 to N8, N12 and N35 gained a fix. A removal still waits for all other nodes |
 | K55 | The checkers excuse a lost token, and N9 | Partly fixed | The token: `restore_loses_a_token` in `tests/chaos/test_checkers.py`. N9 is still excused |
 | K56 | The old `shards` folder was never young | Fixed | Any age in `tests/simulation/engine_faults.py`, and from 20 ms in the fault runs |
 | K57 | A swapped disk may be missing from certificates | Fixed | The checker now compares the times: `left_out_of_an_erasure_that_was_blocked_before_its_revocation` in `tests/chaos/test_checkers.py` |

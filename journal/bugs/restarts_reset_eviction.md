@@ -17,5 +17,10 @@ remembers it. A time of day in the log would make the key's lifetime depend on c
 **Tests.** `test_rolling_restarts_do_not_put_off_the_eviction_of_a_dead_node`,
 `test_absences_do_not_add_up_if_the_node_is_back_between_them`.
 
-**Cost.** About 60 small entries for each node that stays away. How long a running node has been sick, or has owed a
-receipt, is still counted in memory.
+**Cost.** About 60 small entries for each node that stays away.
+
+**The same for a running node.** How long one had been sick, or had owed a receipt, was at first still counted in memory. The leader
+now logs those counts too (`Waited`), and the next one goes on from them. Each names its case, with the node's incarnation, so that no
+later wait begins where an earlier one ended. A sickness is struck out after ten seconds of health. They do not run against the
+lease, so they need no compare-and-swap. Tests: `test_rolling_restarts_do_not_put_off_the_eviction_of_a_running_node`,
+`test_sicknesses_do_not_add_up_if_the_node_is_well_between_them`.

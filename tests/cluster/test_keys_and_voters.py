@@ -1,6 +1,7 @@
 """A data key is rotated, and a lost control store made anew, on real nodes by the operator's commands."""
 
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -89,3 +90,21 @@ def test_six_of_eleven_nodes_go_on_by_themselves_and_take_the_voters_back(tmp_pa
         cluster.wait_healthy()
         with Client(cluster.client_toml, urls=[cluster.urls[lost[0]]]) as client:
             assert not client.get_record("a", "r2")
+
+
+def test_erasures_wait_for_a_removed_node_until_its_processes_have_ended(tmp_path):
+    with LocalCluster(tmp_path, nodes=4, shards=1, **SMALL) as cluster:
+        cluster.wait_healthy()
+        with Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
+            client.put_records("a", [record(1)])
+            name = [node.name for node in client.cluster().nodes if node.wanted][-1]
+            cluster.signal(number := int(name[1:]) - 1, signal.SIGSTOP)
+            client.remove_node(name)
+            [erasure] = client.erase("a", "u1").ids
+            wait_for(lambda: name not in [node.name for node in client.cluster().nodes], "the removal to end")
+            wait_for(lambda: len(client.erasure(erasure).waiting_on) <= 1, "the others to sign")
+            assert ["in memory" in each.reason for each in client.erasure(erasure).waiting_on] == [True]
+            cluster.kill(number)
+            wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")
+            listed = client.certificate(erasure)["custodians"]
+            assert [each["outcome"] for each in listed if each["name"] == name] == ["revoked"]

@@ -41,8 +41,8 @@ def recover(folder: Path, yes: bool) -> None:
     if begun.missing:
         say(
             f"Missing: {', '.join(begun.missing)}. Each rejoins by itself when it is started, on its own disk or an"
-            " empty one. Remove those that are gone for good with `efface cluster remove`, since erasures wait for"
-            " them until they are revoked."
+            " empty one. Erasures wait for them until they have been away for evict_after_s. Remove those that are"
+            " gone for good with `efface cluster remove`."
         )
 
 

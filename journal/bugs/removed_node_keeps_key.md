@@ -1,0 +1,33 @@
+# Erasures completed while a removed node had its key and index in memory
+
+Found by a tester (a model), in the manual. It is N12, and has no script.
+
+**How it showed.** A node was cut off and then removed. Certificates listed it as `revoked` within seconds, while its processes ran on
+with the key and the index for most of an hour.
+
+**Cause.** A removal skipped the wait for the node's lease, and the one step both destroyed the key and released the custodian.
+
+| Option | Why not, or why |
+| --- | --- |
+| A lease of half a minute | Every longer partition would end with all indexes being loaded again. A process that needs longer to read the log would never start. |
+| Put off the revocation until the lease has run out | A stolen machine's key would live, and its folder open every port, for an hour after the operator had removed it. |
+| Revoke at once, and release the custodian later | Chosen. Only the certificates wait, and only they make the claim. |
+
+**Fix.** `Revoke` says that it is early. The node then stays a holder of its shards until the leader logs `Lapsed`: once it has been
+silent for `evict_after_s`, or once its machine refuses connections to each kind of process that holds the key. That is asked only
+after the key is destroyed, so no restart can fetch it again.
+
+**Tests.** `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, and on real nodes
+`test_erasures_wait_for_a_removed_node_until_its_processes_have_ended`.
+`test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` removes a machine that is off, and so now begins with an
+`evict_after_s` of 120 s, where it had an hour. Its steps and its limit are the same.
+
+**Cost.** Removing a machine that is off no longer hastens erasures. They complete when they would have without the removal.
+
+**What is left.** A firewall that rejects looks like a machine with closed ports. Without that sign, each removal of a stopped node
+would hold erasures for an hour.
+
+**A frozen disk.** A process that waits for one outlives SIGKILL. The supervisor waited for its end before it ended the others, so
+they kept the key too. It now ends them at once, and empties the index's shared memory. That process's own memory is beyond any
+call, and erasures must complete without its node. Test: `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`, in
+which the signal is withheld. No real frozen disk was tried.
