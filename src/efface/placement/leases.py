@@ -5,6 +5,7 @@ lease ends (keys/lease.py). So it stays a custodian for that long, unless its ma
 """
 
 import asyncio
+from typing import Final
 
 from efface.base.errors import NotListening, Unavailable
 from efface.base.net.rpc import Address
@@ -15,7 +16,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.placement.health import KNOCK_S, Health
 
 LOOK_S = 0.5
-ROLES = ("steward", "store", "serve")  # those that hold the key
+ROLES: Final = ("steward", "store", "serve")  # those that hold the key
 
 
 class Leases:

@@ -204,7 +204,7 @@ class Overseer:
 
         While a replica is being copied, a holder that is not in sync can neither sign nor let go, and gets longer.
         """
-        ledger, owing_s = self._ledger, {}
+        ledger, owing_s = self._ledger, dict[tuple[str, tuple[int, ...]], float]()
 
         def limit_s(name: str) -> float:
             return max(self._health.limit_s(name), LEAST_OVERDUE_S) + self._env.settings.purge_interval_s
