@@ -1,6 +1,7 @@
 """Searches in batches: each gets the answer that it would get alone, and too many are refused, not left waiting."""
 
 import asyncio
+import itertools
 import json
 
 import pytest
@@ -117,13 +118,14 @@ async def test_a_batch_that_fails_is_searched_one_by_one(batched, caplog):
     assert (await batched.ask(request("GET", "/healthz"))).status == 200
 
 
-BUSY, NEIGHBOUR = (Router({}).find(b"POST", b"/v1/tenants/%b/search" % name) for name in (b"busy", b"neighbour"))
+NEIGHBOUR, *BUSY = (Router({}).find(b"POST", b"/v1/tenants/t%d/search" % number) for number in range(11))
 
 
 class Crowd:
     """Searches at a steady rate, on a clock that moves as they are served or, when none waits, to the next one."""
 
-    def __init__(self, cost_s, reading_s=0.0):
+    def __init__(self, cost_s, reading_s=0.0, busy_tenants=1):
+        self._busy = itertools.cycle(BUSY[:busy_tenants])
         self._reading_s, self.neighbours = reading_s, set()  # the times of another tenant's searches
         self.now_s, self.served, self.refused, self.longest_turn_s = 0.0, [], [], 0.0
         service = Recorder()
@@ -145,7 +147,12 @@ class Crowd:
                 self.now_s += self._reading_s
                 sent_s = waiting.pop()
                 self._batches.add(
-                    (Asker(self, sent_s), NEIGHBOUR if sent_s in self.neighbours else BUSY, b"read", b'{"text": "a"}')
+                    (
+                        Asker(self, sent_s),
+                        NEIGHBOUR if sent_s in self.neighbours else next(self._busy),
+                        b"read",
+                        b'{"text": "a"}',
+                    )
                 )
             began_s = self.now_s
             await asyncio.sleep(0)
@@ -183,6 +190,18 @@ async def test_the_tenant_that_overloads_it_is_the_one_that_is_refused(cost_s):
     await crowd.offer([n * cost_s / 2 for n in range(round(4 / cost_s))] + list(crowd.neighbours))
     assert len(crowd.refused) > 1 / cost_s
     assert len(crowd.neighbours & {sent_s for sent_s, _ in crowd.served}) >= 0.99 * len(crowd.neighbours)
+
+
+@pytest.mark.parametrize("busy_tenants", [1, 3, 10])
+@pytest.mark.parametrize("at_once", [1, 4])
+@pytest.mark.parametrize("cost_s", [0.0003, 0.0015])
+async def test_a_quiet_tenant_is_served_however_many_others_overload_it(cost_s, at_once, busy_tenants):
+    crowd = Crowd(cost_s, busy_tenants=busy_tenants)
+    crowd.neighbours = {1 + n * 0.1731 + k * 1e-7 for n in range(20) for k in range(at_once)}
+    await crowd.offer([n * cost_s / 4 for n in range(round(20 / cost_s))] + list(crowd.neighbours))
+    assert len(crowd.refused) > 10 / cost_s
+    assert crowd.neighbours <= {sent_s for sent_s, _ in crowd.served}
+    assert max(waited_s for sent_s, waited_s in crowd.served + crowd.refused if sent_s > 1) < 0.05
 
 
 async def test_some_are_served_even_if_reading_them_takes_so_long_that_all_are_overdue():

@@ -4,7 +4,8 @@ The code and data of a stage so stay in the processor's caches. A batch only eve
 or that the service cannot answer at once, goes on as an ordinary exchange, which finds out why.
 
 Searches are served in slices of bounded time, and the rest of the process has its turn between them. While there are
-more than it can serve, the newest go first and those that have waited too long are refused. The figures are in
+more than it can serve, the newest go first and those that have waited too long are refused, unless their tenant has
+been served far less than the busiest. Those get a second wait, ahead of all others. The figures are in
 journal/search-path.md.
 """
 
@@ -12,7 +13,6 @@ import asyncio
 from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
-from operator import methodcaller
 from typing import NamedTuple, Protocol, TypeAlias
 
 from msgspec import Struct
@@ -23,10 +23,10 @@ from efface.base.errors import Overloaded
 from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
 from efface.server.http.capacity import Capacity
+from efface.server.http.favour import Favour
 from efface.server.http.router import SEARCH, Match
 
 _WIDEST_SLICE = 64
-_SPARED = 4  # of a batch that is refused
 TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
 
 
@@ -61,7 +61,16 @@ class _Cleared(Struct):
     at: ReadIndex
     since_s: float
     searches: list[Search]
-    singles: deque[Single]
+    singles: deque[tuple[str, Single]]  # with their tenants
+
+    @property
+    def next_tenant(self) -> str:
+        return self.singles[0][0] if self.singles else self.searches[0][1].tenant
+
+    def refuse(self) -> None:
+        _refuse(self.searches)
+        for _, single in self.singles:
+            single.answer(None)
 
 
 class Batches:
@@ -70,6 +79,8 @@ class Batches:
         self._service, self._capacity = service, capacity
         self._arrived: list[Search] = []
         self._cleared: deque[_Cleared] = deque()
+        self._spared: deque[_Cleared] = deque()
+        self._favour = Favour()
         self._is_serving = False
         self._cost_s = capacity.slice_s / _WIDEST_SLICE  # CPU of one search, lately
         self._late_since_s: float | None = None
@@ -107,7 +118,7 @@ class Batches:
             if not turns_to_wait:
                 self._serve_slice()
         finally:
-            if self._cleared:
+            if self._cleared or self._spared:
                 turns = turns_to_wait - 1 if turns_to_wait else TURNS_BETWEEN_SLICES
                 asyncio.get_running_loop().call_soon(self._serve, turns)
             else:
@@ -117,34 +128,58 @@ class Batches:
         self._cut(keep=1)  # or refusals could take all of its time
         now_s, slice_s = self._now_s(), self._capacity.slice_s
         ends_s = now_s + slice_s
-        place = -1 if now_s < self._cutting_until_s else 0
-        while self._cleared and now_s < ends_s:
-            batch = self._cleared[place]
+        is_cutting = now_s < self._cutting_until_s
+        while (queue := self._spared or self._cleared) and now_s < ends_s:
+            place = self._least_served() if self._spared else -1 if is_cutting else 0
+            batch = queue[place]
             if not batch.singles:  # which keep their place before the rest of the batch
                 width = max(1, int(slice_s / max(self._cost_s, slice_s / _WIDEST_SLICE)))
                 width = len(batch.searches) // -(-len(batch.searches) // width)  # no small remainder
                 searches, batch.searches = batch.searches[:width], batch.searches[width:]
+                if is_cutting or self._late_since_s is not None:
+                    self._favour.count([search[1].tenant for search in searches], now_s)
                 began_s = self._cpu_s()
                 self._answer(searches, batch.at, batch.singles.append)
                 self._cost_s += ((self._cpu_s() - began_s) / width - self._cost_s) / 4
                 ends_s = min(ends_s, now_s + slice_s / 2)  # another of this width would not fit
             else:
-                batch.singles.popleft().run(batch.at)
+                batch.singles.popleft()[1].run(batch.at)
             if not batch.searches and not batch.singles:
-                del self._cleared[place]
+                del queue[place]
             now_s = self._now_s()
+        while self._spared and self._spared[0].since_s + self._capacity.queue_s < now_s:
+            self._spared.popleft().refuse()
         self._cut(keep=0)
+
+    def _least_served(self) -> int:
+        return min(range(len(self._spared)), key=lambda at: self._favour.served[self._spared[at].next_tenant])
 
     def _cut(self, keep: int) -> None:
         """Refuses the batches that are overdue, but for the newest few."""
         while len(self._cleared) > keep and self._is_overdue(self._now_s(), self._cleared[0].since_s):
             overdue = self._cleared.popleft()
-            spared, refused = _quiet_apart(overdue.searches)
-            _refuse(refused)
-            for single in overdue.singles:
-                single.answer(None)
-            if spared:
-                self._answer(spared, overdue.at, methodcaller("run", overdue.at))
+            self._spare_some(overdue)
+            overdue.refuse()
+
+    def _spare_some(self, overdue: _Cleared) -> None:
+        """Takes those out of it whose tenants are owed a turn."""
+        favour, ahead = self._favour, Counter[str]()
+        spared, searches, singles = _Cleared(overdue.at, self._now_s(), [], deque()), overdue.searches, overdue.singles
+        overdue.searches, overdue.singles = [], deque()
+
+        def batch_for(tenant: str) -> _Cleared:
+            if not favour.is_owed(tenant, ahead[tenant]):
+                return overdue
+            ahead[tenant] += 1
+            return spared
+
+        for single in singles:
+            batch_for(single[0]).singles.append(single)
+        for search in searches:
+            batch_for(search[1].tenant).searches.append(search)
+        if ahead:
+            spared.searches.sort(key=lambda search: favour.served[search[1].tenant])
+            self._spared.append(spared)
 
     def _is_overdue(self, now_s: float, since_s: float) -> bool:
         """A queue that a stall or a burst has left is worked off. Only one that stands is cut, as in CoDel."""
@@ -160,7 +195,7 @@ class Batches:
             return True
         return False
 
-    def _answer(self, searches: list[Search], at: ReadIndex, set_aside: Callable[[Single], None]) -> None:
+    def _answer(self, searches: list[Search], at: ReadIndex, set_aside: Callable[[tuple[str, Single]], None]) -> None:
         service, permitted = self._service, set()
         passed, tenants, requests = [], [], []
         for search in searches:
@@ -176,7 +211,7 @@ class Batches:
                     continue
             except Exception:  # the exchange meets it again, and answers for it
                 pass
-            set_aside(_single(search))
+            set_aside((match.tenant, _single(search)))
         try:
             replies = service.search_many(tenants, requests, at)
         except Exception as error:
@@ -184,7 +219,7 @@ class Batches:
             replies = [b""] * len(passed)
         for search, reply in zip(passed, replies, strict=True):
             if not reply:
-                set_aside(_single(search))
+                set_aside((search[1].tenant, _single(search)))
             elif not search[0].answer(reply):
                 _single(search).answer(reply)
 
@@ -198,15 +233,6 @@ def _in_turns(searches: list[Search]) -> list[Search]:
         return counts[tenant]
 
     return sorted(searches, key=turn)
-
-
-def _quiet_apart(searches: list[Search]) -> tuple[list[Search], list[Search]]:
-    """A few of the tenants that have one search each among another's crowd, and the rest."""
-    counts = Counter(search[1].tenant for search in searches)
-    if len(counts) < 2 or 2 * max(counts.values()) <= len(searches):
-        return [], searches
-    quiet = [tenant for tenant, count in counts.items() if count == 1][:_SPARED]
-    return [one for one in searches if one[1].tenant in quiet], [one for one in searches if one[1].tenant not in quiet]
 
 
 def _single(search: Search) -> Single:
