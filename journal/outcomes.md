@@ -10,10 +10,10 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Fixed | 25 | The test named shows it |
 | Partly fixed | 43 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
-| Tried and failed | 4 | An attempt did not fix it, or could not make it happen |
+| Tried and failed | 3 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
-| Speed or scale | 6 | Left, since this release is about correctness |
+| Speed or scale | 7 | Left, since this release is about correctness |
 | Not reached | 18 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
@@ -130,8 +130,8 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K24 | A slice that takes an hour fails every snapshot | Fixed | `test_a_slice_may_take_over_an_hour_to_be_saved` |
 | K25 | One replica lags, and another node is gone | Tried and failed | [It did not repeat](bugs/two_waits_that_did_not_repeat.md), unless a majority or the only whole copy was lost. The random schedules still avoid it |
 | K26 | Each artifact copies all its ancestors | Partly fixed | The memory and the 503: `tests/simulation/test_inherited_lineage.py`. [On disk](bugs/open/flattened_lineage.md) it still does |
-| K27 | A chain or roll-up does not return between erasures | Tried and failed | [Links take half the CPU](bugs/open/flattened_lineage.md), and the newest came back after 4 of 8 erasures. Shown by `test_the_end_of_a_long_chain_comes_back_between_erasures` |
-| K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/test_heavy_writes.py`. A neighbour's write can still wait 8 s |
+| K27 | A chain or roll-up does not return between erasures | Speed or scale | [Each link is built once, with no wait between](bugs/chain_trickle.md): `tests/simulation/test_returning_chains.py`. What is left is the time of the builds |
+| K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/test_heavy_writes.py`, `tests/simulation/test_writes_at_the_limits.py`. A neighbour's write can still wait 8 s |
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`. The erasure still hides in one step |
 | K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
@@ -143,7 +143,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K37 | A range stays frozen | Partly fixed | Not for a full disk: `test_a_spread_to_a_full_disk_does_not_stop_writes`. It waits for a lost shard, and no longer: `test_a_frozen_range_moves_once_its_lost_shard_is_back_or_given_up` |
 | K38 | After a restart, a ticket waits behind an import | Not reached | The size of each write would have to be stored |
 | K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place |
-| K40 | A store ends when its table of heads has no memory | Not reached | |
+| K40 | A store ends when its table of heads has no memory | Not reached | [The ending is safe, and stays](bugs/open/memory_runs_out.md). Nothing refuses writes before it |
 | K41 | Expired certificates, and a lost admin token or `ca.key` | Partly fixed | As N55. A cure for the other two would be a new command |
 | K42 | Going to etcd 3.6 too early | Fixed | `test_a_node_goes_to_3_6_only_from_a_release_that_mends_the_list_of_members`, with programs that only report a version. 3.6 itself was not to be had |
 | K43 | A node on an empty disk cannot find the cluster | Not a bug | [It does](bugs/two_waits_that_did_not_repeat.md), on real nodes with two of three founders replaced. No test has that case |

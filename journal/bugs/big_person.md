@@ -11,4 +11,7 @@
 - **Cost.** The first suggestion after such an erasure waits for the removal. Each suggestion takes a task in the store.
 - **Left.** The records are still hidden in one step: 2 s for 500,000 on a crowded machine, where a neighbour's write waited
   2.3 s, down from 5.2. A million or so would cause a failover. Steps were weighed and not built: the gate and the door both
-  rely on a tombstone being applied whole between two turns. Test: `tests/known_bugs/test_stalling_erasures.py`.
+  rely on a tombstone being applied whole between two turns. So do the census, the purge, the audit and every write that is
+  under way. Each would have to wait, or to finish the hiding itself, and in a busy tenant one soon would. Hiding in steps before
+  the entry is applied keeps the store behind the log, for which every other tenant's write waits too.
+  Test: `tests/known_bugs/test_stalling_erasures.py`.

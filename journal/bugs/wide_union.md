@@ -6,7 +6,8 @@
 - **Fix.** `shard/writes/inheriting.py` unites them beforehand, half a million to a step, and notes each parent's head. The step
   that stores reads again those whose head has changed, and starts afresh if their sources have. Posts, results of jobs, builds
   that are set aside and the check of the limit all go this way.
-- **Weighed.** A limit on the sum of the parents' sources would refuse a digest of saved answers, which works.
-- **Tests.** The last two in `tests/simulation/test_inherited_lineage.py`.
-- **Cost.** Each step sorts what it has so far again.
-- **Left.** The whole still takes as long. At three times this size it passes the 12 s of a call, and the post gets 503 though it is stored.
+  The whole still takes as long, and must fit the 12 s of a call. So a post is refused if the sum passes 250 million.
+- **Weighed.** A limit alone, low enough for one step, would refuse a digest of saved answers.
+- **Tests.** The last three in `tests/simulation/test_inherited_lineage.py`.
+- **Cost.** Each step sorts what it has so far again. A sum of 250 to 600 million was stored before, after a stall of 5 to 12 s.
+- **Left.** Parents that are posted in the same call count towards the sum only in a tenant of over a million items.

@@ -1,0 +1,66 @@
+"""The heaviest valid writes, at full size. Parsing takes virtual time, so a busy machine changes nothing."""
+
+import asyncio
+from collections import Counter
+
+from efface.api import limits
+from efface.api import schemas as s
+from efface.engine.index import terms
+from tests.simulation import world
+from tests.simulation.loop import current
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.steps import calls_by_step
+from tests.simulation.test_heavy_writes import chinese
+
+A_LETTER_S = 1.1e-6  # a record with 4 MiB of Chinese takes a real core 1.5 s
+
+
+def charge_for_parsing(monkeypatch, loop):
+    """A process stands still after a step for as long as its parsing would take. Returns the letters by process."""
+    letters, busy_until_s, caseless = Counter(), Counter(), terms.caseless
+
+    def charging(text):
+        process = current()
+        letters[process.name] += len(text)
+        busy_until_s[process] = max(busy_until_s[process], loop.now_s) + len(text) * A_LETTER_S
+        process.pauses += 1
+        loop.call_at(busy_until_s[process], loop.resume, process, context=outside)
+        return caseless(text)
+
+    outside = current().context.copy()
+    monkeypatch.setattr(terms, "caseless", charging)
+    return letters
+
+
+@simulated(purge_interval_s=120.0)
+async def test_a_batch_at_the_limits_is_stored_at_the_first_try_and_fails_no_search_of_another_tenant(
+    shop, monkeypatch
+):
+    monkeypatch.setattr(world, "CLIENT_S", 60.0)
+    quiet, partial = shop.other("quiet"), []
+    await quiet.store(*(record(f"r{n}", "hello", who=f"p{n}") for n in range(2000)))
+    batch, term = [record(f"r{n}", *chinese(n, 64)) for n in range(15)], quiet.shards[0].term
+    letters = charge_for_parsing(monkeypatch, shop.world.loop)
+    writing = shop.world.spawn(shop.is_stored(*batch))
+    while not writing.done():  # each search must wait until the erasure before it has been applied
+        await quiet.try_to_erase(f"p{len(partial)}")
+        partial.append((await quiet.once("search", s.Search(text="hello"))).partial)
+        await asyncio.sleep(0.05)
+    assert (await writing, quiet.shards[0].term, set(partial)) == (True, term, {False})
+    assert sum(count >= 15 * 64 * 21_000 for count in letters.values()) == 3
+
+
+@simulated()
+async def test_a_thousand_updates_of_a_record_with_the_most_subjects_take_the_work_of_a_few(shop):
+    for group in range(limits.SUBJECTS_IN_ALL // 1000):
+        await shop.store(s.Record("list", [f"member{group}-{n}@example.com" for n in range(1000)]))
+
+    async def update(count):
+        assert await shop.is_stored(
+            *(record("list", f"{count} {n}", who="member0-0@example.com") for n in range(count))
+        )
+
+    one, many = [sum(await calls_by_step(shop.world, update(count))) for count in (1, 1000)]
+    assert many < 5 * one, (one, many)
+    assert await shop.text("list") == "1000 999"
