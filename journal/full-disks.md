@@ -8,7 +8,8 @@ node answered a search for the 90 s watched.
 Each backup reports its room in every answer to its primary, and the primary refuses clients' writes once any member is
 down to a reserve. Heartbeats would be two seconds late, in which a fast writer passes the whole reserve of a small disk.
 
-One nearly full disk thus stops its shards' writes, although two others have room. The alternatives, which were reasoned and not run:
+One nearly full disk thus stops its shards' writes, although two others have room. [After a minute](bugs/one_full_disk_stops_writes.md)
+the first of these alternatives is now taken:
 
 | Option | Why not |
 | --- | --- |

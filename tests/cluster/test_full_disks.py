@@ -1,6 +1,8 @@
 """Real nodes on small file systems, which a client's writes fill."""
 
 import contextlib
+import os
+import shutil
 import subprocess
 
 import pytest
@@ -50,3 +52,24 @@ def test_writes_are_refused_before_the_disks_fill_and_go_on_once_they_grow(tmp_p
             subprocess.run(["mount", "-o", "remount,size=600m", cluster.data(node)], check=True)
         cluster.wait_healthy(15)
         assert client.put_records("t", [Record("late", ["eve"], [Chunk("paper")])])[0].status == "stored"
+
+
+def test_writes_go_on_without_one_nearly_full_disk_and_its_node_catches_up_later(tmp_path):
+    cluster = LocalCluster(tmp_path, shards=2, purge_interval_s=0.5, builtin_workers=False)
+    with small_disk(cluster.data(0), 500), cluster, Client(cluster.client_toml, retry_s=180) as client:
+        client.put_records("t", [Record("kept", ["bob"], [Chunk("printer jam")])])
+        with (ballast := cluster.data(0) / "ballast").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(ballast).free - (100 << 20))
+        wait_for(lambda: "its disk is nearly full" in " ".join(client.cluster().problems), "the problem to show")
+
+        def is_stored():
+            with contextlib.suppress(Unavailable):
+                return client.put_records("t", [Record("late", ["eve"], [Chunk("paper")])])[0].status == "stored"
+
+        wait_for(is_stored, "a write")
+        erasure = client.erase("t", "bob")
+        ballast.unlink()
+        cluster.wait_healthy()
+        erasure.wait(60)
+        with Client(cluster.client_toml, urls=cluster.urls[:1]) as first:
+            assert [hit.record for hit in first.search("t", text="paper printer").hits] == ["late"]

@@ -35,20 +35,3 @@ async def test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_no
         old = await restoring.restore(shop.clients, (taken, 0))
         await shop.certificate(await shop.erase("ada"))
         assert not await attempt(Tenant(old).once("get_record", id="a"))
-
-
-@known_bug("five_voters_of_eleven")
-@simulated(nodes=11)
-async def test_six_of_eleven_nodes_go_on_without_five_voters(shop):
-    await shop.store(*RECORDS)
-    shop.lose(*shop.world.etcd.state.control[-5:])
-    assert await within(60, lambda: shop.try_to_erase("ada"))
-
-
-@known_bug("one_full_disk_stops_writes")
-@simulated(nodes=4)
-async def test_one_nearly_full_disk_of_four_stops_no_writes_for_long(shop):
-    await shop.store(*RECORDS)
-    shop.nearly_fill(shop.shards[0].members[-1])
-    await asyncio.sleep(2)
-    assert await within(120, lambda: shop.is_stored(record("c", "text")))

@@ -19,15 +19,18 @@ def processes(world):
 
 @scenario()
 async def test_a_full_disk_that_refuses_the_probe_its_canary_ends_no_process(clients):
-    world, disk = clients.world, clients.world.machines["n3"].disk
-    disk.write_file("ballast", bytes(2 << 20))
-    disk.fill(disk.used_bytes // 4)
+    world = clients.world
+    disks = [world.machines[name].disk for name in ("n2", "n3")]  # the shard would go on without one
+    for disk in disks:
+        disk.write_file("ballast", bytes(2 << 20))
+        disk.fill(disk.used_bytes // 4)
     before = processes(world)
     await asyncio.sleep(130)
     cluster = await world.ask("cluster")
     assert processes(world) == before
-    assert (cluster.problems, cluster.warnings) == (["n3: its disk is nearly full, so its shards take no writes"], [])
-    disk.remove("ballast")
+    assert (cluster.problems, cluster.warnings) == (["n2, n3: its disk is nearly full, so it takes no writes"], [])
+    for disk in disks:
+        disk.remove("ballast")
 
 
 @pytest.mark.parametrize(

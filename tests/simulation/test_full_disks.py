@@ -9,7 +9,9 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.shard.jobs import nightly
 from tests.simulation.clients import vector_of
+from tests.simulation.plain import record
 from tests.simulation.scenarios import TENANT, scenario, write
+from tests.simulation.scripted import simulated, within
 from tests.simulation.settling import unwhole
 
 BALLAST_BYTES = 2 << 20
@@ -92,3 +94,35 @@ async def test_a_night_on_a_nearly_full_disk_is_made_up_for_by_the_next(clients)
     assert not await pass_a_night()
     disk.remove("ballast")
     assert await pass_a_night()
+
+
+@pytest.mark.parametrize("nodes", [3, 4, 5])
+@pytest.mark.parametrize("replica", [0, -1])
+def test_one_nearly_full_disk_stops_no_writes_for_long(nodes, replica):
+    @simulated(nodes=nodes, evict_after_s=200.0)
+    async def script(shop):
+        await shop.store(record("a", "canary", who="ada"), record("b", "text"))
+        shop.nearly_fill(full := shop.shards[0].members[replica])
+        await asyncio.sleep(2)
+        assert await within(120, lambda: shop.is_stored(record("c", "text")))
+        erasure = await shop.erase("ada")
+        for number in range(30):
+            await asyncio.sleep(3)
+            assert await shop.is_stored(record(f"d{number}", "text"))
+        assert (await shop.status_after(300, erasure)).state == "complete"
+        shop.world.machines[full].disk.remove("ballast")
+        await shop.settle()
+        assert len(await shop.found("text")) == 32
+
+    script()
+
+
+@pytest.mark.parametrize("other", ["full", "dead"])
+@simulated(evict_after_s=200.0)
+async def test_a_nearly_full_node_that_is_needed_stays_in_its_shards_and_signs(shop, other):
+    await shop.store(record("a", "canary", who="ada"))
+    shop.nearly_fill("n2")
+    (shop.nearly_fill if other == "full" else shop.lose)("n3")
+    await asyncio.sleep(300)
+    assert ("n2", "verified") in await shop.outcomes(await shop.erase("ada"))
+    assert shop.world.etcd.state.nodes["n2"].incarnation == 1

@@ -183,12 +183,15 @@ class Store:
 
     async def _replicate(self, call: calls.Replicate) -> Room:
         await self.replicas[call.shard].replicate(call)
-        return room_on(self.env.disk)
+        return self._room()
+
+    def _room(self) -> Room:
+        return room_on(self.env.disk, self.env.node in self.env.notices.unfit)
 
     async def _probe(self, call: calls.Probe) -> None:
         await self.mirror.reach(call.position)
         self.replicas[call.shard].require_open()
-        room = room_on(self.env.disk)
+        room = self._room()
         # A holder may use its reserve to catch up, since erasures wait for it.
         if room.is_exhausted or (room.spare_bytes <= 0 and self.env.node not in self.state.shards[call.shard].holders):
             raise Unavailable(f"the disk of {self.env.node} has no room for shard {call.shard}")
