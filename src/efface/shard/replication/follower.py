@@ -47,6 +47,7 @@ class Follower:
         self._drained = Signal()
         self._pushed = self._sent = 0
         self._ticks_unanswered = 0
+        self._took_s = 0.0  # the last call of the stream that was answered
         self._crowd, self._recount_s = 1.0, 0.0
         self.synced = 0  # the last ticket that the member has synced
         self.confirmed = 0  # the last ticket whose new records it shows
@@ -100,14 +101,14 @@ class Follower:
                 except Unavailable:
                     patience_s = min(patience_s + now_s() - began_s, REPLICATE_S)
                     await asyncio.sleep(0.05)
-            self._ticks_unanswered, self.synced = 0, ticket
+            self._ticks_unanswered, self.synced, self._took_s = 0, ticket, now_s() - began_s
             if changes:
                 self._sent += len(changes)
                 self._drained.notify()
                 self._on_synced()
 
     async def confirm(self, ticket: int) -> None:
-        await self._call(calls.Confirm, ticket, timeout_s=SILENT_S / 2)
+        await self._call(calls.Confirm, ticket, timeout_s=max(SILENT_S / 2, 2 * self._took_s))
         self.confirmed = max(self.confirmed, ticket)
 
     async def drain(self, but: int = 0) -> None:

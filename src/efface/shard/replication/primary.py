@@ -28,7 +28,7 @@ from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
-from efface.shard.replication.steering import steer
+from efface.shard.replication.steering import heirs, steer
 from efface.shard.replication.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -37,6 +37,7 @@ WRITABLE_S = 4.0
 COMMIT_S = 8.0
 WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits for the replicas
 UNCOMMITTED_BYTES = 128 << 20
+SLOW_DISK_S = 3.0  # that its own sync may take longer than the others'
 RECOMPARE_S = 300.0
 VERSIONS_A_TERM = 10**9
 
@@ -73,6 +74,7 @@ class Primary:
         self._confirmable = self._shown = 0  # the first ticket of the last such put that is committed, and shown here
         self._newly_committed = Signal()
         self._subjects_ticket = 0
+        self._ticks_behind = 0  # of one sync of its own, since the others have ended theirs
         self._unsynced: dict[Slice, bool] = {}
         self._written = Signal()
         self._progress = Signal()
@@ -281,10 +283,20 @@ class Primary:
                 unfit,
                 self._unmerged(),
             )
+            if heir := self._relief():
+                change = steer(self.replica.number, shard, heir, self.state.min_disks, [me], [], [])
             if change and self.current and shard.epoch == self._epoch:
                 await self.mirror.propose(change)
 
         await together(every(TICK_S, step), every(1.0, self._report_merged))
+
+    def _relief(self) -> str | None:
+        """Who should take over because this disk alone holds up the commits, if the shard can do without it."""
+        shard = self.replica.shard
+        links = [self._links[node][0] for node in self._others(shard.trusted) if node in self._links]
+        is_behind = len(links) >= 2 and all(link.is_prompt and link.synced > self._synced for link in links)
+        self._ticks_behind = self._ticks_behind + 1 if is_behind else 0
+        return heirs(shard)[0] if self._ticks_behind * TICK_S > SLOW_DISK_S else None
 
     def _failing_disks(self) -> list[str]:
         """Members whose reserve has gone too. One in sync is given up only if the shard can then be written."""
@@ -405,7 +417,7 @@ class Primary:
             ticket, touched, self._unsynced = self._ticket, self._unsynced, {}
             await insist(partial(self.replica.sync, touched))
             if self.current:  # a failed sync has closed the replica
-                self._synced = ticket
+                self._synced, self._ticks_behind = ticket, 0
                 self._advance()
 
     def _advance(self) -> None:

@@ -8,10 +8,12 @@ from efface.cluster.control.model import Shard
 from efface.cluster.control.state import ClusterState
 from efface.shard import calls
 from efface.shard.replica import Replica
+from efface.shard.replication import recruiting
 from efface.shard.replication.follower import SILENT_S, TICK_S
 from efface.shard.replication.steering import heirs, steer
 
 HEIR_DELAY_S = 0.75
+SLOW_LOOKS = 2
 
 
 class IsFollowed(calls.ToShard[bool]):
@@ -19,13 +21,47 @@ class IsFollowed(calls.ToShard[bool]):
 
 
 async def stand_by(replica: Replica) -> None:
-    """Takes over from a primary that is silent or unfit. Ticks are counted, so that our own pause does not blame it.
+    """Until the shard's members change, or the replica closes."""
+    async with asyncio.TaskGroup() as group:
+        looking = group.create_task(_relieve_if_slow(replica))
+        await _relieve_if_silent(replica)
+        looking.cancel()
+
+
+async def _relieve_if_slow(replica: Replica) -> None:
+    """A primary behind a slow link drops sound members, and can take none on. It is heard all the while, if late.
+
+    So an heir takes over if it can reach a member that is missing, while nobody answers the primary in time.
+    """
+    env, state, shard, looks = replica.env, replica.state, replica.shard, 0
+    while missing := [node for node in shard.wanted if node not in shard.members]:
+        await asyncio.sleep(HEIR_DELAY_S)
+        reached = await recruiting.probed(replica, list(filter(state.usable, missing)))
+        is_stuck = reached and not await _is_followed(replica, SILENT_S / 2)
+        if (looks := looks + 1 if is_stuck else 0) >= SLOW_LOOKS and env.node not in env.notices.unfit:
+            await _take_over(replica, shard, is_silent=False)
+
+
+async def _is_followed(replica: Replica, timeout_s: float) -> bool | None:
+    primary = replica.env.store_of(replica.shard.primary, replica.number)
+    return await attempt(replica.env.net.call(primary, IsFollowed(replica.number, replica.state.position), timeout_s))
+
+
+async def _take_over(replica: Replica, shard: Shard, is_silent: bool) -> None:
+    me, silent = replica.env.node, [shard.primary] * is_silent
+    claim = steer(replica.number, shard, me, replica.state.min_disks, silent, [], [])
+    replica.env.metrics["efface_failovers_total"] += 1
+    await attempt(replica.mirror.propose(*filter(None, [claim])))
+
+
+async def _relieve_if_silent(replica: Replica) -> None:
+    """Or if it is unfit. Ticks are counted, so that our own pause does not blame it.
 
     An heir that hears nothing may itself be the one that cannot be dialled. So it first asks the primary, and leaves
     one that others follow the time to drop it.
     """
-    env, shard, me = replica.env, replica.shard, replica.env.node
-    delay_s = HEIR_DELAY_S * heirs(shard).index(me)
+    shard = replica.shard
+    delay_s = HEIR_DELAY_S * heirs(shard).index(replica.env.node)
     heard, silent_s, unfit_s = replica.heard, 0.0, 0.0
     followed: asyncio.Future[bool | None] | None = None
     while True:
@@ -37,15 +73,11 @@ async def stand_by(replica: Replica) -> None:
         if not silent_s:
             followed = None
         elif followed is None and silent_s >= SILENT_S * 3 / 4:
-            call = IsFollowed(replica.number, replica.state.position)
-            primary = env.store_of(shard.primary, replica.number)
-            followed = asyncio.ensure_future(attempt(env.net.call(primary, call, SILENT_S)))
+            followed = asyncio.ensure_future(_is_followed(replica, SILENT_S))
         is_followed = bool(followed and followed.done() and followed.result())
         is_silent = silent_s >= delay_s + SILENT_S * (2 if is_followed else 1)
         if is_silent or unfit_s > delay_s:
-            claim = steer(replica.number, shard, me, replica.state.min_disks, [shard.primary] * is_silent, [], [])
-            env.metrics["efface_failovers_total"] += 1
-            await attempt(replica.mirror.propose(*filter(None, [claim])))
+            await _take_over(replica, shard, is_silent)
 
 
 def _should_relieve(replica: Replica) -> bool:
