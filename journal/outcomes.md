@@ -8,13 +8,13 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Outcome | Rows | Means |
 | --- | --- | --- |
 | Fixed | 26 | The test named shows it |
-| Partly fixed | 44 | The test shows a part, and the row says what is left |
+| Partly fixed | 46 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
-| Tried and failed | 3 | An attempt did not fix it, or could not make it happen |
+| Tried and failed | 4 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 7 | Left, since this release is about correctness |
-| Not reached | 16 | A fix may exist, however large, and none was built |
+| Not reached | 13 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -71,7 +71,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N51 | None completes while the snapshots are away | No fix possible | Copies that cannot be reached cannot be verified. The operator can abandon them |
 | N52 | Other waits of erasures have no bound | Partly fixed | Settings are bounded, and restarts put off no eviction: `test_a_cluster_that_has_stored_a_value_outside_the_bounds_works_with_the_nearest`, `test_rolling_restarts_do_not_put_off_the_eviction_of_a_dead_node`. A key still stays until its replicas are copied, since stored data wins |
 | N53 | With no bundle, a bare majority waits | No fix possible | Nothing can tell it that none of its disks is old. Hiding wins, and separate machines now need a bundle by default |
-| N54 | A slow disk or link is not routed around | Not reached | [A design](not-landed/slow-nodes.md) did not land, and was not taken up again |
+| N54 | A slow disk or link is not routed around | Partly fixed | [A slow primary](bugs/slow_primary_fails_writes.md) is relieved: `test_a_slow_primary_is_relieved`. Searches still go to a slow node |
 | N55 | TLS certificates expire | Partly fixed | The cure works: `test_a_rolling_restart_works_once_expired_certificates_are_renewed`. They still end, since no node holds `ca.key` |
 | N56 | An upgrade stops every node | No fix possible | Nodes of earlier releases break the rules that now hide people, so none may serve beside new ones |
 | N57 | 2 billion chunks were never run | Speed or scale | |
@@ -135,9 +135,9 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`. The erasure still hides in one step |
 | K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
-| K32 | What a slow node does to the others | Not reached | As N54. Searches can fail, so it is more than speed |
+| K32 | What a slow node does to the others | Partly fixed | As N54. A link that is 4 s late can still fail writes on three nodes, and searches on a slow disk were not tried |
 | K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |
-| K34 | A replica's copy had not ended after five minutes | Not reached | It needs millions of items. Silence of 2 s still begins the comparison again |
+| K34 | A replica's copy had not ended after five minutes | Tried and failed | It did not repeat. Silence begins the comparison again, but what was copied stays: `test_a_copy_under_writes_ends_though_it_is_interrupted_again_and_again`. Millions of items were not tried |
 | K35 | Calls were held for 6 to 8 s, and an early 429 | Speed or scale | The cause is still not traced |
 | K36 | A node was revoked twice, and summaries came late | Partly fixed | `test_a_node_that_returns_is_not_revoked_again_for_the_same_absence`. The late summaries were not reached |
 | K37 | A range stays frozen | Partly fixed | Not for a full disk: `test_a_spread_to_a_full_disk_does_not_stop_writes`. It waits for a lost shard, and no longer: `test_a_frozen_range_moves_once_its_lost_shard_is_back_or_given_up` |
