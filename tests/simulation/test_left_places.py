@@ -1,9 +1,13 @@
 """No later verification looks at a place that a move has left, so the move must leave no text or key there."""
 
 import asyncio
+from functools import partial
 
 from efface.api import schemas as s
-from tests.simulation.archive import SlowStore
+from efface.base.tasks import insist
+from tests.fakes.objects import MemoryStore
+from tests.simulation.archive import SlowStore, words_in_snapshots
+from tests.simulation.loop import current
 from tests.simulation.scenarios import scenario, write
 from tests.simulation.test_backups import files_of, known, moved, stores_of
 from tests.simulation.test_snapshots import take
@@ -72,3 +76,52 @@ def test_a_move_is_refused_if_a_link_leads_the_bundle_into_the_snapshots(tmp_pat
         assert "must lie outside" in (await moved(clients, operation)).detail
 
     script()
+
+
+def pause_at(world, store, method, prefix):
+    """Pauses the first node that makes such a call during a move, just before it takes effect. Returns a list of it."""
+    paused, call = [], getattr(store, method)
+
+    async def pausing(name, *more):
+        if name.startswith(prefix) and not paused and known(world).is_frozen:
+            paused.extend(
+                one for one in world.machines.values() if any(end.process is current() for end in one.ends.values())
+            )
+            paused[0].freeze()
+            await asyncio.sleep(0.001)
+        return await call(name, *more)
+
+    setattr(store, method, pausing)
+    return paused
+
+
+@scenario()
+async def test_a_leader_that_thaws_after_its_move_has_ended_deletes_nothing(clients):
+    world, record = clients.world, await write(clients)
+    await take(clients)
+    old, world.stores["/bundle"] = stores_of(world)[1], MemoryStore(place="/bundle")
+    old.names = partial(MemoryStore.names, old)  # these take no time, in which it would learn of the end
+    paused = pause_at(world, old, "names", "keys")
+    await start_move(clients, "/content", "/bundle")
+    await world.until(lambda: not paused or known(world).moving, 120)
+    paused[0].thaw()
+    await asyncio.sleep(3)
+    assert record in await words_in_snapshots(world)
+
+
+@scenario(encrypt=False)
+async def test_a_leader_that_thaws_leaves_no_plain_file_in_a_cancelled_target(clients):
+    world = clients.world
+    await write(clients)
+    await take(clients)
+    target = world.stores["/content"] = SlowStore("/content", world.random)
+    paused = pause_at(world, target, "replace", "content-")
+    operation = await start_move(clients, "/content")
+    await world.until(lambda: not paused, 60)
+    other = next(name for name, machine in world.machines.items() if machine is not paused[0])
+    await insist(lambda: world.ask("cancel_operation", id=operation, node=other))
+    await asyncio.sleep(60)
+    paused[0].thaw()
+    assert (await moved(clients, operation)).state == "failed"
+    await asyncio.sleep(3)
+    assert files_of(target) == []

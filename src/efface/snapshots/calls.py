@@ -144,6 +144,12 @@ class AwaitTasks(ToShard[None]):
     """The reply says that no task for the shard is running which began before the worker had reached the position."""
 
 
+class AwaitCopies(Call[None]):
+    """The reply says that the node has reached the position, and that no file of a move is on its way from it."""
+
+    position: int
+
+
 # To a store
 
 

@@ -1,8 +1,13 @@
 """Copies an archive's objects to another place, for a move or a drill."""
 
+import asyncio
 from collections.abc import Iterable
 
+from efface.base.net.rpc import Address
 from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.control.follower import StateFollower
+from efface.snapshots import calls
+from efface.snapshots.dispatch import AWAIT_S
 from efface.snapshots.sites import for_each
 
 
@@ -10,10 +15,46 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -
     """Returns those that the source has. The target must be claimed, and may hold an old or unfinished copy."""
 
     async def copy_one(name: str) -> str | None:
+        old = await target.get(name)  # first, so that what has been purged there since is never overwritten
         if (stored := await source.get(name)) is None:
             return None
-        if (old := await target.get(name)) is None or old.data != stored.data:
+        if old is None or old.data != stored.data:
             await target.replace(name, stored.data, old.tag if old else None)
         return name
 
     return [name for name in await for_each(names, copy_one) if name]
+
+
+class Copies:
+    """A move's copying at this node. A leader may be paused in it, and a bucket takes a new file from anybody."""
+
+    def __init__(self, mirror: StateFollower) -> None:
+        self._mirror, self._env = mirror, mirror.env
+        self._running: asyncio.Task[list[str]] | None = None
+        self._env.net.handle(calls.AwaitCopies, self._await_own)
+
+    async def copy(self, source: ObjectStore, target: ObjectStore, names: Iterable[str]) -> list[str]:
+        """If it is cancelled, the files that are on their way still arrive, and no more are begun."""
+        await self._ended()
+        is_wanted = True
+        self._running = asyncio.create_task(copy(source, target, (name for name in names if is_wanted)))
+        self._running.add_done_callback(lambda task: task.cancelled() or task.exception())
+        try:
+            return await asyncio.shield(self._running)
+        finally:
+            is_wanted = False
+
+    async def await_all(self) -> None:
+        """Of every node that erasures wait for anyway."""
+        state = self._mirror.state
+        nodes = [name for name, node in state.nodes.items() if node.started and not node.revoked_at]
+        for name in nodes:
+            await self._env.net.call(Address(name, "steward"), calls.AwaitCopies(state.position), AWAIT_S)
+
+    async def _await_own(self, call: calls.AwaitCopies) -> None:
+        await self._mirror.reach(call.position)
+        await self._ended()
+
+    async def _ended(self) -> None:
+        if self._running and not self._running.done():
+            await asyncio.wait([self._running])

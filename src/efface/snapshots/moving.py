@@ -16,6 +16,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
 from typing import NoReturn
 
+from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver, own_names
@@ -26,7 +27,7 @@ from efface.cluster.control.snapshots import ArchiveMove
 from efface.snapshots import pulse, verify
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
-from efface.snapshots.copying import copy
+from efface.snapshots.copying import Copies
 from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
 from efface.snapshots.section import Section, Ticket
@@ -38,7 +39,7 @@ ABANDONED_S = 5.0  # for which a place that is being abandoned may hang
 class ArchiveMover:
     def __init__(self, mirror: StateFollower, sites: Sites, election: Election) -> None:
         self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
-        self._sites, self._election = sites, election
+        self._sites, self._election, self._copies = sites, election, Copies(mirror)
         self._copied: set[str] = set()  # sealed files, which never change
 
     async def run(self, archive: Archive | None) -> NoReturn:
@@ -100,7 +101,7 @@ class ArchiveMover:
             await source.leave_marker(marker)
             if target.content is not source.content and sealed:
                 await target.content.claim()
-                self._copied.update(await copy(source.content, target.content, sorted(sealed)))
+                self._copied.update(await self._copies.copy(source.content, target.content, sorted(sealed)))
 
     async def _sealed_files(self, archive: Archive | None) -> tuple[set[str], bool]:
         """The content that is known to be sealed, and whether there may be other. A restore can turn `encrypt` on."""
@@ -164,9 +165,9 @@ class ArchiveMover:
         if move.stage != "frozen" or not await target.has_marker(marker):
             raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
         if target.content is not source.content:
-            await self._mirror_folder(source.content, target.content, archive.catalog.archive)
+            await self._mirror_folder(move, source.content, target.content, archive.catalog.archive)
         for folder in KEY_FOLDERS if target.bundle is not source.bundle else ():
-            await self._mirror_folder(source.bundle, target.bundle, folder)
+            await self._mirror_folder(move, source.bundle, target.bundle, folder)
         await archive.beat(self._snapshots.marker)  # what was not found was not missed on an empty mount point
         if not await target.has_marker(marker):
             raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
@@ -174,11 +175,23 @@ class ArchiveMover:
         if target.bundle is not source.bundle:
             await target.bundle.swap(HEAD, archive.head, stored.tag if stored else None)
 
-    async def _mirror_folder(self, source: ObjectStore, target: ObjectStore, folder: str) -> None:
+    async def _mirror_folder(self, move: ArchiveMove, source: ObjectStore, target: ObjectStore, folder: str) -> None:
         await target.claim()
         names, present = set(await own_names(source, folder)), set(await own_names(target, folder))
-        await copy(source, target, sorted(names - (self._copied & present)))
+        await self._require_stage(move, "frozen")
+        await self._copies.copy(source, target, sorted(names - (self._copied & present)))
         await target.delete(sorted(present - names))
+
+    async def _delete_all(self, move: ArchiveMove, store: ObjectStore, folder: str) -> None:
+        names = await own_names(store, folder)
+        await self._require_stage(move, "clearing")
+        await store.delete(names)
+
+    async def _require_stage(self, move: ArchiveMove, stage: c.MoveStage) -> None:
+        """Between a listing and what is done by it. No claim stops a deletion, and this node may have been paused."""
+        await self._mirror.propose()
+        if move.stage != stage:
+            raise Unavailable("the move has gone on")
 
     async def _move_tail(self, target: Site, step: Callable[[Bundle, ObjectStore], Awaitable[object]]) -> None:
         if self._state.bundle.shared and target.bundle is not (source := self._sites.at().bundle):
@@ -208,29 +221,31 @@ class ArchiveMover:
                     ours = filter(here.is_own_marker, await store.names(MARKERS))
                     await store.delete([name for name in ours if name not in self._snapshots.abandoned])
         if archive and left.bundle is not here.bundle:
-            await self._clear_bundle(left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
+            await self._clear_bundle(move, left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
         if archive and left.content is not here.content:
-            has_plain = (await self._sealed_files(archive))[1]
-            clearing = self._clear_content(replace(left, plain=has_plain), marker, archive, not move.failure)
+            if has_plain := (await self._sealed_files(archive))[1]:
+                await self._copies.await_all()
+            clearing = self._clear_content(move, replace(left, plain=has_plain), marker, archive)
             await (clearing if has_plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
 
-    async def _clear_bundle(self, store: ObjectStore, marker: str, signpost: Head) -> None:
+    async def _clear_bundle(self, move: ArchiveMove, store: ObjectStore, marker: str, signpost: Head) -> None:
         await _require_marker(store, marker)
         old = await store.get(HEAD)
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await _require_no_history(store, HEAD)
         for folder in (*KEY_FOLDERS, PARTS):
-            await store.delete(await own_names(store, folder))
+            await self._delete_all(move, store, folder)
         await store.delete([self._snapshots.marker, pulse.name_of(signpost.cluster)])
 
-    async def _clear_content(self, left: Site, marker: str, archive: Archive, was_in_force: bool) -> None:
+    async def _clear_content(self, move: ArchiveMove, left: Site, marker: str, archive: Archive) -> None:
+        was_in_force = not move.failure
         await _require_marker(store := left.content, marker)
         await store.claim()
         for shard in range(len(self._state.shards)):
             if was_in_force:  # a bucket shuts no writer out
                 await await_writers(self._mirror, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
-        await store.delete(await own_names(store, archive.catalog.archive))
+        await self._delete_all(move, store, archive.catalog.archive)
         if was_in_force:  # no later verification looks there
             await verify.own_files(left, archive.catalog.archive)
         await _require_no_history(store, archive.catalog.archive)

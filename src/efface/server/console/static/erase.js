@@ -32,7 +32,7 @@ export function erasePage({ grant }) {
     const { targets } = request;
     const near = nearIds(targets, reaches.results);
     const include = () => askPreview([...targets, ...near.map((subject) => ({ subject }))], true);
-    const parts = [preview(targets, reaches), near.length > 0 && nearOffer(near, include), leftovers(reaches)];
+    const parts = [preview(targets, reaches), near.length > 0 && nearOffer(near, reaches.results, include), leftovers(reaches)];
     const form = confirmation(request, reaches, near, controls, outcome);
     if (replacesOne) guard(form.querySelector("button"));
     fill(outcome, card("What will be erased", parts, form));
@@ -116,8 +116,13 @@ function nearIds(targets, results) {
   return [...new Set(results.flatMap((reach) => reach.near))].filter((id) => !asked.has(id));
 }
 
-const nearOffer = (near, onclick) => [
-  notice("warn", `${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`),
+const atLeast = (results) => (results.some((reach) => reach.near?.length < reach.near_count) ? "At least " : "");
+
+const nearOffer = (near, results, onclick) => [
+  notice(
+    "warn",
+    `${atLeast(results)}${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`,
+  ),
   idList(near),
   el("p", {}, el("button", { onclick }, "Include them")),
 ];
