@@ -1,5 +1,6 @@
 """The console says only what is true."""
 
+import itertools
 import time
 
 import pytest
@@ -148,3 +149,11 @@ def test_a_typo_that_was_blocked_is_not_later_called_erased(erasing, api, tenant
     preview(erasing, tenant, "omar\nomra")
     expect(erasing.get_by_text("already blocked, no match")).to_have_count(1)
     expect(erasing.get_by_text("already blocked, had records")).to_have_count(1)
+
+
+def test_a_list_of_near_ids_that_is_cut_is_not_counted_as_whole(erasing, api, tenant):
+    spellings = ["".join(letters) for letters in itertools.product(*zip("abcdefghij", "ABCDEFGHIJ", strict=True))]
+    for half in spellings[:512], spellings[512:]:
+        api.ok("POST", path(tenant, "records"), {"records": [{"id": half[0], "subjects": half}]})
+    preview(erasing, tenant, spellings[0])
+    expect(erasing.get_by_text("At least 1,000 stored ids are spelled almost the same")).to_be_visible()
