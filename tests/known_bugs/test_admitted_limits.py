@@ -35,3 +35,15 @@ async def test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_no
         old = await restoring.restore(shop.clients, (taken, 0))
         await shop.certificate(await shop.erase("ada"))
         assert not await attempt(Tenant(old).once("get_record", id="a"))
+
+
+@known_bug("restore_forgets_first_subjects")
+@simulated()
+async def test_a_restore_does_not_part_a_new_record_from_its_person(shop):
+    await shop.store(record("b", "text"))
+    taken = await shop.snapshot()
+    await shop.store(record("a", "canary", who="ada"))
+    await shop.restore(taken)
+    await shop.certificate(await shop.erase("ada"))
+    await shop.settle()
+    assert not await within(10, lambda: shop.is_stored(record("a", "canary", who="bob")))

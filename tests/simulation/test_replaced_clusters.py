@@ -77,3 +77,16 @@ async def test_machines_that_resume_from_suspension_answer_nothing_before_they_h
             env.uptime_s = lambda: shop.world.loop.now_s + 3600  # which the loop's clock has not counted
         assert not await within(20, lambda: shop.once("get_record", id="a"))
     assert await within(3, lambda: shop.once("get_record", id="a"))
+
+
+@simulated()
+async def test_tenants_are_served_again_once_both_lost_places_are_abandoned(shop):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    with bundle_away(shop.world), snapshots_away(shop):
+        await asyncio.sleep(15)
+        places = {place: SlowStore(place, shop.world.random) for place in ("/elsewhere/snapshots", "/elsewhere/bundle")}
+        shop.world.stores |= places
+        await shop.ask("move_snapshots", s.Places(*places, abandon=True))
+        assert await within(60, lambda: shop.once("get_record", id="b"))
+        await shop.certificate(await shop.erase("ada"))
