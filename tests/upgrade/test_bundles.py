@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
 from efface.bundle.tail import TAIL
-from efface.snapshots import liveness, restore
+from efface.snapshots import liveness, restore, seed
 from tests.upgrade import sample
 
 
@@ -46,3 +46,14 @@ async def test_a_living_cluster_that_reads_no_tail_is_not_taken_over(source, tmp
     with pytest.raises(ConfigError, match="cannot shut out"):
         await restore.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source, "take over")
     assert await bundle.store.get(TAIL) == before
+
+
+async def test_an_encrypted_cluster_whose_log_does_not_say_so_leaves_no_plain_files(source, tmp_path, monkeypatch):
+    monkeypatch.setattr(liveness, "sign_of_life", AsyncMock(return_value=""))
+    monkeypatch.setattr(succession, "LOOK_LASTS_S", 0)
+    restored = await restore.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source)
+    remains = restored.survey.remains
+    assert "encrypt" not in remains.state.settings.values
+    with (restored.nodes[0].folder / seed.LOG_FILE).open("rb") as log_file:
+        await remains.replay(pages_of([raw for page in seed.read_pages(log_file) for raw in page]))
+    assert remains.state.snapshots.restored_at and not remains.state.snapshots.inherits_plain

@@ -40,6 +40,7 @@ from efface.erasure.ledger_store import LedgerStore
 from efface.snapshots import drill, liveness, seed
 from efface.snapshots.checking import Findings, check
 from efface.snapshots.remains import Pages, Remains
+from efface.snapshots.section import Section
 from efface.snapshots.unlogged import gained_subjects
 
 READ_TRIES = 3
@@ -64,6 +65,7 @@ class Survey:
     snapshot: str
     restorable: dict[str, bool]  # whether each has all its files
     unlogged: list[c.LogSubjects]
+    has_unlogged_encrypt: bool  # its files show that it encrypted, which earlier releases did not log
 
 
 @dataclass(frozen=True)
@@ -92,7 +94,18 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
                 raise
     restorable = await remains.restorable()
     snapshot = _choose(restorable, source.snapshot, content.place)
-    return Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot))
+    encrypts = "encrypt" not in remains.state.settings.values and await _has_only_sealed_files(remains)
+    return Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts)
+
+
+async def _has_only_sealed_files(remains: Remains) -> bool:
+    """And at least one: a cluster that did not encrypt may have left drafts that no key file lists."""
+    plain = set[bool]()
+
+    async def look(section: Section, tenant: bytes) -> None:
+        plain.update(file.plain for file in (await section.key_file(tenant)).files)
+
+    return not await remains.each_slice(look) and plain == {False}
 
 
 async def restore(
@@ -259,6 +272,7 @@ def _founding(
     state, position = found.remains.state, found.remains.state.position + len(found.unlogged) + 1
     kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
     commands: list[c.Command] = [
+        *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
         c.Restored(first.founders, first.control, first.admin_token_hash, found.snapshot, kept, marker, is_drill),
         c.ClaimBundle(tail.origin, tail.generation),
         *entrusting(first, state.admissions),
