@@ -17,6 +17,9 @@ records too, if they are dead. So the purge that it signs for writes stubs witho
 
 **Left.** The old way stays where the log cannot answer: after a loss an id may have been written anew about other people, and
 releases before 1d888f0 logged no subjects. A stub that a move brings to a shard that has signed also waits for it.
+The heads in earlier snapshots keep the pair until those are deleted. Their key cannot change, or no copy of the snapshots would
+open. Masking each row's subjects under its own key would end that, and make every purge derive every row's key. It was not built:
+whoever can open those heads can read the log, where the ids that an erasure reached follow its tombstone.
 
 **Tests.** `tests/simulation/test_forgetting.py`. `test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she_is_erased`
 asserted that all stubs name her until `complete`. It now asserts that only the node that has not purged does.

@@ -233,7 +233,7 @@ class SnapshotLeader:
         """Deleting every snapshot is the operator's word that an archive which no node finds is destroyed."""
         snapshots = self._snapshots
         if await attempt(adopt_earlier_copy(self._sites.at(), self._env.config, self._state)):
-            log.error("the recovery bundle is a copy from before the cluster was restored")
+            log.error("the recovery bundle is a copy from before the cluster was restored, or had snapshots")
             return
         if self._election.lost and not snapshots.kept and self._failure and now_s() > self._failing_s + FAILING_S:
             log.error("the snapshot archive is abandoned, and certificates will say so")
