@@ -10,11 +10,11 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Fixed | 26 | The test named shows it |
 | Partly fixed | 46 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
-| Tried and failed | 4 | An attempt did not fix it, or could not make it happen |
+| Tried and failed | 6 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 7 | Left, since this release is about correctness |
-| Not reached | 13 | A fix may exist, however large, and none was built |
+| Not reached | 11 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -24,9 +24,9 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N4 | Old copies of all folders go unnoticed | Partly fixed | As N3. Where the operator does without a bundle, or puts it back too, nothing is left that knows of the present |
 | N5 | `--trust-disk` on an old folder | Partly fixed | `test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it`. With no majority running, it is the operator's word that the newer folders are lost |
 | N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it |
-| N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`. An older head still holds erased keys until the next snapshot |
+| N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`, `test_no_certificate_abandons_snapshots_that_are_in_reach`. An older head holds erased keys until the snapshot that is begun at once is whole, since it also holds the only backup. A place that is away cannot be told how far the bundle is. Refusing erasures meanwhile would end that, and was not tried. Shown by `test_a_restore_refuses_an_old_bundle_though_the_snapshots_were_away` |
 | N8 | A fork of etcd, or `recover`, forgets changes | Partly fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`. [An HTTP proxy](bugs/paused_node_forks_log.md) before etcd can still hide a restore |
-| N9 | A restore forgets whose a new record was | Not reached | Each first write would have to log its subjects and wait for the bundle |
+| N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/open/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
 | N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md), and a firewall can make a node look stopped |
@@ -38,7 +38,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N18 | Freed memory and socket buffers | No fix possible | A process cannot wipe what the kernel, or Python's allocator, has taken back |
 | N19 | What was read out earlier | No fix possible | It is in the callers' hands |
 | N20 | The log links records' digests to people's | Not reached | A restore needs the pairs to hide people, and tombstones need the audit key unchanged. The pairs could be sealed, and are not |
-| N21 | A stub names its person for 90 s | Partly fixed | `test_no_stub_names_a_person_whose_erasure_is_complete`. [Not where the log cannot answer](bugs/stub_names_person_after_complete.md) for the snapshots |
+| N21 | A stub names its person for 90 s | Partly fixed | `test_no_stub_names_a_person_whose_erasure_is_complete`. [Not where the log cannot answer](bugs/stub_names_person_after_complete.md) for the snapshots. Shown by `test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete` |
 | N22 | Artifact ids, references and tenants' names stay | Not reached | The caller chooses them, and the preview lists such ids. A call that deletes an artifact would be a new feature |
 | N23 | Other people's records quote the person | No fix possible | The cluster was never told that they are the person's, and to delete them would lose others' writes |
 | N24 | An artifact that was posted with too few parents | No fix possible | The cluster was never told of the others |
@@ -96,7 +96,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | D16 | Five lost voters take one command | Corrected | While a majority of all nodes is left |
 | D17 | A write is on two disks | Corrected | A lone node has one |
 | D18 | A revoked token works on no node | No fix possible | A node that is cut off holds the same bytes whether or not the token was revoked. So it takes every token that it knew, or none, and with none nobody could ask it what is wrong or run `cluster recover`. It tries a freshness round first, and those calls show no tenant's data. The pages name the exception |
-| D19 | A restore takes back no link | Not reached | N9. The bundle's page now names it |
+| D19 | A restore takes back no link | Tried and failed | N9. The bundle's page names it |
 | D20 | Rebuilds are held for two minutes at most | Corrected | Also while a purge runs |
 | D21 | Five nodes run etcd | Corrected | Up to nine |
 | D22 | A repeated JSON key gets 400 | Corrected | Not in a search or a job's result |

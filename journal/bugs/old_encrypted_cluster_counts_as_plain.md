@@ -10,4 +10,5 @@ or versioning in the snapshots' place then holds up erasures.
 **Fix.** If the log does not say, the restore reads the key files. If there is a file and all are sealed, it logs `encrypt` for the
 lost cluster first. A cluster that an earlier release had restored before still counts as plain.
 
-**Test.** `test_an_encrypted_cluster_whose_log_does_not_say_so_leaves_no_plain_files`.
+**Tests.** `test_versioning_holds_up_no_erasure_among_the_sealed_snapshots_of_an_earlier_release` and
+`test_an_encrypted_cluster_whose_log_does_not_say_so_leaves_no_plain_files`.

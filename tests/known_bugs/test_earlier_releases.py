@@ -6,8 +6,6 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from efface.base.config import shared
-from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.snapshots import replicas
@@ -112,29 +110,4 @@ def test_a_lost_shard_holds_up_no_other_tenant_of_a_cluster_that_an_earlier_rele
 
     with contextlib.ExitStack() as until_the_upgrade:
         until_the_upgrade.enter_context(earlier_release())
-        script()
-
-
-@known_bug("old_sealed_snapshots_count_as_plain")
-def test_versioning_holds_up_no_erasure_among_the_sealed_snapshots_of_an_earlier_release():
-    def without_encrypt(config, in_file=shared.in_file):
-        return {name: value for name, value in in_file(config).items() if name != "encrypt"}
-
-    async def keeps_versions(_):
-        raise ArchiveError("it keeps old versions")
-
-    @simulated()
-    async def script(shop):
-        await shop.store(record("a", "text", who="ada"), record("b", "text"))
-        taken = await shop.snapshot()
-        need("encrypt" not in shop.world.etcd.state.settings.values, "a log that does not say how files are written")
-        until_the_loss.close()
-        await shop.restore(taken)
-        await shop.settle()
-        shop.archive.require_no_history = keeps_versions
-        status = await shop.status_after(60, await shop.erase("ada"))
-        assert status.state == "complete", status.waiting_on
-
-    with contextlib.ExitStack() as until_the_loss:
-        until_the_loss.enter_context(patch.object(shared, "in_file", without_encrypt))
         script()
