@@ -19,8 +19,12 @@ def slow_disk(world, node):
     disk.run = run_late
 
 
-def slow_link(world, node):
-    world.wires.taps.append(lambda sender, to, _: 1.5 * (sender.node != to.node and node in (sender.node, to.node)))
+def slow_link(world, node, late_s=1.5):
+    world.wires.taps.append(lambda sender, to, _: late_s * (sender.node != to.node and node in (sender.node, to.node)))
+
+
+def slower_link(world, node):
+    slow_link(world, node, 4.0)
 
 
 async def writes_go_on(shop, node):
@@ -31,7 +35,7 @@ async def writes_go_on(shop, node):
         assert await shop.through(node).is_stored(record(f"r{number}", "text"))
 
 
-@pytest.mark.parametrize("slow", [slow_disk, slow_link])
+@pytest.mark.parametrize("slow", [slow_disk, slow_link, slower_link])
 @pytest.mark.parametrize("nodes", [3, 5])
 def test_a_slow_primary_is_relieved(nodes, slow):
     @simulated(nodes=nodes)

@@ -42,6 +42,15 @@ async def _relieve_if_slow(replica: Replica) -> None:
             await _take_over(replica, shard, is_silent=False)
 
 
+async def _reaches_anybody(replica: Replica) -> bool:
+    """Asked only while a member joins. An heir behind a slow link would depose the primary that is replacing it."""
+    state, shard = replica.state, replica.shard
+    if not shard.joining or await recruiting.probed(replica, list(shard.joining)):
+        return True
+    others = [node for node in state.nodes if state.usable(node) and node not in (replica.env.node, shard.primary)]
+    return bool(await recruiting.probed(replica, others))
+
+
 async def _is_followed(replica: Replica, timeout_s: float) -> bool | None:
     primary = replica.env.store_of(replica.shard.primary, replica.number)
     return await attempt(replica.env.net.call(primary, IsFollowed(replica.number, replica.state.position), timeout_s))
@@ -76,7 +85,7 @@ async def _relieve_if_silent(replica: Replica) -> None:
             followed = asyncio.ensure_future(_is_followed(replica, SILENT_S))
         is_followed = bool(followed and followed.done() and followed.result())
         is_silent = silent_s >= delay_s + SILENT_S * (2 if is_followed else 1)
-        if is_silent or unfit_s > delay_s:
+        if (is_silent and await _reaches_anybody(replica)) or unfit_s > delay_s:
             await _take_over(replica, shard, is_silent)
 
 
