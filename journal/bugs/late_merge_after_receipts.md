@@ -24,6 +24,10 @@ The late merge no longer adds logged subjects. It did that for damaged replicas,
 That fix also ends three other finds of this tester, in which a merge of damaged replicas went on: `salvage_forgets_added_subject`,
 `late_merge_misses_newer_artifact` and `emptied_then_erasure_is_merged`.
 
+**The same mistake elsewhere.** A shard may be made whole from a former primary and a spare. That primary's uncommitted subject then
+takes effect, since it may hold the only copy of the record. The erasure completed on the earlier receipts of the two replicas that
+were away. Such a regrouping, and a `give-up` that keeps copies, now void the shard's receipts, so they sign again or are revoked.
+
 **Tests.** `tests/simulation/test_late_merges.py`.
 
 **Cost.** A write that adds a subject to a record with a write under way waits for one more commit.

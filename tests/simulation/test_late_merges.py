@@ -9,6 +9,7 @@ from efface.api import schemas as s
 from efface.cluster.etcd.calls import Standing
 from efface.shard.writes.fence import Fence
 from tests.set_up import need
+from tests.simulation import inspection
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
@@ -82,3 +83,31 @@ async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its
     await take_back(shop, whole, await shop.erase("bob"))
     for node in shop.world.machines:
         assert await shop.through(node).found("ticket summary") == []
+
+
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_those_that_have_signed_sign_again_if_a_former_primary_makes_the_shard_whole(shop):
+    primary, *backups = await begin(shop)
+    await shop.snapshot()
+    shop.world.wires.taps.append(
+        lambda sender, _, call: 1e6 * (sender.node == primary.name and is_a(call, "Replicate"))
+    )
+    shop.world.spawn(shop.through(primary.name).is_stored(GAINS_BOB))
+    await asyncio.sleep(0.4)
+    primary.kill()
+    names = [machine.name for machine in backups]
+    shop.world.wires.taps[:] = [lambda _, to, call: 1e6 * (to.node not in names and is_a(call, "Fingerprints"))]
+    await shop.store(record("later", "text"))
+    erasure = await shop.erase("bob")
+    await asyncio.sleep(30)
+    for machine in backups:
+        machine.kill()
+    shop.world.wires.taps.clear()
+    primary.start()
+    await reach("the shard to be made whole", lambda: primary.name in shop.shards[0].trusted)
+    need(await shop.found("ticket") == [], "the write to take effect")
+    assert (await shop.status_after(30, erasure)).state != "complete"
+    for machine in backups:
+        machine.start()
+    await shop.certificate(erasure)
+    assert not any(inspection.remains(machine, ["ticket"]) for machine in backups)

@@ -165,6 +165,9 @@ class Ledger:
                 tally.receipts.pop(command.node, None)  # they were for another disk
             case c.Suspect():
                 tally.receipts.get(command.node, {}).pop(command.shard, None)
+            case c.Regroup() | c.GiveUp(copies=[_, *_]) if not self.state.shards[command.shard].trusted:
+                for receipts in tally.receipts.values():  # a former primary may bring a subject that none of them had
+                    receipts.pop(command.shard, None)
             case c.Revoke(abandons=True):
                 listed = Custodian(command.node, "node", "abandoned", [], [], entry.at_ms, [])
                 is_listed = any(one.name == command.node for one in tally.abandoned)
