@@ -19,6 +19,7 @@ class Entries:
         self.raw: list[bytes] = []
         self.tip = Tip(0, b"")
         self.trimmed = 0
+        self.nonces: dict[str, bytes] = {}
         self.restored_s = -math.inf  # which ended every connection
         self.watchers: dict[asyncio.Event, None] = {}
         self.on_append: Callable[[bytes], None] = lambda _: None
@@ -106,6 +107,14 @@ class MemoryControlStore:
             timer.cancel()
             self._entries.watchers.pop(woken, None)
         return await self.read(after)
+
+    async def leave_nonce(self, name: str, nonce: bytes) -> None:
+        await self._reach_quorum()
+        self._entries.nonces[name] = nonce
+
+    async def find_nonce(self, name: str) -> bytes:
+        await self._reach_quorum()
+        return self._entries.nonces.get(name, b"")
 
     async def trim(self, through: int) -> None:
         await self._reach_quorum()

@@ -37,10 +37,19 @@ class Follow(Call[list[bytes]]):
 
 
 class Beyond(Call[list[bytes] | None]):
-    """Some entries that follow this one. None if the node has none, and may have forgotten some."""
+    """Some entries that follow this one. None if it has none, and may have forgotten some or use another store."""
 
     position: int
     link: bytes
+    boot: int  # the asker's
+
+
+class Introduce(Call[bool]):
+    """Whether the callee finds this nonce in its control store. If so, it vouches for the asker from then on."""
+
+    node: str
+    boot: int
+    nonce: bytes
 
 
 class Chase(Call[None]):

@@ -24,6 +24,7 @@ from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.images import Images
+from efface.cluster.control.introductions import Introductions
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
@@ -62,6 +63,7 @@ class Log:
         self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
+        self._introductions = Introductions(env, store, self._know_the_end)
         self._may_have_forked = False
         self.has_seceded = False  # from its era's control store (cluster/recovery.py)
         while page := self.archive.read(self.state.position):
@@ -102,6 +104,7 @@ class Log:
             self._catch_up(),
             self._append_queued(),
             self.hubs.watch(),
+            self._introductions.run(),
             self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
             every(1.0, self._index_reached),
@@ -115,6 +118,10 @@ class Log:
             apply(self._env, self.state, command)
             if isinstance(command, c.Restarted) and command.old_disk:  # as a node says after it has left a fork
                 self._may_have_forked = True
+            if isinstance(command, c.Restarted):  # now, or an append would wait for it when another voter is lost
+                for voter in self.state.control:
+                    if command.node in (voter, self._env.node):
+                        self._introductions.ask(voter)
 
     def take(self, entries: Iterable[bytes]) -> bool:
         return not self.has_seceded and self.extend(entries)
@@ -232,7 +239,8 @@ class Log:
     def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
         if call.position < self.tip.position and self.archive.link(call.position) == call.link:
             return self.archive.read(call.position)
-        return [] if self._remembers and self._admitted and not self.has_seceded else None
+        can_vote = self._remembers and self._admitted and not self.has_seceded
+        return [] if can_vote and self._introductions.shares_store(call.boot) else None
 
     @property
     def _remembers(self) -> bool:
@@ -341,7 +349,7 @@ class Log:
         # An outside etcd may be restored at any time, and the nodes' own only while they are stopped.
         asked_s = now_s() if self._is_store_outside else math.inf
         if self._is_store_outside or not self.booted:
-            self.take(lacking := await entries_beyond(self._env, self._know_the_end(), after))
+            self.take(lacking := await entries_beyond(self._env, self._know_the_end(), after, self._introductions.ask))
             if lacking or self.tip != after:
                 return
         ours = Tip(after.position + 1, c.link_of(raw))
@@ -452,9 +460,22 @@ class Log:
             self._abandon_fork()
 
     async def _check_continues(self, tip: Tip) -> None:
-        for position, raw in await self._store.read(tip.position):
-            if position == tip.position + 1 and c.decode(raw).previous != tip.link:
+        for position, raw in (await self._store.read(tip.position))[:1]:
+            following = raw if position == tip.position + 1 else await self._trimmed_entry(tip.position, position, raw)
+            if following and c.decode(following).previous != tip.link:
                 self._abandon_fork()
+
+    async def _trimmed_entry(self, after: int, position: int, raw: bytes) -> bytes | None:
+        """The one past `after`, from a peer that has the store's entry at a later position, and so the store's log."""
+
+        async def entry_of(node: str, at: int) -> bytes | None:
+            page = await attempt(self._env.net.call(Address(node, "log"), calls.Follow(at - 1, 0), PEER_S))
+            return page[0] if page else None
+
+        for node in self._peers():
+            if await entry_of(node, position) == raw:
+                return await entry_of(node, after + 1)
+        return None
 
     async def _check_witness(self) -> None:
         """A witness that has heard of an entry of the lost log would fail every round. Only a boot makes it forget."""

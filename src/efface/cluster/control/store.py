@@ -36,5 +36,11 @@ class ControlStore(Protocol):
     async def wait(self, after: int, timeout_s: float) -> list[tuple[int, bytes]]:
         """Like `read`, but waits up to `timeout_s` for an entry."""
 
+    async def leave_nonce(self, name: str, nonce: bytes) -> None:
+        """Beside the log, in the place of the last one of that name."""
+
+    async def find_nonce(self, name: str) -> bytes:
+        """Empty if there is none."""
+
     async def trim(self, through: int) -> None:
         """Drops the entries up to a position. The tip stays."""

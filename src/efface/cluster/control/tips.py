@@ -5,7 +5,7 @@ nothing: it takes the entries that it lacks, and gives them back to the store.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
@@ -18,10 +18,18 @@ from efface.cluster.control.store import Tip
 ASK_S = 1.0
 
 
-async def entries_beyond(env: Environment, voters: Sequence[str], tip: Tip) -> list[bytes]:
+async def entries_beyond(
+    env: Environment, voters: Sequence[str], tip: Tip, on_abstention: Callable[[str], None]
+) -> list[bytes]:
     """Some entries that follow the tip, or none if a majority of the voters has none."""
-    call, votes, asked_s = Beyond(*tip), 0, now_s()
-    asked = [asyncio.ensure_future(attempt(env.net.call(Address(name, "log"), call, ASK_S))) for name in voters]
+    call, votes, asked_s = Beyond(*tip, env.boot), 0, now_s()
+
+    async def ask(voter: str) -> list[bytes] | None:
+        if (entries := await env.net.call(Address(voter, "log"), call, ASK_S)) is None:
+            on_abstention(voter)
+        return entries
+
+    asked = [asyncio.ensure_future(attempt(ask(name))) for name in voters]
     try:
         for answer in asyncio.as_completed(asked):
             if entries := await answer:

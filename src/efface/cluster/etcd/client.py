@@ -7,7 +7,7 @@ Entries never change, so any member's copy is right, and reads need no leader.
 import asyncio
 import math
 import ssl
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 
@@ -17,10 +17,12 @@ from efface.base.errors import Unavailable
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.etcd.filler import Filler
 from efface.cluster.etcd.gateway import Answer, Gateway, Hedging, abandon
-from efface.cluster.etcd.keys import Keys, Range, pack, read_page, unpack
+from efface.cluster.etcd.keys import Keys, Range, Ranged, pack, read_page, unpack
 from efface.cluster.etcd.notes import read_notes
 from efface.cluster.etcd.roster import client_url
 from efface.cluster.etcd.watch import Watch
+
+T = TypeVar("T")
 
 ENTRY_BYTES_MAX = 1 << 20
 TIMEOUT_S = 3.0
@@ -144,11 +146,20 @@ class EtcdStore(ControlStore):
 
     async def trim(self, through: int) -> None:
         request = {"key": self._keys.entry(0), "range_end": self._keys.entry(through + 1)}
+        await self._ask_any("kv/deleterange", request, Answer)
 
-        async def delete(url: str) -> Answer:
-            return await self._gateway.post(url, "kv/deleterange", request, Answer, TIMEOUT_S)
+    async def leave_nonce(self, name: str, nonce: bytes) -> None:
+        await self._ask_any("kv/put", {"key": self._keys.nonce(name), "value": nonce}, Answer)
 
-        await self._writes.first_answer(self._urls() * WRITE_ROUNDS, delete, 4 * WRITE_HEDGE_S, TIMEOUT_S)
+    async def find_nonce(self, name: str) -> bytes:
+        found = await self._ask_any("kv/range", {"key": self._keys.nonce(name)}, Ranged)
+        return found.kvs[0].value if found.kvs else b""
+
+    async def _ask_any(self, path: str, request: dict[str, Any], kind: type[T]) -> T:
+        async def ask(url: str) -> T:
+            return await self._gateway.post(url, path, request, kind, TIMEOUT_S)
+
+        return (await self._writes.first_answer(self._urls() * WRITE_ROUNDS, ask, 4 * WRITE_HEDGE_S, TIMEOUT_S))[1]
 
     async def close(self) -> None:
         self._stop_watching()

@@ -1,6 +1,6 @@
 """How the control log lies in etcd: one key for each entry, and one for the tip.
 
-Every value carries a checksum, because etcd does not notice when a value rots in its database file.
+Each of those values carries a checksum, because etcd does not notice when a value rots in its database file.
 """
 
 import struct
@@ -46,6 +46,9 @@ class Keys:
         self._prefix = f"/efface/{cluster_id}/".encode()
         self.tip = self._prefix + b"tip"
         self.past_entries = self._prefix + b"log0"  # "0" follows "/"
+
+    def nonce(self, name: str) -> bytes:
+        return self._prefix + b"nonces/" + name.encode()
 
     def entry(self, position: int) -> bytes:
         return self._prefix + b"log/%020d" % position
