@@ -91,7 +91,12 @@ async def attempt_all(work: Iterable[Awaitable[T]]) -> list[T | None]:
     pending = list(work)
     if len(pending) == 1:
         return [await attempt(pending[0])]
-    return list(await asyncio.gather(*map(attempt, pending)))
+    try:
+        return list(await asyncio.gather(*map(attempt, pending)))
+    except asyncio.CancelledError:
+        for call in filter(asyncio.isfuture, pending):  # its task may not have begun, and its failure would be logged
+            call.cancel()
+        raise
 
 
 async def attempt_all_for_client(work: Iterable[Awaitable[T]]) -> list[T | None]:
