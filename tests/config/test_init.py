@@ -178,3 +178,9 @@ def test_a_bundle_that_a_link_leads_into_the_snapshots_is_refused(tmp_path):
     with pytest.raises(ConfigError, match="must lie outside snapshot_dir"):
         init_cluster(tmp_path / "cluster", ["127.0.0.1:7700"], settings=places)
     assert not (tmp_path / "cluster").exists()
+
+
+def test_a_snapshot_dir_that_holds_the_default_bundle_is_refused_before_anything_is_written(tmp_path):
+    with pytest.raises(ConfigError, match="must lie outside snapshot_dir"):
+        init_cluster(tmp_path / "cluster", ["127.0.0.1:7700"], settings={"snapshot_dir": str(tmp_path)})
+    assert not (tmp_path / "cluster").exists()

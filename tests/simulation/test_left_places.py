@@ -78,12 +78,12 @@ def test_a_move_is_refused_if_a_link_leads_the_bundle_into_the_snapshots(tmp_pat
     script()
 
 
-def pause_at(world, store, method, prefix):
-    """Pauses the first node that makes such a call during a move, just before it takes effect. Returns a list of it."""
+def pause_at(world, store, method, prefix, is_due=lambda snapshots: snapshots.is_frozen):
+    """Pauses the first node that makes such a call when that is due, before it takes effect. Returns a list of it."""
     paused, call = [], getattr(store, method)
 
     async def pausing(name, *more):
-        if name.startswith(prefix) and not paused and known(world).is_frozen:
+        if name.startswith(prefix) and not paused and is_due(known(world)):
             paused.extend(
                 one for one in world.machines.values() if any(end.process is current() for end in one.ends.values())
             )
@@ -125,3 +125,22 @@ async def test_a_leader_that_thaws_leaves_no_plain_file_in_a_cancelled_target(cl
     assert (await moved(clients, operation)).state == "failed"
     await asyncio.sleep(3)
     assert files_of(target) == []
+
+
+@scenario()
+async def test_a_leader_that_thaws_deletes_no_marker_that_has_come_into_force(clients):
+    world = clients.world
+    await write(clients)
+    content, bundle = stores_of(world)
+    bundle.names, bundle.delete = partial(MemoryStore.names, bundle), partial(MemoryStore.delete, bundle)
+    paused = pause_at(world, bundle, "names", "markers", lambda snapshots: snapshots.marker)
+    first = (await clients.read("create_snapshot")).id
+    await world.until(lambda: not paused, 60)
+    other, marker = next(name for name, one in world.machines.items() if one is not paused[0]), known(world).marker
+    await insist(lambda: world.ask("delete_snapshot", id=first, node=other))
+    await world.until(lambda: known(world).marker, 120)
+    await insist(lambda: world.ask("create_snapshot", node=other))
+    await world.until(lambda: known(world).marker in ("", marker), 120)
+    paused[0].thaw()
+    await asyncio.sleep(3)
+    assert known(world).marker in bundle.objects and known(world).marker in content.objects

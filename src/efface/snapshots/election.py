@@ -28,6 +28,7 @@ LAPSE_S = 30.0  # for so long after it has failed as the leader, a node lets oth
 
 class Election:
     def __init__(self, mirror: StateFollower, sites: Sites) -> None:
+        self._mirror = mirror
         self._env, self._state, self._sites = mirror.env, mirror.state, sites
         self._seen, self._seen_s = ("", "", ""), 0.0
         self._lapsed_s = float("-inf")
@@ -100,10 +101,12 @@ class Election:
 
     async def forget_other_markers(self) -> None:
         site, snapshots = self._sites.at(), self._state.snapshots
-        kept = {snapshots.marker, *snapshots.abandoned}
-        for store in site.stores if snapshots.marker else ():
-            ours = filter(site.is_own_marker, await store.names(MARKERS))
-            await store.delete([name for name in ours if name not in kept])
+        for store in site.stores:
+            ours = set(filter(site.is_own_marker, await store.names(MARKERS)))
+            if ours - {snapshots.marker, *snapshots.abandoned}:
+                await self._mirror.propose()  # this node may have been paused, and the marker in force be another
+            if snapshots.marker:
+                await store.delete(sorted(ours - {snapshots.marker, *snapshots.abandoned}))
 
     async def _ask(self, call: calls.SeesArchive, nodes: Sequence[str] = ()) -> dict[str, calls.Sight | None]:
         keepers = nodes or self._state.usable_voters
