@@ -2,6 +2,7 @@
 
 import json
 import quopri
+import time
 from email.header import Header
 from email.message import EmailMessage
 from email.mime.text import MIMEText
@@ -14,6 +15,11 @@ from efface.engine.traces import texts_of
 from efface.importing.tickets import split_text
 
 ADA = "ada.lovelace@example.com"
+LATER_HEADERS = (
+    "X-MS-Exchange-CrossTenant-originalarrivaltime: 1\nDKIM-Signature: v=1;\n"
+    + f" {'AAb3' * 17}\n" * 3
+    + "X-H: 1\n" * 31
+) * 6
 
 
 def printable(text):
@@ -30,6 +36,12 @@ def with_attachment(text):
 MAILS = {
     "base64": lambda before: MIMEText(f"{before} f\u00fcr {ADA} bitte").as_string(),
     "attachment": lambda before: with_attachment(f"{before} {ADA}"),
+    "long headers": lambda before: (
+        MIMEText(f"f\u00fcr {ADA}")
+        .as_string()
+        .replace("base64\n", "base64 \n" + LATER_HEADERS[: len(before) // 7 * 14].rpartition("\n")[0] + "\n")
+    ),
+    "forwarded": lambda before: "> " + MIMEText(f"{before} f\u00fcr {ADA} bitte").as_string().replace("\n", "\n> "),
     "header": lambda before: "Subject: " + Header(f"{before[:150]} \u0434\u043b\u044f {ADA}", "utf-8").encode(),
     "link": lambda before: printable(f"{before} https://shop.example/u?e={ADA.replace('@', '%40')} ok"),
     "html": lambda before: printable(f"{before} <b>{ADA.replace('@', '&#64;')}</b> ok"),
@@ -59,3 +71,18 @@ def test_an_address_is_found_in_mail_that_is_imported_quoted_or_in_meta(kind):
 )
 def test_what_only_begins_like_mail_holds_no_address(text):
     assert not count_marks(text) and not addresses_in(text)
+
+
+@pytest.mark.parametrize("line", [" encoding:base64\n", "AAAABBBBCCCCD\n", "> ", "=41 ", "=?a?b?AAAA?= x", "A"])
+def test_no_text_costs_far_more_to_read_as_mail_than_others(line):
+    def cpu_s(text):
+        began_s = time.process_time()
+        assert not is_found(["Content-Transfer-Encoding: base64\n", *[text * (65_000 // len(text))] * 16])
+        return time.process_time() - began_s
+
+    assert min(cpu_s(line) for _ in range(3)) < 20 * cpu_s("=41 AAAABBBBCCCC\nAAAABBBBCCCC=\n")
+
+
+def test_a_record_with_base64_is_still_read_a_chunk_at_a_time():
+    chunks = [MAILS["base64"](""), *["some text"] * 9]
+    assert set(chunks) <= set(texts_of(Body("r", "chunk", list(map(Chunk, chunks)), b""), RecordDetail([], [], b"{}")))

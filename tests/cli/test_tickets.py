@@ -355,7 +355,12 @@ def test_raw_mail_is_not_cut_at_a_soft_break_in_an_address(space, end):
 
 @pytest.mark.parametrize(
     ("title", "first", "second"),
-    [("", "ada", "bob"), ("", "ada@x.org", "bob@x.org"), ("404 error", "ada@x.org", "bob@x.org")],
+    [
+        ("", "ada", "bob"),
+        ("404 error", "C-17", "C-52"),
+        ("", "ada@x.org", "bob@x.org"),
+        ("404 error", "ada@x.org", "bob@x.org"),
+    ],
 )
 def test_a_row_between_stray_quotes_is_no_prose_because_its_id_is_longer(title, first, second):
     text = f'id,title,subjects,text\n9870,,{first},"Urgent\n10234,{title},{second},I paid 1,299 for a TV 55"\n'

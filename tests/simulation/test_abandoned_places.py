@@ -43,3 +43,17 @@ async def test_the_places_that_took_their_stead_still_restore(shop):
     await reach("the restored cluster", lambda: shop.has_text("b", "text"))
     await asyncio.sleep(30)
     assert not await shop.found("secret") and (await shop.ask("cluster")).healthy
+
+
+@simulated()
+async def test_they_restore_nothing_if_their_snapshots_were_deleted_before_they_were_abandoned(shop):
+    await shop.store(record("a", "secret", who="ada"), record("b", "text"))
+    taken = await shop.snapshot()
+    with unmounted(shop.world, *places_of(shop.world)):
+        await shop.ask("delete_snapshot", id=taken)
+        await reach("the archive to be given up", lambda: shop.world.etcd.state.snapshots.abandoned)
+        need(await move(shop.world, abandon=True), "a move")
+        await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
+        await shop.certificate(await shop.erase("ada"))
+    await asyncio.sleep(30)
+    assert not await shop.try_to_restore(taken)

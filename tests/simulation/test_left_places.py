@@ -7,6 +7,7 @@ from efface.api import schemas as s
 from efface.base.tasks import insist
 from tests.fakes.objects import MemoryStore
 from tests.simulation.archive import SlowStore, words_in_snapshots
+from tests.simulation.faults import Faults
 from tests.simulation.loop import current
 from tests.simulation.scenarios import scenario, write
 from tests.simulation.test_backups import files_of, known, moved, stores_of
@@ -23,6 +24,7 @@ async def start_move(clients, *places):
 async def test_a_file_that_is_on_its_way_during_a_move_does_not_stay_in_the_old_place(clients):
     await write(clients)
     await take(clients)
+    assert (await moved(clients, await start_move(clients, "s3://old"))).state == "done"
     await write(clients)
     world, on_their_way = clients.world, []
     put = (old := stores_of(world)[0]).put
@@ -114,9 +116,9 @@ async def test_a_leader_that_thaws_leaves_no_plain_file_in_a_cancelled_target(cl
     world = clients.world
     await write(clients)
     await take(clients)
-    target = world.stores["/content"] = SlowStore("/content", world.random)
+    target = world.stores["s3://new"] = SlowStore("s3://new", world.random)
     paused = pause_at(world, target, "replace", "content-")
-    operation = await start_move(clients, "/content")
+    operation = await start_move(clients, "s3://new")
     await world.until(lambda: not paused, 60)
     other = next(name for name, machine in world.machines.items() if machine is not paused[0])
     await insist(lambda: world.ask("cancel_operation", id=operation, node=other))
@@ -144,3 +146,13 @@ async def test_a_leader_that_thaws_deletes_no_marker_that_has_come_into_force(cl
     paused[0].thaw()
     await asyncio.sleep(3)
     assert known(world).marker in bundle.objects and known(world).marker in content.objects
+
+
+@scenario(nodes=5, encrypt=False)
+async def test_a_dead_node_holds_up_no_move_between_folders_and_is_named_before_one_to_a_bucket(clients):
+    await write(clients)
+    await take(clients)
+    async with Faults(clients).down(clients.world.machines["n5"]):
+        await asyncio.sleep(10)
+        assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
+        assert "n5 does not answer" in (await moved(clients, await start_move(clients, "s3://new"))).detail

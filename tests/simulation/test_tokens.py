@@ -209,3 +209,15 @@ async def test_a_tenant_at_its_limit_of_tokens_gets_no_more_and_still_erases(cli
         assert await ask_as(clients, own, "erase", "own", s.Erase([s.Target("ada")]))
         await ask_as(clients, own, "revoke_token", id=next(each.id for each in made if isinstance(each, s.IssuedToken)))
         assert await make()
+
+
+@scenario(nodes=1)
+async def test_a_token_that_is_refused_for_many_tenants_adds_few_entries(clients):
+    world, token = clients.world, await new_token(clients, "read")
+    for number in range(40):
+        await clients.read("put_tenant", f"t{number}", s.TenantSettings())
+    before = world.etcd.state.position
+    for number in range(40):
+        assert await refusal(ask_as(clients, token, "preview", f"t{number}", s.Preview([s.Target("a")]))) == "forbidden"
+    assert world.etcd.state.position - before <= 12
+    assert sum(line[1] == "refused" for line in await trail(clients)) == 40

@@ -1,42 +1,59 @@
-"""Reads raw mail that is pasted into a text, whole or in part, or quoted in JSON. No mail parser would take that."""
+"""Reads raw mail that is pasted into a text, whole or in part, or quoted in JSON. No mail parser would take that.
+
+No pattern here backtracks, since a text may have megabytes.
+"""
 
 import binascii
 import re
-from urllib.parse import unquote
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
-_LINE_END = r"(?:\r?\n|(?:\\r)?\\n)"
-_SIGN = re.compile(rf"=(?:{_LINE_END}|[0-9A-F]{{2}}|\?)|(?i:encoding: ?base64)")
-_QUOTED_PRINTABLE = re.compile(r"(?:=[0-9A-F]{2})+")
-_SOFT_BREAK = re.compile(f"={_LINE_END}")
-_ENCODED_WORD = re.compile(rf"=\?[\w-]{{1,40}}\?([qQbB])\?([^?\s]*)\?=(?:(?:\s|{_LINE_END})++(?==\?))?")
-_BASE64_BODY = re.compile(
-    rf"(?i:encoding: ?base64){_LINE_END}"
-    rf"(?:(?:[\w-]{{1,40}}:|[ \t])(?:(?!{_LINE_END}).){{0,500}}{_LINE_END}){{0,30}}{_LINE_END}?"
-    rf"((?:[A-Za-z0-9+/]++{_LINE_END}?)++)=*"
+_SIGN = re.compile(r"=(?:\r?\n|\\[rn]|[0-9A-F]{2}|\?)")
+_ENCODED_WORD = re.compile(r"=\?[\w-]{1,40}+\?([qQbB])\?([^?\s]*+)\?=(?:\s++(?==\?))?")
+_SAYS_BASE64 = re.compile(r"(?i)encoding: ?base64")
+_DIGIT = "[A-Za-z0-9+/]"
+_BASE64_LINES = re.compile(
+    rf'(?m)^[> ]*+(?={_DIGIT}{{12}})((?:(?:{_DIGIT}{{4}})++[ \r]*+\n[> ]*+)*+(?:{_DIGIT}++(?=[="]|[ \r]*+$))?)'
 )
-_NOT_BASE64 = re.compile(rf"{_LINE_END}|[^A-Za-z0-9+/]")
+_NOT_DIGITS = str.maketrans("", "", "> \r\n=")
+_OVERLAP = 600  # of the chunk before, in which an address may begin
 
 
-def may_be_mail(text: str) -> bool:
-    return ("=" in text or "64" in text) and bool(_SIGN.search(text))
+def is_quoted_mail(text: str) -> bool:
+    return "=" in text and bool(_SIGN.search(text))
 
 
-def has_base64_body(text: str) -> bool:
-    return "64" in text and bool(_BASE64_BODY.search(text))
+def unquoted_mail(text: str) -> str:
+    """With its headers and a quoted-printable body decoded. The space between two encoded words is none."""
+    text = _ENCODED_WORD.sub(_from_word, _with_line_ends(text))
+    return binascii.a2b_qp(text.encode(errors="replace")).decode(errors="replace")
 
 
-def decoded_mail(text: str) -> str:
-    """The space between two encoded words of a header is none."""
-    text = _BASE64_BODY.sub(lambda body: f" {_from_base64(body[1])} ", _ENCODED_WORD.sub(_from_word, text))
-    return _QUOTED_PRINTABLE.sub(lambda run: unquote(run[0].replace("=", "%")), _SOFT_BREAK.sub("", text))
+def says_base64(text: str) -> bool:
+    return "64" in text and bool(_SAYS_BASE64.search(text))
+
+
+def base64_bodies(chunks: Sequence[str]) -> Iterator[str]:
+    """What each chunk holds in base64, from the first that says so."""
+    is_announced = False
+    for before, chunk in pairwise(["", *chunks]):
+        if is_announced := is_announced or says_base64(chunk):
+            lines = _with_line_ends(before[-_OVERLAP:].partition("\n")[2] + "\n" + chunk)
+            yield " ".join(map(_from_base64, filter(None, _BASE64_LINES.findall(lines))))
+
+
+def _with_line_ends(text: str) -> str:
+    return text.replace("\\r\\n", "\n").replace("\\n", "\n")
 
 
 def _from_word(word: re.Match[str]) -> str:
-    return word[2].replace("_", " ") if word[1] in "qQ" else _from_base64(word[2])
+    return word[2].replace("_", " ") if word[1] in "qQ" else _from_base64(word[2]).replace("=", "=3D")
 
 
 def _from_base64(encoded: str) -> str:
-    """Nothing for an attachment that is no text. An address reads the same in every common character set."""
-    digits = _NOT_BASE64.sub("", encoded)
-    data = binascii.a2b_base64(digits[: len(digits) - (len(digits) % 4 == 1)] + "==")
-    return "" if b"\0" in data else data.decode(errors="replace").replace("=", "=3D")
+    """Next to nothing of an attachment that is no text. An address reads the same in every common character set."""
+    try:
+        data = binascii.a2b_base64(encoded.translate(_NOT_DIGITS) + "==")
+    except ValueError:
+        return ""
+    return data.rpartition(b"\0")[2].decode(errors="replace")

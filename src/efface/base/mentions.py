@@ -9,7 +9,7 @@ import re
 from itertools import pairwise
 from urllib.parse import unquote, unquote_plus
 
-from efface.base.mail import decoded_mail, may_be_mail
+from efface.base.mail import is_quoted_mail, unquoted_mail
 from efface.base.text import UNSPACED, legible, parted
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
@@ -33,7 +33,7 @@ def plain(text: str) -> str:
 
 def count_marks(text: str) -> int:
     """At least as many as there are addresses, and far cheaper to find."""
-    return max(_marks(text), _marks(decoded_mail(text))) if may_be_mail(text) else _marks(text)
+    return max(_marks(text), _marks(unquoted_mail(text))) if is_quoted_mail(text) else _marks(text)
 
 
 def _marks(text: str) -> int:
@@ -45,7 +45,7 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
     """In the text as it stands, and as a link, markup, a quoted string or raw mail that holds it would be read."""
     found: set[str] = set()
     cut = _CUT_IN_ID if is_id else _CUT_IN_TEXT
-    decoded = set(map(_decoded, {text, decoded_mail(text)}))
+    decoded = set(map(_decoded, {text, unquoted_mail(text) if is_quoted_mail(text) else text}))
     for reading in set(map(plain, {text, *decoded, *map(parted, decoded)})):
         for before, after in pairwise(reading.split("@")):
             local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])

@@ -3,6 +3,7 @@ of Chinese or of `meta` keys hundreds. An estimate, unlike a clock, lets the sim
 """
 
 from efface.base.items import Item, Kind
+from efface.base.mail import base64_bodies, is_quoted_mail
 from efface.base.mentions import count_marks
 
 STEP_US = 19_200
@@ -10,6 +11,7 @@ HEAVY_US = 500_000  # a write ends after this much, so that no other's commit wa
 _AN_ADDRESS_US, _A_LINK_US = 10, 400  # an address in a link has up to 81 readings
 _FEW_ADDRESSES = 16  # in a chunk; more may be a list of links
 _FOREIGN_BYTES_A_US = 3
+_MAIL_CHARS_A_US = 8
 
 
 def words_us(text: str) -> int:
@@ -22,5 +24,8 @@ def parsing_us(item: Item) -> int:
     words = sum([words_us(chunk.text) for chunk in body.chunks])
     if item.head.kind is not Kind.RECORD:
         return words
-    marks = [count_marks(chunk.text) for chunk in body.chunks]
+    texts = [chunk.text for chunk in body.chunks]
+    marks = list(map(count_marks, [*texts, *base64_bodies(texts)]))
+    if len(marks) > len(texts) or any(map(is_quoted_mail, texts)):
+        words += sum(map(len, texts)) // _MAIL_CHARS_A_US
     return words + len(body.detail) + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])

@@ -10,7 +10,7 @@ import msgspec
 
 from efface.base.digests import Digests
 from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
-from efface.base.mail import has_base64_body
+from efface.base.mail import base64_bodies, says_base64
 from efface.base.mentions import addresses_in, count_marks
 from efface.base.spellings import lower_case, near_forms
 from efface.engine.index.tags import tag
@@ -36,11 +36,10 @@ def name_tag(address: bytes) -> bytes:
 def texts_of(body: Body, detail: RecordDetail) -> list[str]:
     """All of a record that may mention somebody."""
     texts = [chunk.text for chunk in body.chunks]
-    if has_base64_body(whole := "\n".join(texts)):  # only its first chunk says how to read it
-        texts = [whole]
-    texts += detail.suggest
-    if detail.meta != b"{}" and count_marks(detail.meta.decode()):
-        texts += _strings_in(msgspec.json.decode(detail.meta))
+    texts += [*base64_bodies(texts), *detail.suggest]
+    if detail.meta != b"{}" and (count_marks(meta := detail.meta.decode()) or says_base64(meta)):
+        for value in _strings_in(msgspec.json.decode(detail.meta)):
+            texts += value, *base64_bodies([value])
     return texts
 
 

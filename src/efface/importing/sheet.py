@@ -162,8 +162,8 @@ class Sheet:
         is_spaced = len(later) > 1 and later[self._key or 1][:1].isspace()
         if not self._has_like_ids(first, later[: len(self._headings)], people):
             return False
-        has_address = any(address_of(later[at].strip()) for at in people)
-        may_be_prose = (is_spaced or is_amount) and not has_address  # a house number, an amount or a list of orders
+        names_somebody = any(_is_one_id(later[at].strip()) for at in people)
+        may_be_prose = (is_spaced or is_amount) and not names_somebody  # a house number, an amount or a list of orders
         return not (may_be_prose and _are_far_numbers(first[self._key], later[self._key]))
 
     def _has_like_ids(self, first: list[str], later: list[str], people: Sequence[int]) -> bool:
@@ -180,6 +180,11 @@ def _lines(cell: str) -> list[str]:
 
 def _kind(person: str) -> str:
     return "address" if "@" in person else "number" if any(map(str.isdigit, person)) else "name"
+
+
+def _is_one_id(cell: str) -> bool:
+    """An address, or a word such as `C-52`. A plain word or number may be prose."""
+    return bool(address_of(cell)) or (" " not in cell and any(map(str.isalpha, cell)) and any(map(str.isdigit, cell)))
 
 
 def _are_far_numbers(one: str, other: str) -> bool:

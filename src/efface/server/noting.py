@@ -2,11 +2,13 @@
 
 Every entry of the log is kept for ever and read by every process, so calls are counted here and noted together, at gaps
 that double up to a minute. A call is noted before its reply, unless the last minute has a line for the same token,
-route, tenant and outcome. So a process that is killed can lose how often a token looked, and not that it did.
+route, tenant and outcome, or ten for that token.
+So a process that is killed can lose how often a token looked, and not that it did.
 """
 
 import asyncio
 import secrets
+from collections import deque
 from typing import NoReturn
 
 from efface.api import schemas as s
@@ -17,6 +19,7 @@ from efface.server.front import Front
 
 FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
 TALLIES_A_NOTE = 500
+HURRIES = 10  # the notes that one token can call for in a minute
 SEVERAL = "several"  # in place of a token, a route or a reason
 
 Line = tuple[str, str, str, str]  # a token, a route, a tenant, and why it was refused
@@ -28,6 +31,7 @@ class Noting(Front):
         self._tallies: dict[Line, list[int]] = {}  # the calls and targets of each
         self._unsent: tuple[c.Note, list[Line]] | None = None
         self._noted_s: dict[Line, float] = {}
+        self._hurried_s: dict[str, deque[float]] = {}  # by token, when its latest calls have waited for a note
         self._sent_s = -FIRST_GAP_S
         self._made = self._landed = self._awaited = 0  # notes, by their numbers
         self._counted, self._hurried, self._noted, self._sending = Signal(), Signal(), Signal(), asyncio.Lock()
@@ -43,8 +47,11 @@ class Noting(Front):
         tally[0] += 1
         tally[1] += targets
         self._counted.notify()
-        if line in self._noted_s and now_s() < self._noted_s[line] + LONGEST_GAP_S:
+        since_s, hurried_s = now_s() - LONGEST_GAP_S, self._hurried_s.setdefault(grant.id, deque(maxlen=HURRIES))
+        if self._noted_s.get(line, since_s) > since_s or (len(hurried_s) == HURRIES and hurried_s[0] > since_s):
             return 0
+        if self._awaited <= self._made:  # else it shares a note that is called for already, as all do in an outage
+            hurried_s.append(now_s())
         self._awaited = self._made + 1
         self._hurried.notify()
         return self._awaited

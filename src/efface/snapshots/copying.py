@@ -3,8 +3,9 @@
 import asyncio
 from collections.abc import Iterable
 
+from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
 from efface.snapshots.dispatch import AWAIT_S
@@ -45,11 +46,15 @@ class Copies:
             is_wanted = False
 
     async def await_all(self) -> None:
-        """Of every node that erasures wait for anyway."""
         state = self._mirror.state
         nodes = [name for name, node in state.nodes.items() if node.started and not node.revoked_at]
         for name in nodes:
-            await self._env.net.call(Address(name, "steward"), calls.AwaitCopies(state.position), AWAIT_S)
+            try:
+                await self._env.net.call(Address(name, "steward"), calls.AwaitCopies(state.position), AWAIT_S)
+            except Unavailable:
+                raise ArchiveError(
+                    f"{name} does not answer, and could still write plain files to a bucket; start it or remove it"
+                ) from None
 
     async def _await_own(self, call: calls.AwaitCopies) -> None:
         await self._mirror.reach(call.position)

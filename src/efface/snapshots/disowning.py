@@ -12,15 +12,15 @@ class Disowning:
         self._told: set[tuple[ObjectStore, str]] = set()
 
     async def look(self) -> None:
-        """A drill writes nothing in the places of the cluster that it came from."""
-        snapshots = self._snapshots
+        """A marker may have been given up before its bundle was. A drill writes nothing in its cluster's places."""
+        snapshots, in_force = self._snapshots, self._sites.at().stores
         due = [
             (store, marker)
             for move in snapshots.moves.values()
             for marker, at_ms in snapshots.abandoned.items()
-            if move.abandon and move.at_ms == at_ms and "bundle_path" in move.target and not snapshots.is_drill
+            if move.abandon and "bundle_path" in move.target and not snapshots.is_drill
             for store in self._sites.at(move.source).stores
-            if (store, marker) not in self._told
+            if (store, marker) not in self._told and (at_ms <= move.at_ms or store not in in_force)
         ]
         answers = await attempt_all(disown(*each) for each in due)
         self._told.update(each for each, is_told in zip(due, answers, strict=True) if is_told)

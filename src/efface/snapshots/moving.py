@@ -89,6 +89,8 @@ class ArchiveMover:
         for store in (store for store in target.stores if store not in source.stores):
             await self._require_unused(store)
         if archive and target.content is not source.content:
+            if has_plain and any(map(_takes_any_writer, (source.content, target.content))):
+                await self._copies.await_all()  # now, while erasures go on
             await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
         if not move.abandon:
             await self._require_tail(source, target)
@@ -223,7 +225,8 @@ class ArchiveMover:
         if archive and left.bundle is not here.bundle:
             await self._clear_bundle(move, left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
         if archive and left.content is not here.content:
-            if has_plain := (await self._sealed_files(archive))[1]:
+            has_plain = (await self._sealed_files(archive))[1]
+            if has_plain and any(map(_takes_any_writer, (left.content, here.content))):
                 await self._copies.await_all()
             clearing = self._clear_content(move, replace(left, plain=has_plain), marker, archive)
             await (clearing if has_plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
@@ -242,7 +245,7 @@ class ArchiveMover:
         await _require_marker(store := left.content, marker)
         await store.claim()
         for shard in range(len(self._state.shards)):
-            if was_in_force:  # a bucket shuts no writer out
+            if was_in_force and _takes_any_writer(store):
                 await await_writers(self._mirror, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
         await self._delete_all(move, store, archive.catalog.archive)
@@ -251,6 +254,11 @@ class ArchiveMover:
         await _require_no_history(store, archive.catalog.archive)
         await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
         await _require_marker(store, marker)
+
+
+def _takes_any_writer(store: ObjectStore) -> bool:
+    """In a folder a claim shuts earlier writers out. In a bucket they must be waited for."""
+    return "://" in store.place
 
 
 @contextlib.asynccontextmanager
