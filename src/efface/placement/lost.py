@@ -124,14 +124,21 @@ class LostShards:
         return tuple(member.name for member in homes)
 
     def _newest_snapshot(self, shard: int) -> str:
-        """One with damage to the shard's tenants would lose them more quietly than an older one that has none."""
+        """One with damage to the shard's tenants would lose them more quietly than an older one that has none.
+
+        One that a restore has rolled back is taken only in place of nothing.
+        """
+
+        def rank(name: str) -> tuple[bool, bool, int]:
+            snapshot = ready[name]
+            return snapshot.number not in self._state.snapshots.rolled_back, is_whole(snapshot), snapshot.number
 
         def is_whole(snapshot: Snapshot) -> bool:
             tenants = [self._state.tenants.get(loss.tenant) for loss in snapshot.damage.values()]
             return len(tenants) < LOSSES_KEPT and all(tenant and shard not in tenant.shards for tenant in tenants)
 
         ready = {name: one for name, one in self._state.snapshots.by_id.items() if one.state == "ready"}
-        return max(ready, key=lambda name: (is_whole(ready[name]), ready[name].number), default="")
+        return max(ready, key=rank, default="")
 
     def _describe(self, number: int, refill: Refill) -> s.GivenUp:
         state, snapshot = self._state, self._state.snapshots.by_id.get(refill.snapshot)

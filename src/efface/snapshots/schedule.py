@@ -21,9 +21,10 @@ def due(snapshots: Snapshots, settings: Settings, since_last_s: float, now_ms: i
 
 
 def needs_repair(snapshots: Snapshots) -> bool:
-    """Whether the snapshot that a restore would choose is damaged."""
+    """Whether the snapshot that a restore or a give-up would choose is damaged."""
     ready = [snapshot for snapshot in snapshots.by_id.values() if snapshot.state == "ready"]
-    return bool(ready) and not ready[-1].is_whole
+    current = [snapshot for snapshot in ready if snapshot.number not in snapshots.rolled_back]
+    return not all(snapshot.is_whole for snapshot in ready[-1:] + current[-1:])
 
 
 def _wait_s(snapshots: Snapshots, settings: Settings, founded_ms: int) -> float:

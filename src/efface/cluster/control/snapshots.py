@@ -23,6 +23,7 @@ class Snapshot(Struct):
     detail: str = ""
     ranges: dict[bytes, tuple[tuple[int, ...], tuple[int, ...]]] = {}  # starts and owners of tenants moved since
     damage: dict[str, c.Loss] = {}  # by object. The rest of the snapshot is kept, and can be restored
+    rolled_back: tuple[int, ...] = ()  # as in `Snapshots`, when it was taken
 
     @property
     def is_whole(self) -> bool:
@@ -73,6 +74,7 @@ class Snapshots(Struct):
     trouble: str = ""
     rebuilds: dict[str, Rebuild] = {}
     restored_at: int = 0  # the position of the latest restore
+    rolled_back: tuple[int, ...] = ()  # the numbers of those with writes that the restore of an older one has undone
     is_drill: bool = False  # it was restored beside a living cluster, and is an export of that one's data
     inherits_plain: bool = False  # it was restored from a cluster that did not encrypt, or is not known to have
     restoring: str = ""  # the snapshot that a restored cluster is loading
@@ -127,7 +129,9 @@ class Snapshots(Struct):
         match command:
             case c.TakeSnapshot() if command.id not in self.by_id:
                 self.taken += 1
-                self.by_id[command.id] = Snapshot(self.taken, command.at_ms, command.by is None)
+                self.by_id[command.id] = Snapshot(
+                    self.taken, command.at_ms, command.by is None, rolled_back=self.rolled_back
+                )
                 if command.by is None:
                     self.last_scheduled_ms = command.at_ms
             case c.EndSnapshot() if command.id == self.taking:
@@ -240,6 +244,9 @@ class Snapshots(Struct):
         self.by_id = {name: snapshot for name, snapshot in self.by_id.items() if name in command.whole}
         for snapshot in self.by_id.values():
             snapshot.state = "ready"
+        if restored := self.by_id.get(command.snapshot):
+            numbers = (snapshot.number for snapshot in self.by_id.values())
+            self.rolled_back = tuple(n for n in numbers if n > restored.number or n in restored.rolled_back)
         if operation := self.rebuilding:
             self.apply(c.EndRebuild(operation, "the cluster was lost"))
         if (name := self.moving) and (move := self.moves[name]):
