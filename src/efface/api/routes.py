@@ -160,8 +160,8 @@ SECTIONS: dict[str, list[Route]] = {
     ],
     "Artifacts and jobs": [
         Route("write_artifacts", "POST /v1/tenants/{tenant}/artifacts", "Store artifacts, or queue their builds",
-              ("write",), lambda v, c: v.write_artifacts(c.grant, c.tenant, c.request), s.WriteResults,
-              s.WriteArtifacts, body_bytes=_BATCH, overwrites=True),
+              ("write",), lambda v, c: v.write_artifacts(c.tenant, c.request), s.WriteResults, s.WriteArtifacts,
+              body_bytes=_BATCH, overwrites=True),
         Route("get_artifact", "GET /v1/tenants/{tenant}/artifacts/{id}", "An artifact that is built and not erased",
               ("read",), lambda v, c: v.get_artifact(c.tenant, c.id, c.at), s.StoredArtifact),
         Route("look_up_artifact", "POST /v1/tenants/{tenant}/lookup/artifact", "An artifact, with its id in the body",

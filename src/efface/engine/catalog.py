@@ -22,6 +22,7 @@ from efface.engine.withheld import Withheld
 BUCKETS = 256
 TERM_SHIFT = 32
 WATERMARK_KEY = bytes(16)
+RECHECKED_KEY = bytes(15) + b"\2"  # its version is the position of the last loss that the nightly job has made up for
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096
@@ -146,10 +147,10 @@ class Catalog:
         """The keys of those numbers that are alive."""
         return self.heads.living_keys(_packed(numbers))
 
-    def numbered_after(self, number: int) -> Iterator[bytes]:
+    def numbered_after(self, number: int, summarised_too: bool = False) -> Iterator[bytes]:
         """The living, in the order of their numbers."""
         for term in sorted(self.last_numbers):
-            if term < SUMMARISED >> TERM_SHIFT:
+            if summarised_too or term < SUMMARISED >> TERM_SHIFT:
                 end = self.last_numbers[term] + 1
                 for first in range(max(number + 1, term << TERM_SHIFT), end, _NUMBERS_A_STEP):
                     yield from self.keys_of(range(first, min(first + _NUMBERS_A_STEP, end)))

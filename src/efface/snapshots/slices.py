@@ -142,16 +142,6 @@ async def read(
         section.losses.append(Loss(file.name, tenant, lost, number, number))
 
 
-async def watermark_in(site: Site, files: list[ContentFile]) -> int:
-    """How far the nightly job had come when the last of these was written."""
-    versions = [0]
-    for file in files:
-        with contextlib.suppress(Damaged):
-            heads = await content.read_heads(site.content, file)
-            versions += [head.version for head in heads if head.kind is Kind.WATERMARK]
-    return max(versions)
-
-
 async def inspect(section: Section, tenant: bytes, keys: KeyFile, file: ContentFile) -> Inspection | None:
     """Reads a file back, and notes what each snapshot has lost in it. None if that is all of it."""
     try:

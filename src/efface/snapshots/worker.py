@@ -19,7 +19,7 @@ from efface.bundle.stores.objects import ArchiveError, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import steps
 from efface.shard.routing import ask_primary, settle_links
-from efface.shard.spread.taking import TakeMoved, are_summarised
+from efface.shard.spread.taking import TakeMoved
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
 from efface.snapshots.dispatch import WAITING, Waiting
@@ -200,14 +200,12 @@ class SnapshotWorker:
         section, known = await Section.read(self._site(), call.brief.ticket), self._state.tenants[call.tenant]
         keys = await section.key_file(call.tenant)
         files = [file for file, _ in slices.files_in(keys, call.number) if not file.artifacts]
-        watermark = await slices.watermark_in(section.site, files)
         for file in files:
             async for items in slices.read(section, call.tenant, keys, file, call.number):
                 records = (item for item in items if item.head.kind is Kind.RECORD)
                 moved = [item for item in records if known.shard_of(item.head.key) == call.target]
                 for step in steps(moved) if moved and not known.gone else ():
-                    fields = call.given_up_at, moved[step], are_summarised(moved[step], watermark)
-                    await ask_primary(self._mirror, call.target, TakeMoved, call.tenant, *fields)
+                    await ask_primary(self._mirror, call.target, TakeMoved, call.tenant, call.given_up_at, moved[step])
         return calls.Answer(section.losses)
 
     async def _send(self, brief: calls.Brief, tenant: bytes, items: list[Item]) -> None:

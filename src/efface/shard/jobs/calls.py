@@ -71,6 +71,12 @@ class ExtendLeases(ToPrimary[list[LeaseStatus]]):
     lease_s: float | None  # None: the jobs have failed
 
 
+class FindSummarised(ToPrimary[list[bytes]]):
+    """To the tenant's first shard. The reply is those of the records that are in a nightly summary."""
+
+    records: list[bytes]
+
+
 class Condense(ToPrimary[int]):
     pass
 

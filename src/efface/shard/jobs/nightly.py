@@ -1,21 +1,33 @@
-"""Condenses the records that a shard has gained into summaries. A watermark remembers how far it has come."""
+"""Condenses the records that a shard has gained into summaries. A watermark remembers how far it has come.
+
+Summaries lie on the tenant's first shard, so a loss may take them and leave a watermark, or the other way round. Once
+the cluster has had one, that shard is asked which records it has summarised, and after each loss about all of them.
+"""
 
 import asyncio
+from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
 
+import numpy as np
+
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Item, Kind
+from efface.base.tasks import paced
 from efface.cluster.control import commands as c
-from efface.engine.catalog import WATERMARK_KEY
+from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
+from efface.engine.lineage.encoding import decode
+from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
+from efface.shard.jobs.calls import FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 
 RECORDS_A_SUMMARY = 200
+PREFIX = "nightly/"
 DAY_MS = 86_400_000
 CHECK_S = 5.0
 
@@ -28,11 +40,12 @@ async def condense(primary: Primary, tenant: bytes) -> int:
     slice_, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
     catalog, seen = slice_.catalog, 0
     async with slice_.condensing:
-        watermark = catalog.heads.get(WATERMARK_KEY)
-        heads = (catalog.readable(key) for key in catalog.numbered_after(watermark.version if watermark else 0))
-        records = (head for head in heads if head and head.kind is Kind.RECORD)
-        while group := list(islice(records, RECORDS_A_SUMMARY)):
-            name = f"nightly/{primary.replica.number}/{group[0].number}"
+        lost_at = primary.state.losses.latest_at
+        rechecks = _mark(slice_, RECHECKED_KEY) < lost_at
+        keys = catalog.numbered_after(0 if rechecks else _mark(slice_, WATERMARK_KEY), summarised_too=rechecks)
+        records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
+        async for group in _groups(primary, tenant, records):
+            name = f"{PREFIX}{primary.replica.number}/{group[0].number}"
             key = primary.env.digests.of(tenant, "artifact", name)
             while alive := [head.key for head in group if catalog.readable(head.key)]:
                 draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
@@ -47,12 +60,54 @@ async def condense(primary: Primary, tenant: bytes) -> int:
                     break
                 if status != "erased" or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
-            primary.put(
-                slice_,
-                [Item(Head(WATERMARK_KEY, Kind.WATERMARK, primary.last_seqno(slice_) + 1, group[-1].number), None)],
-            )
+            own = (head.number for head in group if head.number < SUMMARISED)
+            _raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))
+        _raise_mark(primary, slice_, RECHECKED_KEY, lost_at)
         await primary.committed()
     return queued
+
+
+def _mark(slice_: Slice, key: bytes) -> int:
+    return head.version if (head := slice_.catalog.heads.get(key)) else 0
+
+
+def _raise_mark(primary: Primary, slice_: Slice, key: bytes, value: int) -> None:
+    if value > _mark(slice_, key):
+        primary.put(slice_, [Item(Head(key, Kind.WATERMARK, primary.last_seqno(slice_) + 1, value), None)])
+
+
+async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:
+    """The records that are in no summary, as many at a time as make one."""
+    group: list[Head] = []
+    while some := list(islice(records, RECORDS_A_SUMMARY)):
+        if primary.state.losses.latest_at:
+            first, keys = primary.state.tenants[tenant].shards[0], [head.key for head in some]
+            done = set(await ask_primary(primary.mirror, first, FindSummarised, tenant, keys))
+            some = [head for head in some if head.key not in done]
+        if len(group := group + some) >= RECORDS_A_SUMMARY:
+            yield group[:RECORDS_A_SUMMARY]
+            group = group[RECORDS_A_SUMMARY:]
+    if group:
+        yield group
+
+
+async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]:
+    await primary.writable()
+    found: list[bytes] = []
+    if slice_ := primary.replica.find(call.tenant):
+        catalog = slice_.catalog
+        numbers = catalog.living(call.records)[1]
+        numbers = numbers.compress(numbers)
+        async for keys in paced(sorted(catalog.ancestry.reached(numbers)), STEP_ITEMS):
+            for key in keys:
+                if catalog.recipes.get(key) == SUMMARY and _is_nightly(slice_, key):
+                    found += catalog.keys_of(numbers[np.isin(numbers, decode(slice_.stored(key).head.sources))])
+    await primary.committed()
+    return found
+
+
+def _is_nightly(slice_: Slice, artifact: bytes) -> bool:
+    return slice_.read(slice_.segment_store.get_id, artifact).startswith(PREFIX)
 
 
 async def run_nightly(primary: Primary) -> NoReturn:

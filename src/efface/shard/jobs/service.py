@@ -44,6 +44,7 @@ class JobService:
         store.as_primary(calls.StillUnembedded, blocked.still_unembedded)
         store.as_primary(calls.ExtendLeases, self._extend)
         store.as_primary(calls.Condense, _condense)
+        store.as_primary(calls.FindSummarised, nightly.find_summarised)
         store.as_primary(calls.QueueRefresh, lambda primary, call: refresh.queue_refresh(self._of(primary), call))
         store.as_primary(calls.CountJobs, self._count)
         store.as_primary(calls.ListBacklog, backlog.list_backlog)

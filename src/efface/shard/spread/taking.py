@@ -18,7 +18,6 @@ class TakeMoved(calls.ToPrimary[None]):
 
     given_up_at: int
     items: list[Item]
-    summarised: list[bool]
 
 
 def are_summarised(items: Sequence[Item], watermark: int) -> list[bool]:
@@ -45,6 +44,10 @@ async def take_moved(primary: Primary, call: TakeMoved) -> None:
 
 
 async def _take(primary: Primary, call: calls.TakeRecords | TakeMoved, is_wanted: Callable[[], bool]) -> None:
+    # After a loss no watermark is believed, and the nightly job asks about each record.
+    flags = [False] * len(call.items)
+    if isinstance(call, calls.TakeRecords) and not primary.state.losses.latest_at:
+        flags = call.summarised
     for step in steps(call.items) if call.items else ():  # none, to ask for room
         if not is_wanted():
             raise Unavailable("these records are no longer being copied")
@@ -54,7 +57,7 @@ async def _take(primary: Primary, call: calls.TakeRecords | TakeMoved, is_wanted
             primary.last_seqno(slice_),
             [primary.last_number(slice_), slice_.catalog.last_summarised(primary.term)],
         )
-        for item, summarised in zip(call.items[step], call.summarised[step], strict=True):
+        for item, summarised in zip(call.items[step], flags[step], strict=True):
             known = slice_.catalog.heads.get(item.head.key)
             if known and known.kind is Kind.RECORD and known.version >= item.head.version:
                 repeated.append(known.key)

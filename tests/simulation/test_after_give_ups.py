@@ -1,0 +1,76 @@
+"""What a cluster does and says once a shard has begun again from a snapshot."""
+
+from collections import Counter
+
+import pytest
+
+from efface.api import schemas as s
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.test_given_up_moves import NAMES, SHAPE, first_whole_search, give_up
+
+
+async def lose_and_give_up(shop, at=0):
+    shop.lose(*shop.shards[at].members)
+    await give_up(shop, at)
+    return await first_whole_search(shop)
+
+
+async def store_and_save(shop, name):
+    await shop.store(record(name, "canary"))
+    return await shop.snapshot()
+
+
+@simulated(nodes=7)
+async def test_a_give_up_brings_back_no_write_that_a_restore_has_rolled_back(shop):
+    older = await store_and_save(shop, "kept")
+    await store_and_save(shop, "undone")
+    await shop.restore(older)
+    await shop.settle()
+    assert await lose_and_give_up(shop) == ["kept"]
+
+
+@simulated(nodes=7)
+async def test_a_snapshot_that_was_rolled_back_counts_again_once_it_is_restored(shop):
+    older, newer = await store_and_save(shop, "kept"), await store_and_save(shop, "wanted")
+    await shop.restore(older)
+    await store_and_save(shop, "undone")
+    await shop.restore(newer)
+    await shop.settle()
+    assert await lose_and_give_up(shop) == ["kept", "wanted"]
+
+
+async def condense(shop):
+    """In how many summaries each record is, once they are built."""
+    await shop.ask("condense")
+    await shop.work(10)
+    return await summarised(shop)
+
+
+async def summarised(shop):
+    hits = (await shop.ask("search", s.Search(text="canary", k=1000))).hits
+    return Counter(word for hit in hits if hit.artifact for word in hit.text.split() if word in NAMES)
+
+
+async def store(shop, names):
+    await shop.store(*(record(name, f"canary {name}") for name in names))
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+@pytest.mark.parametrize("shards", [(2, 2, 2), (1, 2, 2), (2, 2, 3), (2, 3, 3)], ids=str)
+@simulated(**SHAPE)
+async def test_each_record_ends_in_one_nightly_summary_after_a_give_up(shop, shards, lost):
+    await shop.spread(shards[0])
+    await store(shop, NAMES[:10])
+    await condense(shop)
+    await store(shop, NAMES[10:20])
+    await shop.snapshot()
+    await store(shop, NAMES[20:25])
+    assert await condense(shop) == Counter(NAMES[:25])
+    await shop.spread(shards[1])
+    shop.lose(*shop.shards[lost].members)
+    await give_up(shop, lost)
+    await store(shop, NAMES)
+    await shop.spread(shards[2])
+    assert await condense(shop) == Counter(NAMES)
+    assert (await shop.ask("condense")).queued == 0
