@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 
 import pytest
 
@@ -307,3 +308,45 @@ async def test_a_worker_that_fails_every_second_call_gets_no_input_of_a_busy_ten
             await plain.complete(*jobs)
         await asyncio.sleep(0.2)
     assert not await plain.set_aside()
+
+
+@pytest.mark.parametrize("name", ["flaky", None])
+def test_a_flaky_worker_whose_probes_fall_on_its_bad_turns_gets_no_input_set_aside(name):
+    @scenario(nodes=1, builtin_workers=False)
+    async def script(clients):
+        """Its other mistakes are all that tells it from a sound worker with a bad input."""
+        plain, tries = Plain(clients), Counter()
+        await plain.store(record("unlucky", "unlucky", embedded=False))
+        for turn in range(600):
+            if turn % 2 == 0:
+                await plain.store(record(f"r{turn}", f"good {turn % 8} {turn}", embedded=False))
+            for job in await plain.lease(lease_s=1, worker=name):
+                tries[text := job.inputs[0].text] += 1
+                if text.startswith("good") and (tries[text] > 1 or not text.startswith("good 0")):
+                    await plain.complete(job)
+                else:
+                    await plain.ask("fail_jobs", s.FailJobs([job.token]))
+            await asyncio.sleep(0.2)
+        assert tries["unlucky"] > 5 and not await plain.set_aside()
+
+    script()
+
+
+@pytest.mark.parametrize("says_so", [True, False], ids=["failing its jobs", "dropping them"])
+def test_a_broken_worker_that_always_asks_first_keeps_no_job_from_a_sound_one(says_so):
+    @scenario(nodes=1, builtin_workers=False)
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(*(record(f"r{number}", "text", embedded=False) for number in range(40)))
+        await plain.complete(*await plain.lease(worker="sound"))
+        for turn in range(40):
+            while jobs := await plain.lease(lease_s=2, worker="broken"):
+                if says_so:
+                    await plain.ask("fail_jobs", s.FailJobs([job.token for job in jobs]))
+            if turn == 5:
+                await plain.store(record("new", "text", embedded=False))
+            await plain.complete(*await plain.lease(worker="sound"))
+            await asyncio.sleep(0.5)
+        assert await backlog(plain) == s.Backlog(0, 0, [], None)
+
+    script()

@@ -5,24 +5,32 @@ some worker has succeeded since the job last failed. If no other job gives them 
 harmless text of ours. So an outage, however long, counts as one failure at most, and so does a broken worker beside a
 sound one. A worker may live for one lease, so a new one starts with the standing of all that share its token. Each
 strike takes a longer run of successes than the last, which no fixed order of good and bad turns gives. Only a named
-worker that cannot do probes needs just one, since a quiet tenant may never give it more.
+worker that cannot do probes needs just one, since a quiet tenant may never give it more. A worker that has
+failed what was then done is in doubt, and gives no strike until it has made up for that.
+
+A job that has failed is kept from a worker that fails everything while another succeeds, or it would win the job again
+and again.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
 input's and not the job's, so text that replaces it starts with none.
 """
 
-from collections import OrderedDict
-from dataclasses import dataclass, replace
+import math
+from collections import OrderedDict, deque
+from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 from typing import NamedTuple
 
 from efface.api.limits import CHUNKS
+from efface.base.tasks import now_s
 from efface.shard.jobs.queue import JobId
 
 SUSPECT_AFTER = 2
 STRIKES = 3
 LONGEST_PAUSE_S = 60.0
+DOUBT_A_MISTAKE, MOST_DOUBT = 8, 64  # in successes
+BROKEN_AFTER = 3  # failures in a row
 STANDINGS_KEPT = 4096  # a worker that is forgotten has only to show itself sound again
 
 
@@ -51,6 +59,10 @@ class Standing:
     results: int = 0  # ever
     is_named: bool = False
     has_succeeded: bool = False  # itself, and not only the group whose standing it began with
+    doubt: int = 0  # the successes that it owes before it may give a strike
+    failures: int = 0  # its own, since its last success
+    results_before: int = 0  # everyone's, at the first of those
+    succeeded_s: float = -math.inf
 
     def with_groups(self) -> list["Standing"]:
         return [self, *self.group.with_groups()] if self.group else [self]
@@ -63,9 +75,22 @@ class Standing:
     def cannot_do_probes(self) -> bool:
         return self.failed_probes >= STRIKES
 
+    @property
+    def is_broken(self) -> bool:
+        """It keeps failing, and another has succeeded meanwhile, and lately."""
+        everyone = self.with_groups()[-1]
+        is_outdone = everyone.results != self.results_before and now_s() < everyone.succeeded_s + LONGEST_PAUSE_S
+        return self.failures >= BROKEN_AFTER and is_outdone
+
+    def note_failure(self) -> None:
+        self.results_before = self.results_before if self.failures else self.everyones_results
+        self.failures += 1
+
     def succeeded(self, was_probe: bool) -> None:
-        self.has_succeeded = True
+        self.has_succeeded, self.failures = True, 0
         for standing in self.with_groups():
+            standing.succeeded_s = now_s()
+            standing.doubt = max(0, standing.doubt - 1)
             standing.results += 1
             standing.successes += 1
             standing.does_probes |= was_probe
@@ -81,6 +106,7 @@ class _Trouble:
     width: int = CHUNKS
     struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
+    accusers: deque[Standing] = field(default_factory=lambda: deque(maxlen=STRIKES))  # each had just succeeded
 
 
 class Failures:
@@ -111,13 +137,22 @@ class Failures:
         """Whether it would count if this worker were given the job now, and failed."""
         trouble = self._troubles.get(job) or _Trouble()
         run = 1 if worker.is_named and worker.has_succeeded and worker.cannot_do_probes else trouble.strikes + 1
-        return worker.successes >= run and worker.everyones_results != trouble.results
+        is_believed = not worker.doubt or trouble.counted < SUSPECT_AFTER
+        return is_believed and worker.successes >= run and worker.everyones_results != trouble.results
 
-    def failed(self, job: JobId, worker: Standing, attempt: Attempt, was_alone: bool, counts: bool) -> float:
+    def is_kept_from(self, job: JobId, worker: Standing) -> bool:
+        return job in self._troubles and worker.is_broken
+
+    def failed(
+        self, job: JobId, worker: Standing, attempt: Attempt, *, was_alone: bool, counts: bool, is_said: bool
+    ) -> float:
         """Returns how long to pause if the worker has said so itself."""
+        trouble = self._troubles.setdefault(job, _Trouble())
+        if worker.successes and (is_said or was_alone):  # a lease that runs out takes sound jobs with the bad one
+            trouble.accusers.append(worker)
+        worker.note_failure()
         for standing in worker.with_groups():
             standing.successes = 0
-        trouble = self._troubles.setdefault(job, _Trouble())
         trouble.results = worker.everyones_results
         # Most lost leases are nobody's fault, so a job's first failure is not worth a probe.
         is_first = not (trouble.streak or trouble.counted)
@@ -133,6 +168,7 @@ class Failures:
         if trouble := self._troubles.get(job):
             trouble.probes = 0
             trouble.strikes *= not worker.does_probes
+        worker.note_failure()
         for standing in worker.with_groups():
             standing.failed_probes += 1
             if standing.does_probes:
@@ -146,6 +182,9 @@ class Failures:
         """A worker has made a result, even if it came too late."""
         if trouble := self._troubles.get(job):
             trouble.probes = trouble.streak = trouble.strikes = 0
+            while trouble.accusers:
+                for standing in trouble.accusers.pop().with_groups():
+                    standing.doubt = min(MOST_DOUBT, standing.doubt + DOUBT_A_MISTAKE)
 
     def forget(self, job: JobId) -> None:
         self._troubles.pop(job, None)

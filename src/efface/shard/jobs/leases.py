@@ -203,15 +203,17 @@ class Jobs:
             del self._holder[lease.job]
             self.queue.put_off(lease.job, delay_s)
 
-    def _blame(self, lease: Lease) -> float:
+    def _blame(self, lease: Lease, is_said: bool = False) -> float:
         """Returns how long the job should pause."""
         if lease.worker is None:
             return RETRY_S
         if lease.course is Course.PROBE:
             self.failures.failed_probe(lease.job, lease.worker)
             return RETRY_S
-        was_alone = lease.course is Course.ALONE
-        return self.failures.failed(lease.job, lease.worker, lease.attempt, was_alone, lease.is_fair_trial)
+        was_alone, counts = lease.course is Course.ALONE, lease.is_fair_trial
+        return self.failures.failed(
+            lease.job, lease.worker, lease.attempt, was_alone=was_alone, counts=counts, is_said=is_said
+        )
 
     async def forget_expired(self) -> None:
         now = now_s()
@@ -252,9 +254,9 @@ class Jobs:
         self._asked_s |= {(ask.tenant, recipe): now_s() for recipe in ask.recipes}
         looks, is_done = iter(range(LOOKS_A_CALL)), False
         while not is_done:
-            taken: list[Lease] = []
+            taken, passed = list[Lease](), list[JobId]()
             try:
-                await self._take(taken, ask, count, looks)
+                await self._take(taken, passed, ask, count, looks)
                 if not taken:
                     return
                 inputs = Inputs(self.primary, taken[0].job[0], self.blocked)
@@ -269,6 +271,8 @@ class Jobs:
                     else:
                         self._end(lease, "expired", lease.delay_s)
             finally:
+                for job in passed:
+                    self._hasten(job)
                 for lease in taken:
                     if not lease.expires_s:
                         self._end(lease, "expired", lease.delay_s)
@@ -295,7 +299,8 @@ class Jobs:
         lease.lease_s, lease.expires_s = lease_s, now_s() + lease_s
         self.queue.put_off(lease.job, lease_s)
 
-    async def _take(self, taken: list[Lease], ask: Ask, count: int, looks: Iterator[int]) -> None:
+    async def _take(self, taken: list[Lease], passed: list[JobId], ask: Ask, count: int, looks: Iterator[int]) -> None:
+        """The caller must hasten those that are `passed`, which are for other workers."""
         inputs, tenant, alone = 0, ask.tenant, [ALONE + recipe for recipe in ask.recipes]
         queues = alone if ask.alone else ask.recipes if ask.holder or not self.failures else ask.recipes + alone
         for _ in looks:
@@ -305,7 +310,13 @@ class Jobs:
             if slice_ is None or (recipe := slice_.catalog.waiting.get(job[1])) is None:
                 self._remove(job)
                 continue
-            if (lease := self._begin(slice_, job, recipe, ask)) is None:
+            self._end_earlier(job)
+            worker = self.failures.standing(job[0], recipe, ask.holder, ask.worker) if ask.holder else None
+            if worker and self.failures.is_kept_from(job, worker):
+                self.queue.put_off(job, PREPARE_S)
+                passed.append(job)
+                continue
+            if (lease := self._begin(slice_, job, recipe, ask, worker)) is None:
                 continue
             taken.append(lease)
             is_due = self._plan(slice_, lease)
@@ -319,14 +330,15 @@ class Jobs:
                 self._end(taken.pop(), "expired", lease.delay_s)
             await asyncio.sleep(0)
 
-    def _begin(self, slice_: Slice, job: JobId, recipe: str, ask: Ask) -> Lease | None:
-        """None if the job belongs in the other queue, to which it then goes."""
-        head = slice_.catalog.heads[job[1]]
+    def _end_earlier(self, job: JobId) -> None:
         if (earlier := self._holder.pop(job, None)) and not earlier.outcome:
             earlier.outcome = "expired"
             if 0 < earlier.expires_s <= now_s():
                 self._blame(earlier)
-        worker = self.failures.standing(job[0], recipe, ask.holder, ask.worker) if ask.holder else None
+
+    def _begin(self, slice_: Slice, job: JobId, recipe: str, ask: Ask, worker: Standing | None) -> Lease | None:
+        """None if the job belongs in the other queue, to which it then goes."""
+        head = slice_.catalog.heads[job[1]]
         course = self.failures.course(job, worker) if worker else Course.AS_USUAL
         if ask.alone == (course is Course.AS_USUAL):
             self.queue.add(job, recipe if ask.alone else ALONE + recipe, hold=False)
@@ -455,7 +467,7 @@ class Jobs:
         if lease is None or lease.outcome or now_s() > lease.expires_s:
             return "erased" if (lease.outcome if lease else self._outcome(ticket)[0]) == "erased" else "expired"
         if lease_s is None:
-            self._end(lease, "expired", min(self._blame(lease), lease.lease_s))
+            self._end(lease, "expired", min(self._blame(lease, is_said=True), lease.lease_s))
             self._finish(ticket.lease)
             return "released"
         self._prolong(lease, lease_s)
