@@ -186,6 +186,24 @@ def test_who_looked_or_was_refused_is_in_the_trail_though_the_process_is_killed_
 
 
 @scenario(nodes=1)
+async def test_writes_that_tell_who_is_erased_are_in_the_trail_though_the_process_is_killed_as_it_replies(clients):
+    token = await new_token(clients, "write")
+
+    async def statuses(*records):
+        reply = await ask_as(clients, token, "write_records", TENANT, s.WriteRecords(list(records)))
+        return [result.status for result in reply.results]
+
+    assert await statuses(s.Record("b", ["ben"])) == ["stored"]
+    await clients.world.ask("erase", TENANT, s.Erase([s.Target("ada")]))
+    guesses = s.Record("a", ["ada"]), s.Record("b", ["ada"]), s.Record("c", ["cy"])
+    assert await statuses(*guesses) == ["erased", "has_erased_subject", "stored"]
+    clients.world.machines["n1"].kill_process(Address("n1", "serve", 0))
+    assert [line for line in await trail(clients) if line[0] == token.id] == [
+        (token.id, "look_up", TENANT, "write_records: 1 call, 2 targets")
+    ]
+
+
+@scenario(nodes=1)
 async def test_a_look_up_is_not_answered_while_the_trail_cannot_list_it(clients):
     token = await new_token(clients, "audit")
     delay(clients, 30, lambda _, __, call: is_a(call, "Propose") and isinstance(call.commands[0], c.Note))
