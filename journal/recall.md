@@ -54,6 +54,6 @@ all that can be among its `candidates`.
 
 - The first version lost 9% of the records among 30,000 copies. Scoring a full list of candidates in the middle of a scan wrote over
   the lists that were still to be scanned, since both used one scratch array.
-- `template` on disk still misses. All 20,000 rows lie within the codes' error, and the search reads 8,192. With no bound it would
+- `template` on disk missed. All 20,000 rows lie within the codes' error, and the search read 8,192 ([now 32,768](bugs/recall_past_memory.md)). With no bound it would
   read the whole tenant on a serving process's loop. Codes of the difference from a list's centroid would end that, but they
   change with every training and every purge.

@@ -64,6 +64,12 @@ async def test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest(ma
             assert np.mean(found) >= 0.95, (k, drops_nearest)
 
 
+async def test_recall_holds_on_disk_where_all_vectors_are_nearly_alike(make_node, rng):
+    node, data = make_node(memory_mb=1), shapes.SHAPES["template"](rng, 10)
+    await shapes.load(node, data)
+    assert np.mean([shapes.recall(node, data, query, 10, None) for query in data.queries]) >= 0.99
+
+
 async def test_recall_holds_while_the_nearest_rows_are_hidden(node, rng):
     data = shapes.products(rng, 200, dim=384)
     await node.load(numbered(data.vectors))

@@ -49,3 +49,4 @@ class Gathered(Struct, array_like=True):
     nearest: Ranking  # by cosine
     matches: list[Matches]
     partial: bool
+    is_cut: bool = False  # more rows on disk could have been among the nearest than one search may read

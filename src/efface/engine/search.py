@@ -58,14 +58,14 @@ class LocalIndex:
         return [hits if stayed(v.shards, v.opened) else b"" for hits, (v, _) in zip(found, searches, strict=True)]
 
     def search(self, view: SearchView, query: Query) -> bytes:
-        """The JSON array of hits. Empty if a shard has closed meanwhile, or a row could not be read."""
+        """The JSON array of hits. Empty if a shard has closed meanwhile, or a row was not read."""
         hits, is_partial = self._reader.search(
             [(shard, view.key) for shard in view.shards], query, view.left_out(query)
         )
         return hits if not is_partial and self.gate.stayed(view.shards, view.opened) else b""
 
     def gather(self, view: SearchView, query: Query) -> Gathered | None:
-        """This node's part of a search of several. None where `search` would be empty."""
+        """This node's part of a search of several. None if a shard has closed, or a row could not be read."""
         found = self._reader.gather([(shard, view.key) for shard in view.shards], query, view.left_out(query))
         return found if not found.partial and self.gate.stayed(view.shards, view.opened) else None
 

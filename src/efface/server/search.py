@@ -223,7 +223,7 @@ class Searcher:
             search.statistics = statistics
             return self._begin(search)
         hits = shares[-1].hits or merged(found, query)
-        return (_PARTIAL if omitted else _REPLY) % hits
+        return (_PARTIAL if omitted or any(part.is_cut for part in found) else _REPLY) % hits
 
     def _report_omission(self) -> None:
         notices = self._env.notices
@@ -240,8 +240,8 @@ class Searcher:
             return Share([])
         for shard in here:
             self._searches[shard, key] += 1
-        if whole and len(here) == len(shards):
-            return Share(here, hits=hits) if (hits := self._index.search(view, query)) else Share([])
+        if whole and len(here) == len(shards) and (hits := self._index.search(view, query)):
+            return Share(here, hits=hits)
         return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
 
     def _gather(self, call: Gather) -> Share | Awaitable[Share]:

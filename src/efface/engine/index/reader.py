@@ -111,7 +111,7 @@ class IndexReader:
         self._entries: dict[Name, list[int]] = {}
         self._sources: dict[Name, bytes] = {}  # the same, as the kernel takes them
         self._on_disk: set[bytes] = set()  # tenants whose last search read the disk
-        self._missed = False
+        self._missed = self._is_cut = False
         self._leave(self._enter(ANY_TENANT))  # the slot's last reader may have been killed in a search
 
     def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
@@ -161,7 +161,7 @@ class IndexReader:
             matches = [ranked for ranked in self._read_hits(found.matches) if ranked[2]]
             if not self._missed:
                 break
-        return final_reply(nearest, matches, self._work.word_scale, query), self._missed
+        return final_reply(nearest, matches, self._work.word_scale, query), self._missed or self._is_cut
 
     def gather(self, slices: Sequence[Name], query: Query, guests: Guests | None = None) -> Gathered:
         """This node's contribution to `merge`."""
@@ -175,7 +175,7 @@ class IndexReader:
         holders = [weight.holders for weight in work.weights[0 : work.terms]]
         ids = [id_ for _, id_, _ in hits]
         matches = Matches(Statistics(work.rows, work.words, holders), [hit for _, _, hit in hits], ids, counts)
-        return Gathered(nearest, [matches] if holders else [], self._missed)
+        return Gathered(nearest, [matches] if holders else [], self._missed, self._is_cut)
 
     def generation(self, shard: int, tenant: bytes) -> int:
         """Changes with every add or hide, and never comes back to a value. 0 for a slice that is not open."""
@@ -374,11 +374,12 @@ class IndexReader:
     def _nearest(self, found: _Found, query: Query) -> Ranking:
         """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
         nearest, work = self._read_hits(found.nearest), self._work
-        wanted = work.nearest.room
+        wanted, self._is_cut = work.nearest.room, len(found.estimates) == lib.MAX_ON_DISK
         for rank, source, place, _, id_ in (estimate.item() for estimate in found.estimates):
             row = _Row(rank, id_, b"", found.folders[source >> 48], place - ON_DISK)
             last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
             if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
+                self._is_cut = False
                 break
             chunk = self._read(row)
             if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):

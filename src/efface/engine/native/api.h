@@ -6,7 +6,7 @@ typedef uint64_t Lanes;  /* a block's offset << 16 | a bit for each of its 16 la
 
 enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX_CANDIDATES = 16384, MAX_DOCS = 65536 };
 enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576 };
-enum { MAX_ON_DISK = 8192, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
+enum { MAX_ON_DISK = 32768, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
 
 /* `place` is the hit's offset << HIT_BITS | its length, or else the top bit | its locator. Before a hit lie the fine
    vector, if there is one, and the locator. `next` is the item's next row, or its own number in the last. */
