@@ -60,7 +60,7 @@ class Model:
             raise not_found("record")
         return s.StoredRecord(name, 1, record.subjects, [s.ChunkText(chunk.text) for chunk in record.chunks], {})
 
-    def write_artifacts(self, tenant, request):
+    def write_artifacts(self, grant, tenant, request):
         results = []
         for artifact in request.artifacts:
             known = all(parent.artifact or parent.record in self.records[tenant] for parent in artifact.parents)

@@ -13,13 +13,11 @@ from efface.api import schemas as s
 from efface.api.service import Grant, Service
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt
 
 JSON = "application/json"
 HTML = "text/html; charset=utf-8"
 PROMETHEUS = "text/plain; version=0.0.4; charset=utf-8"
 LOOK_UP_WAIT_S = 10.0  # for its line in the audit trail, without which it is not answered
-REFUSAL_WAIT_S = 1.0  # after which it is sent without
 
 ANY_ROLE: tuple[s.Role, ...] = get_args(s.Role)
 _ALL_BUT_METRICS = tuple(role for role in ANY_ROLE if role != "metrics")
@@ -61,7 +59,6 @@ class Route:
     reads_only: bool = False  # may run beside other requests of its connection; true of every GET
     overwrites: bool = False  # dropped once its client has gone, which may have made it elsewhere and then a later one
     looks_up: bool = False  # tells whether a person is known, so the audit trail counts its calls
-    writes: bool = False  # its results tell who is erased, so the audit trail counts those that do
     serves_data: bool = field(init=False)  # it shows or stores what tenants hold, which a replaced cluster must not
     method: str = field(init=False)
     path: str = field(init=False)
@@ -77,8 +74,6 @@ class Route:
         object.__setattr__(self, "overwrites", self.overwrites or (self.cluster_wide and not self.reads_only))
         if self.looks_up:
             object.__setattr__(self, "act", partial(_look_up, self.name, self.act))
-        if self.writes:
-            object.__setattr__(self, "act", partial(_write, self.name, self.act))
 
     def note_refusal(self, service: Service, grant: Grant, tenant: str, refusal: Refused) -> int:
         """The audit trail has every denial, and any refusal of what it would have listed. As `note_call`."""
@@ -108,15 +103,6 @@ async def _once_noted(service: Service, note: int, act: Callable[[], Any]) -> An
         answer = await answer
     await service.until_noted(note, LOOK_UP_WAIT_S)
     return answer
-
-
-async def _write(name: str, act: Callable[[Service, Call], Any], service: Service, call: Call) -> s.WriteResults:
-    """The rest of the batch is stored, so it is answered even if the trail cannot be written."""
-    reply: s.WriteResults = await act(service, call)
-    met = sum(result.status in ("erased", "has_erased_subject") for result in reply.results)
-    if met and (note := service.note_call(call.grant, name, call.tenant, met)):
-        await attempt(service.until_noted(note, REFUSAL_WAIT_S))
-    return reply
 
 
 def _forbidden(message: str) -> Refused:
@@ -165,7 +151,7 @@ SECTIONS: dict[str, list[Route]] = {
               ("read", "write"), lambda v, c: v.get_tenant(c.tenant), s.TenantInfo),
         Route("write_records", "POST /v1/tenants/{tenant}/records", "Store or replace records",
               ("write",), lambda v, c: v.write_records(c.grant, c.tenant, c.request), s.WriteResults,
-              s.WriteRecords, body_bytes=_BATCH, overwrites=True, writes=True),
+              s.WriteRecords, body_bytes=_BATCH, overwrites=True),
         Route("get_record", "GET /v1/tenants/{tenant}/records/{id}", "A record; unknown and erased look alike",
               ("read",), lambda v, c: v.get_record(c.tenant, c.id, c.at), s.StoredRecord),
         Route("look_up_record", "POST /v1/tenants/{tenant}/lookup/record", "A record, with its id in the body",
@@ -174,8 +160,8 @@ SECTIONS: dict[str, list[Route]] = {
     ],
     "Artifacts and jobs": [
         Route("write_artifacts", "POST /v1/tenants/{tenant}/artifacts", "Store artifacts, or queue their builds",
-              ("write",), lambda v, c: v.write_artifacts(c.tenant, c.request), s.WriteResults, s.WriteArtifacts,
-              body_bytes=_BATCH, overwrites=True, writes=True),
+              ("write",), lambda v, c: v.write_artifacts(c.grant, c.tenant, c.request), s.WriteResults,
+              s.WriteArtifacts, body_bytes=_BATCH, overwrites=True),
         Route("get_artifact", "GET /v1/tenants/{tenant}/artifacts/{id}", "An artifact that is built and not erased",
               ("read",), lambda v, c: v.get_artifact(c.tenant, c.id, c.at), s.StoredArtifact),
         Route("look_up_artifact", "POST /v1/tenants/{tenant}/lookup/artifact", "An artifact, with its id in the body",

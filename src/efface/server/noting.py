@@ -18,6 +18,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.server.front import Front
 
 FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
+WRITE_WAIT_S = 1.0
 TALLIES_A_NOTE = 500
 HURRIES = 10  # the notes that one token can call for in a minute
 SEVERAL = "several"  # in place of a token, a route or a reason
@@ -58,6 +59,13 @@ class Noting(Front):
 
     async def until_noted(self, note: int, timeout_s: float) -> None:
         await self._noted.until(lambda: self._landed >= note, timeout_s, "the audit trail cannot be written now")
+
+    async def note_erased(self, grant: s.Grant, route: str, tenant: str, reply: s.WriteResults) -> s.WriteResults:
+        """Results that tell who is erased count as a look-up. The rest is stored, so the reply goes anyway."""
+        met = sum(result.status in ("erased", "has_erased_subject") for result in reply.results)
+        if met and (note := self.note_call(grant, route, tenant, met)):
+            await attempt(self.until_noted(note, WRITE_WAIT_S))
+        return reply
 
     async def keep_noting(self) -> NoReturn:
         gap_s = FIRST_GAP_S

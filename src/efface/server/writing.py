@@ -103,6 +103,9 @@ class Writing(Erasing):
         return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item))
 
     async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
+        return await self.note_erased(grant, "write_records", tenant, await self._write_records(grant, tenant, request))
+
+    async def _write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         records = request.records
         seen = self._seen_by(tenant, request.seen)
         if not records:
@@ -254,7 +257,10 @@ class Writing(Erasing):
         )
         return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail)))
 
-    async def write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
+    async def write_artifacts(self, grant: s.Grant, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
+        return await self.note_erased(grant, "write_artifacts", tenant, await self._write_artifacts(tenant, request))
+
+    async def _write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         artifacts = request.artifacts
         seen = self._seen_by(tenant, request.seen)
         if not artifacts:

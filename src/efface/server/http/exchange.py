@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from efface.api.routes import HTML, JSON, PROMETHEUS, REFUSAL_WAIT_S, Call
+from efface.api.routes import HTML, JSON, PROMETHEUS, Call
 from efface.api.service import Grant, Service
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.failures import failure_of
@@ -25,6 +25,8 @@ from efface.server.http.capacity import Allowance, Capacity
 from efface.server.http.piecemeal import decode_batch, is_long_batch
 from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
+
+REFUSAL_WAIT_S = 1.0  # for its line in the audit trail
 
 _encode = msgspec.json.Encoder().encode
 OK = {
