@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from efface.api import schemas as s
@@ -127,6 +128,35 @@ async def test_reembed_keeps_a_rebuild_that_is_set_aside(clients):
     await plain.reembed()
     await plain.serve()
     assert await plain.text("s") == BAD
+
+
+@pytest.mark.parametrize("rebuild", [False, True])
+def test_reembed_embeds_an_artifact_whose_rebuild_keeps_failing(rebuild):
+    @alone
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("r", "card number"))
+        await plain.store(
+            s.Artifact("s", "summary", [s.Parent(record="r")], "summary", "posted", vector_of("old model"))
+        )
+        await plain.store(record("r", BAD))
+        await plain.ask("condense")
+
+        def can_do(jobs):
+            return all(job.recipe == "embed" or job.inputs[0].text != BAD for job in jobs)
+
+        await plain.work(40, can_do)
+        assert "s" in await plain.set_aside()
+        await plain.reembed(rebuild)
+        await plain.work(60, can_do)
+        new = np.array(vector_of("posted"))
+        assert (await plain.ask("get_artifact", id="s")).vector == pytest.approx(new / np.linalg.norm(new), abs=1e-5)
+        assert "s" in await plain.set_aside()
+        await plain.ask("retry_jobs", s.RetryJobs())
+        await plain.serve()
+        assert (await plain.text("s"), await plain.set_aside()) == (BAD, set())
+
+    script()
 
 
 @pytest.mark.parametrize("change", ["meta", "appended"])

@@ -16,7 +16,7 @@ class Kind(IntEnum):
     RECORD = 1
     ARTIFACT = 2
     REMOTE_RECORD = 3  # stands for a record of another shard, so that artifacts here can name it
-    WATERMARK = 4  # how far the nightly job has come
+    WATERMARK = 4  # a slice's own note: how far the nightly job has come, or its bystanders
 
 
 class Head(Struct, array_like=True, frozen=True, gc=False):
@@ -81,6 +81,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     read: int = 0  # the sum of the parent records' versions. They only rise, so it differs once any has changed
     order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts
     writes: Writes = ()
+    outdated: bool = False  # `reembed` has left its vector to a build, which has yet to succeed
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

@@ -80,7 +80,8 @@ async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[i
     def change(slice_: Slice, artifact: Item) -> Item | None:
         if _is_orphan(slice_, artifact):
             return states.to_embed(artifact)
-        return (states.to_refresh(slice_, artifact) if call.rebuild else None) or states.to_reembed(artifact)
+        queued = (states.to_refresh(slice_, artifact) if call.rebuild else None) or states.to_reembed(artifact)
+        return queued and states.left_to_build(queued)
 
     jobs.start_over(call.tenant, keys)
     count = await changes.change_all(primary, call.tenant, keys, change)

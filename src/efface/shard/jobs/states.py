@@ -13,6 +13,8 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
+Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
+when that ends either way.
 For a roll-up with no parent left, reembed queues an embedding whatever the state.
 An erasure queues a build whatever the state, in engine/door.py. A record's update is in writes/updates.py.
 """
@@ -21,7 +23,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, artifact_detail, record_detail
+from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, artifact_detail, encode_detail, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.slice import Slice
 from efface.shard.writes.updates import body_of, revised, unembedded
@@ -29,6 +31,18 @@ from efface.shard.writes.updates import body_of, revised, unembedded
 
 def _with_job(artifact: Item, job: str) -> Item:
     return Item(replace(artifact.head, job=job), artifact.body)
+
+
+def _with_outdated(artifact: Item, outdated: bool) -> Item:
+    body = body_of(artifact)
+    detail = replace(artifact_detail(body.detail), outdated=outdated)
+    return Item(artifact.head, replace(body, detail=encode_detail(detail)))
+
+
+def left_to_build(artifact: Item) -> Item:
+    """After reembed. It is marked if its new vector depends on a build."""
+    is_served = any(chunk.text and chunk.vector for chunk in body_of(artifact).chunks)
+    return _with_outdated(artifact, True) if is_served and artifact.head.job != EMBED else artifact
 
 
 def places_to_embed(item: Item) -> list[int]:
@@ -41,7 +55,8 @@ def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
     body, due = body_of(item), vectors.keys() & places_to_embed(item)
     chunks = [Chunk(chunk.text, vectors[at]) if at in due else chunk for at, chunk in enumerate(body.chunks)]
     if item.head.kind is Kind.ARTIFACT:
-        return _with_job(Item(item.head, replace(body, chunks=chunks)), "")
+        own, item = artifact_detail(body.detail), Item(item.head, replace(body, chunks=chunks))
+        return _with_job(_with_outdated(item, False), SET_ASIDE + own.recipe if own.outdated else "")
     detail = record_detail(body.detail)
     return revised(item, chunks, replace(detail, outdated=tuple(at for at in detail.outdated if at not in due)))
 
@@ -53,7 +68,10 @@ def built(artifact: Item, next_build: str) -> Item:
 
 def set_aside(item: Item, place: int) -> Item:
     if item.head.kind is Kind.ARTIFACT:
-        return _with_job(item, SET_ASIDE + item.head.job)
+        own, job = artifact_detail(body_of(item).detail), item.head.job
+        if own.outdated and job != EMBED and (embedding := to_embed(item)):
+            return embedding
+        return _with_job(item, SET_ASIDE + (own.recipe if own.outdated else job))
     body = body_of(item)
     detail = record_detail(body.detail)
     places = {*detail.set_aside, *({place} & set(places_to_embed(item)))}

@@ -209,7 +209,11 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    if (old.head.sources, before.label, replace(was, read=now.read)) != (new.head.sources, after.label, now):
+    if (old.head.sources, before.label, replace(was, read=now.read, outdated=False)) != (
+        new.head.sources,
+        after.label,
+        now,
+    ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
     return not after.chunks or any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
