@@ -17,6 +17,7 @@ from efface.base.tasks import paced, paced_by
 from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
+from efface.engine.bystanders import Bystanders, subjects_of
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.effort import STEP_US, parsing_us
@@ -110,6 +111,7 @@ class Slice:
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
         self.phrases = Phrases()
         self.unconfirmed = Unconfirmed()
+        self.bystanders = Bystanders(lambda key: self.catalog.heads.get(key), self.stored)
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
@@ -392,6 +394,8 @@ class Slice:
         ]
         erased = self.context.door.tombstones(self.tenant, hidden) if hidden else set()
         stubs = {head.key: record_stub(head, erased) for head in hidden}
+        if others := subjects_of(hidden) - erased:
+            self.bystanders.note_dropped(others, self.context.door.logged.newest(list(erased)))
         read = (self.stored(key) for key in keys if key not in stubs)
         items = [stubs.get(key) or next(read) for key in keys]
         return [

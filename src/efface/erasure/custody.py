@@ -82,8 +82,9 @@ class ReplicaCustodian:
         return replica
 
     async def mark(self, debt: Debt) -> _Mark:
-        self._replica(debt.shard)
-        await self._preparation.prepare(debt)
+        held = filter(None, map(self._replica(debt.shard).find, debt.erasures))
+        dropped = {one.tenant: b"".join(sorted(one.bystanders.dropped)) for one in held if one.bystanders.dropped}
+        await self._preparation.prepare(debt, dropped)
         replica, tenants = self._replica(debt.shard), self._state.tenants
         slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
         return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
@@ -96,6 +97,7 @@ class ReplicaCustodian:
             if slice_ := replica.find(tenant, departed=True):
                 forgotten = set(() if snapshots_need_stubs(replica.context) else unpack(erasures))
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
+                slice_.bystanders.settle(debt.position)
             await replica.context.heap.wipe_closed(debt.shard, tenant)
         return removed
 

@@ -16,6 +16,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
@@ -81,6 +82,7 @@ class Tally(Struct):
     counted: dict[bytes, dict[bytes, c.Counted]] = {}  # ahead of their receipts: by its signature, and first erasure
     ranges: dict[bytes, list[Ranges]] = {}  # by tenant with open erasures, oldest first
     has_witnesses: bool = False  # from the first entry of format 3 on (census.py)
+    bystanders: dict[bytes, None] = {}  # erasures that must not say that they found nothing
 
 
 class Ledger:
@@ -154,6 +156,9 @@ class Ledger:
                 return
             case c.Counted():
                 tally.counted.setdefault(command.signature, {})[next(iter(command.removed), b"")] = command
+                return
+            case c.LogBystanders():
+                tally.bystanders |= dict.fromkeys(unpack(command.erasures))
                 return
             case c.Receipted():
                 self._receipted(command)
@@ -316,11 +321,13 @@ class Ledger:
                 proven.custodians,
                 tally.removed,
                 tally.records,
+                tally.bystanders,
                 self.state.tenants,
             )
         if not tally.open and not tally.proven:
             tally.removed.clear()
             tally.records.clear()
+            tally.bystanders.clear()
 
     def _listed(self, batch: Batch) -> list[Custodian]:
         shards = self.state.tenants[batch.tenant].shards

@@ -165,6 +165,7 @@ class LedgerStore:
         custodians: list[Custodian],
         removed: dict[bytes, list[int]],
         records: dict[bytes, dict[int, int]],
+        bystanders: dict[bytes, None],
         tenants: Mapping[bytes, Tenant],
     ) -> None:
         self.show(advance(batches, COMPLETE, at_ms))
@@ -175,10 +176,11 @@ class LedgerStore:
         first_leaf = self.merkle.size
         for batch in batches:
             placed.append((proof, first_leaf + len(leaves), batch.id))
-            at_least = bool(batch.uncounted)
             for at, kind in enumerate(batch.kinds):
                 digest = batch.digests[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]
                 counts, distinct = removed.pop(digest, []), sum(records.pop(digest, {}).values())
+                at_least = bool(batch.uncounted) or (digest in bystanders and not distinct and not any(counts))
+                bystanders.pop(digest, None)
                 completion = Completion(
                     self.cluster_id, digest, c.TARGET_KINDS[kind], batch.position, batch.blocked_ms, batch.latest_ms,
                     batch.reference, shards, counts_by_kind(counts), custodians,

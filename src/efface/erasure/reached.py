@@ -1,6 +1,7 @@
 """Logs the records that erasures have reached, before any replica signs for them.
 
 An erased id stays erased. A replica knows that from the record's stub, which a snapshot from before the record lacks.
+The same step lists the records' other people (engine/bystanders.py), and logs which of the targets were listed.
 """
 
 import asyncio
@@ -10,6 +11,8 @@ from efface.base.digests import unpack
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
+from efface.engine import bystanders
+from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
@@ -25,6 +28,7 @@ class ReachedRecords:
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._proposing = asyncio.Lock()  # or the entries of all shards would become one large one
         self._through: dict[int, int] = {}  # by shard: a position up to which all is logged
+        self._heard: defaultdict[int, set[int]] = defaultdict(set)  # since then, so that a retry is answered at once
         store.as_primary(calls.LogReached, self._log)
 
     async def _log(self, primary: Primary, call: calls.LogReached) -> None:
@@ -41,8 +45,24 @@ class ReachedRecords:
                             commands, size = [], 0
                 if commands:
                     await self._propose(primary, commands)
+            heard, dropped = self._heard[call.shard], hash(tuple(call.dropped.items()))
+            if call.through > done or (call.dropped and dropped not in heard):
+                await self._keep_bystanders(primary, call)
                 primary.check()
-                self._through[call.shard] = call.through
+                self._heard[call.shard] = {dropped} if call.through > done else heard | {dropped}
+                self._through[call.shard] = max(call.through, done)
+
+    async def _keep_bystanders(self, primary: Primary, call: calls.LogReached) -> None:
+        """The targets among them are logged before they leave the list."""
+        await primary.writable()
+        for tenant, targets in call.erasures.items():
+            if slice_ := primary.replica.find(tenant):
+                known, dropped = slice_.bystanders, set(unpack(call.dropped.get(tenant, b"")))
+                async for some in paced(unpack(targets), RECORDS_AN_ENTRY):
+                    if listed := [one for one in some if known.may_be_anybody or known.has(one) or one in dropped]:
+                        await self._propose(primary, [c.LogBystanders(b"".join(listed))])
+                await _list_bystanders(primary, slice_, dropped, call.through)
+        await primary.committed()
 
     async def _propose(self, primary: Primary, commands: list[c.Command]) -> None:
         async with self._proposing:
@@ -61,3 +81,20 @@ async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -
                 records = (k for k in keys if k not in named and (head := heads.get(k)) and head.kind is Kind.RECORD)
                 found |= dict.fromkeys(records)
     return list(found)
+
+
+async def _list_bystanders(primary: Primary, slice_: Slice, dropped: set[bytes], through: int) -> None:
+    """Adds those who have no record left here, and takes out those who were erased by the position `through`."""
+    heads, known, others = slice_.catalog.heads, slice_.bystanders, set(dropped)
+    if known.may_be_anybody:
+        return
+    async for keys in paced(list(slice_.catalog.hidden), TARGETS_A_STEP):
+        others |= bystanders.subjects_of(filter(None, map(heads.get, keys)))
+    before = known.listed
+    after = set(before)
+    async for some in paced((others | known.dropped.keys()) - before, TARGETS_A_STEP):
+        after.update(subject for subject in some if not heads.covered(subject, False))
+    async for some in paced(list(after), RECORDS_AN_ENTRY):
+        after -= slice_.context.door.logged.among(some, through)
+    if after != before and primary.replica.find(slice_.tenant) is slice_:
+        primary.put(slice_, [bystanders.listing(after, primary.last_seqno(slice_) + 1)])

@@ -193,6 +193,7 @@ class LogReached(ToPrimary[None]):
 
     through: int  # they are all up to this position that the asker has not signed for
     erasures: dict[bytes, bytes]  # by tenant
+    dropped: dict[bytes, bytes]  # by tenant: the bystanders whom the asker's stubs have dropped already
 
 
 class Flush(ToPrimary[int]):
@@ -280,8 +281,8 @@ class Preview(ReadRanges[Previewed]):
     listed: int  # the most ids in a list
 
 
-class Matched(ReadRanges[list[bool]]):
-    """Whether each target covers anything, dead or alive."""
+class Matched(ReadRanges[list[bool | None]]):
+    """Whether each target covers anything, dead or alive, or did until another erasure. None if nobody can tell."""
 
     targets: list[bytes]
 

@@ -59,10 +59,11 @@ async def list_reached(view: View, call: calls.ListReached) -> list[tuple[bytes,
     return rows
 
 
-async def matched(view: View, call: calls.Matched) -> list[bool]:
-    heads, found = view.catalog.heads, []
+async def matched(view: View, call: calls.Matched) -> list[bool | None]:
+    heads, found = view.catalog.heads, list[bool | None]()
+    unlisted = None if view.bystanders.may_be_anybody else False
     async for targets in paced(call.targets, HEADS_A_STEP):
-        found += [bool(heads.covered(target, True)) for target in targets]
+        found += [bool(heads.covered(target, True)) or view.bystanders.has(target) or unlisted for target in targets]
     return found
 
 

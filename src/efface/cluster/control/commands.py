@@ -503,6 +503,12 @@ class LogReached(Base):
     records: bytes
 
 
+class LogBystanders(Base):
+    """Erasures of people who have lost a record to another erasure, which their counts cannot show."""
+
+    erasures: bytes
+
+
 class Uncompared(Base):
     """A replica goes on after its start without these peers, which may have writes that its disk has lost."""
 
@@ -725,6 +731,7 @@ Command = (
     | LogSubjects
     | RetractSubjects
     | LogReached
+    | LogBystanders
     | Uncompared
     | Salvage
     | Merged

@@ -1,0 +1,115 @@
+"""A person whose last record went with another erasure is not reported as unknown, and nothing says whose that was."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.digests import unpack
+from efface.engine import bystanders
+from efface.erasure import reached
+from tests.simulation import inspection
+from tests.simulation.scripted import Tenant, reach, simulated
+from tests.simulation.test_counts import told
+from tests.simulation.test_forgetting import named
+
+UNKNOWN, NOTHING = (None, 0, True), (False, 0, False)
+
+
+def listed(shop):
+    """On the disks of the first shard's replicas, which must agree."""
+    world, tenant = shop.world, shop.world.digests.tenant(shop.name)
+    items = (
+        inspection.items_on(world.machines[node], 0, tenant).get(bystanders.KEY) for node in shop.shards[0].members
+    )
+    [packed] = {item.body.detail if item else b"" for item in items}
+    return set(unpack(packed))
+
+
+async def restart(shop):
+    for machine in shop.world.machines.values():
+        machine.kill(power=True)
+        machine.start()
+    await shop.settle()
+
+
+async def spread(shop):
+    await shop.spread(2)
+
+
+async def restore(shop):
+    await shop.restore(await shop.snapshot())
+    await shop.settle()
+
+
+@pytest.mark.parametrize("between", [None, restart, spread, restore])
+@pytest.mark.parametrize("first", [{"subject": "ada"}, {"record": "shared"}], ids=["a person's", "a record's"])
+@simulated(shards=2)
+async def test_a_person_whose_record_went_with_another_is_not_reported_as_unknown(shop, first, between):
+    await shop.store(s.Record("shared", ["ada", "ben"]))
+    await shop.certificate(await shop.erase(**first))
+    if between:
+        await between(shop)
+    ben, typo = (await shop.ask("erase", s.Erase([s.Target("ben"), s.Target("bne")]))).erasures
+    assert ben.found is not False and typo.found is not True
+    assert [await told(shop, ben.id), await told(shop, typo.id)] == [UNKNOWN, NOTHING]
+    assert (await shop.ask("erase", s.Erase([s.Target("ben")]))).erasures[0].found is None
+
+
+@simulated()
+async def test_only_those_with_no_record_left_are_listed_and_only_until_their_own_erasure(shop):
+    await shop.store(s.Record("shared", ["ada", "ben", "cy", "dee"]), s.Record("other", ["cy"]))
+    await shop.certificate(await shop.erase("ada"))
+    tenant = shop.world.digests.tenant(shop.name)
+    ben, dee = (shop.world.digests.of(tenant, "subject", name) for name in ("ben", "dee"))
+    assert (listed(shop), named(shop, "shared")) == ({ben, dee}, {b""})
+    await shop.certificate(await shop.erase("ben"))
+    assert listed(shop) == {dee}
+    await shop.store(s.Record("new", ["dee"]))
+    assert [await told(shop, await shop.erase(name)) for name in ("cy", "dee")] == [(True, 1, False)] * 2
+    assert not listed(shop)
+
+
+async def erase_ada_during_another_purge(shop, then):
+    """That purge takes her record before the primary has looked at it, and then something happens."""
+    await shop.store(s.Record("first", ["cy"]), s.Record("shared", ["ada", "ben"]))
+    listing, calls = reached._list_bystanders, []
+
+    async def hold_all_but_the_first(*arguments):
+        calls.append(arguments)
+        if len(calls) == 1:
+            await listing(*arguments)
+            await shop.erase("ada")
+        else:
+            await asyncio.sleep(8)
+            await listing(*arguments)
+
+    reached._list_bystanders = hold_all_but_the_first
+    try:
+        await shop.erase("cy")
+        await reach("the record to be purged", lambda: is_purged(shop), 0.1)
+        await then(shop)
+        await shop.certificate(await shop.erase("ada"))
+    finally:
+        reached._list_bystanders = listing
+
+
+@pytest.mark.parametrize("then", [Tenant.settle, lambda shop: shop.fail_over(0)], ids=["nothing", "a failover"])
+@simulated()
+async def test_a_person_is_listed_though_the_purge_of_an_earlier_erasure_takes_the_record(shop, then):
+    await erase_ada_during_another_purge(shop, then)
+    assert await told(shop, await shop.erase("ben")) == UNKNOWN
+
+
+def is_purged(shop):
+    ben = shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ben")
+    return not any(ben in subjects for subjects in named(shop, "shared"))
+
+
+@simulated()
+async def test_past_the_longest_list_nobody_is_reported_as_unknown(shop, monkeypatch):
+    monkeypatch.setattr(bystanders, "MOST_LISTED", 2)
+    await shop.store(s.Record("shared", ["ada", "ben", "cy", "dee"]), s.Record("other", ["eve"]))
+    await shop.certificate(await shop.erase("ada"))
+    assert len(listed(shop)) == 1
+    assert [await told(shop, await shop.erase(name)) for name in ("ben", "eve")] == [UNKNOWN, (True, 1, False)]
