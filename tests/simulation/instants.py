@@ -12,6 +12,7 @@ from itertools import product
 from msgspec.structs import replace
 
 from efface.base.config.settings import ConfigError
+from efface.base.digests import unpack
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from tests.fakes.objects import MemoryStore
@@ -22,13 +23,14 @@ from tests.simulation.restoring import destroy, run_command
 @dataclass
 class Instant:
     objects: dict[str, dict[str, bytes]]  # by place
-    acknowledged: set[str]  # the ids of erasures and tokens
+    acknowledged: set[str]  # the ids of erasures and tokens, and the digests of subjects that records have gained
 
 
 class Instants:
     def __init__(self, clients: Clients) -> None:
         self._clients, self._world = clients, clients.world
         self.tokens: set[str] = set()
+        self.subjects: set[str] = set()
         self.all: list[Instant] = []
         self._stores: dict[str, MemoryStore] = {}
 
@@ -47,7 +49,7 @@ class Instants:
     def keep(self) -> None:
         erasures = {erasure.id for erasure in self._clients.history.erasures.values() if erasure.id}
         objects = {place: dict(store.objects) for place, store in self._stores.items()}
-        self.all.append(Instant(objects, erasures | self.tokens))
+        self.all.append(Instant(objects, erasures | self.tokens | self.subjects))
 
     async def restore_each(self, contents: list[str], bundles: list[str]) -> list[set[str]]:
         """Ends the cluster. Nothing acknowledged may be missing. Returns the bundles taken at each instant."""
@@ -74,4 +76,6 @@ class Instants:
             return None
         commands = [command for page in pages for raw in page for command in c.decode(raw).commands]
         erasures = {command.digests.hex() for command in commands if isinstance(command, c.Erase)}
-        return erasures | {command.id for command in commands if isinstance(command, c.AddToken)}
+        gains = (command.subjects.values() for command in commands if isinstance(command, c.LogSubjects))
+        subjects = {subject.hex() for gained in gains for packed in gained for subject in unpack(packed)}
+        return erasures | subjects | {command.id for command in commands if isinstance(command, c.AddToken)}

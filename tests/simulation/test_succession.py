@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from unittest.mock import patch
 
 import pytest
@@ -18,7 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.snapshots.bundle import HEAD
 from tests.simulation.archive import SlowStore, places_of, words_in_snapshots
-from tests.simulation.archive_faults import move, unmounted
+from tests.simulation.archive_faults import adopt_places, move, unmounted
 from tests.simulation.bundling import bundle_store, bundled
 from tests.simulation.instants import Instants
 from tests.simulation.restoring import destroy, restore, restore_and_wait, run_command, take_snapshot
@@ -129,6 +130,36 @@ async def test_a_restore_can_be_repeated_at_every_instant_of_a_take_over(clients
         await asyncio.sleep(5)
     destroy(old.world)
     assert all(await instants.restore_each([content], [bundle]))
+
+
+@until_lost()
+async def test_no_subject_that_a_record_has_gained_is_lost_at_any_instant_of_a_move_or_a_take_over(clients, _):
+    world, instants, (content, bundle) = clients.world, Instants(clients), places_of(clients.world)
+    tenant, names = world.digests.tenant(TENANT), map("p{}".format, itertools.count())
+    await world.ask("write_records", TENANT, s.WriteRecords([s.Record("r", ["ada"])]))
+    snapshot = await take_snapshot(clients)
+    add_places(world, SlowLog("/second", world.random))
+    instants.watch(*world.stores.values())
+
+    async def add_subjects(duration_s):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(duration_s):
+                for name in names:
+                    reply = await attempt(world.ask("write_records", TENANT, s.WriteRecords([s.Record("r", [name])])))
+                    if reply and reply.results[0].status == "stored":
+                        instants.subjects.add(world.digests.of(tenant, "subject", name).hex())
+                    await asyncio.sleep(0.3)
+
+    adding = world.spawn(add_subjects(8))
+    assert (await move_to(clients, bundle="/second")).state == "done"
+    await adding
+    adopt_places(world)
+    old = await restore(clients, snapshot, meanwhile=world.spawn(add_subjects(15)))
+    before = len(instants.subjects)
+    await add_subjects(5)
+    destroy(old.world)
+    assert 5 < before < len(instants.subjects)
+    assert all(await instants.restore_each([content], [bundle, "/second"]))
 
 
 @scenario()

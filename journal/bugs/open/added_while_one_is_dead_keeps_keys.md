@@ -14,6 +14,15 @@ back, or remove or replace it. That ends the script. It costs such an `add` whil
 | --- | --- |
 | Drop the earlier dealing once a majority has a new one | `models/keys.py` shows that a minority's loss then destroys a living key. |
 | Lay the new polynomial through the absent node's share, so that the new dealing is full | The likely fix. But shares of the two dealings then combine: the earlier one must count the carried share as never swept. A keeper that dies before its sweep then holds up destruction for good. It needs the model first. |
+| Keep the fifth node from starting while a keeper is silent | No promise would then break, but only because two of four are no minority. The second loss would stop every call, where it now holds up only the completion of erasures. |
+
+**Tried, and failed.** The earlier dealing was dropped once a new one had a higher threshold and as many shares to spare. In the
+simulation the erasure then completed. But with n3 only away, the loss of the two new disks left too few shares of n1's key,
+which is whole today. Stored data wins over time, so that was not kept.
+
+The second option was checked by the rank of the shares' equations, for three nodes that grow to five. Once the old shares are
+swept, no two nodes open the key. But if n2 dies before its sweep, n2 and n5 open it, though each dealing has too few shares left.
+So today's count would give a false certificate, and the option needs its own. That was not built.
 
 **Tests.** `test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` passes.
 `test_nodes_that_first_start_while_one_is_dead_can_destroy_keys` in `tests/known_bugs/test_stuck_membership.py` shows the rest.
