@@ -119,6 +119,6 @@ async def test_a_random_life_keeps_what_the_model_keeps_and_signs_its_counts(sho
     for step in [life.write, life.snapshot, *steps, life.erase]:
         shop.world.note(f"STEP {step.__name__}")
         await step()
-        await asyncio.sleep(0.1)  # until every replica has heard of the commit
+        await asyncio.sleep(0.6)  # a cached result may hide a write for 0.5 s
         assert await first_whole_search(shop) == sorted(life.living), f"after {step.__name__}"
         await asyncio.sleep(life.random.choice((0, 0, 3)))
