@@ -1,14 +1,12 @@
-# An early copy of the bundle made every certificate list the snapshots as abandoned
+# An early copy of the bundle makes certificates list the snapshots as abandoned
 
-Found by `efface chaos`, with `old_bundle` and `absent_bundle` at the time of a new cluster's first snapshot.
+Found by `efface chaos --fault old_bundle --fault absent_bundle --seed 904667307 --seconds 80`. The certificates are right.
 
-**How it showed.** `lost_nodes_are_abandoned` failed for every later certificate, though no place was lost.
+**How it shows.** `lost_nodes_are_abandoned` fails if the bundle goes back to before the archive's marker while a new cluster takes
+its first snapshot. No node finds the archive, the snapshot fails, and with none kept the archive counts as destroyed.
 
-**Cause.** The copy was from before the archive had left its marker. So no node found the archive, the snapshot failed, and with
-none kept the archive counted as destroyed.
+**Tried.** If the tail was the cluster's own and no snapshot was kept, the marker was left again, and the archive emptied and verified.
 
-**Fix.** If the bundle's tail is this cluster's, the snapshots' place has the marker and no snapshot is kept, the marker is left
-again. The files are then deleted and looked for, as after the last snapshot's deletion. While a snapshot is kept, erasures still
-wait for the right bundle or the operator: a bundle with no head may be the right one, half copied back.
-
-**Test.** `test_no_certificate_abandons_snapshots_that_are_in_reach`.
+**Why it was taken back.** A tester (a model) showed with `early_bundle_certifies_keys_that_stay` that the bundle which had gone
+could hold keys, and come back with them, with no certificate saying so. The cluster cannot tell that from a bundle that was
+deleted, so `abandoned` is the true word. The checker does not allow for it yet.

@@ -1,7 +1,4 @@
-"""A copy of the bundle from before a restore, or from before the first snapshot, lacks the archive's marker.
-
-The head of the first does not open, and the second has none.
-"""
+"""A copy of the bundle from before a restore lacks the restored cluster's marker, and its head does not open."""
 
 from efface.base.config.settings import NodeConfig
 from efface.bundle.tail import Bundle
@@ -13,19 +10,16 @@ from efface.snapshots.sites import MARKERS, Site
 async def adopt_earlier_copy(site: Site, config: NodeConfig, state: ClusterState) -> bool:
     """Makes it this cluster's own, with a head that is lost, if that is what stands in the bundle's place.
 
-    The tail is read after the head. If it is ours, no later restore has written that head. One with no head is not
-    taken while there are snapshots: it may be the right bundle, half copied back.
+    The tail is read after the head. If it is ours, no later restore has written that head.
     """
     marker, known = state.snapshots.marker, state.bundle
-    if not await site.content.get(marker) or await site.bundle.get(marker):
+    if not state.snapshots.restored_at or not await site.content.get(marker) or await site.bundle.get(marker):
         return False
     head, markers = await site.bundle.get(HEAD), await site.bundle.names(MARKERS)
     tail = await Bundle.of(config, site.bundle).read()
     is_ours = tail and not tail.moved_to and (tail.origin, tail.generation) == (known.origin, known.generation)
-    is_from_before_restore = head and state.snapshots.restored_at and any(map(site.is_own_marker, markers))
-    if not is_ours or not (is_from_before_restore or not (head or state.snapshots.kept)):
+    if not (head and is_ours and any(map(site.is_own_marker, markers))):
         return False
-    if head:
-        await site.bundle.swap(HEAD, b"lost\n", head.tag)
+    await site.bundle.swap(HEAD, b"lost\n", head.tag)
     await site.leave_marker(marker)
     return True
