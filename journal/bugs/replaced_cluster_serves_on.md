@@ -22,12 +22,23 @@ rule keeps both promises whatever is away.
 waits. A node serves tenants for ten seconds after a control node has found either unclaimed. The majority's word still serves
 erasures and the operator, who can abandon both places. All these times go by `CLOCK_BOOTTIME`.
 
+**What a tester (a model) then found.**
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `replaced_cluster_empties_successors_snapshots` | A claim only ended the lease. The old cluster could abandon its bundle, serve again, and empty its successor's snapshots | A claim stops the nodes, as one of the bundle does. No move and no new archive takes a claimed place |
+| `failed_restore_leaves_claim` | The snapshots were claimed before the bundle | The bundle comes first, after a test write to the other place |
+| `erase_command_hides_nobody_without_lease` | The command previews first | With `--yes --allow-unmatched` it sends the targets without one. The console still needs a preview |
+| `slow_snapshots_place_gives_no_lease` | Three reads had to fit into 3 s | They have 5 s |
+
+`/readyz` stays 200 while only the lease is lacking, or a balancer would also keep erasures and the operator away.
+
 **Left.** A restore from a copy of the snapshots claims the copy, as one from a copy of the bundle always did. It shuts out no
 cluster that sees the originals and not the bundle
 (`test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased` in `tests/known_bugs`). Only the first option
 above closes that. Nothing on a machine shows a pause in which all its clocks stood still.
 
-**Tests.** `tests/simulation/test_replaced_clusters.py`.
+**Tests.** `tests/simulation/test_replaced_clusters.py` and `tests/cluster/test_places_away.py`.
 
 **Cost.** If both places are away, as they are when they share a mount that fails, searches, reads, writes and jobs get 503 after
 ten seconds. A restore must be able to write to the snapshots' place.

@@ -2,17 +2,19 @@
 
 import asyncio
 import contextlib
+from unittest.mock import patch
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
+from efface.bundle.stores.objects import ArchiveError
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away
 from tests.simulation.plain import record
-from tests.simulation.scripted import Tenant, simulated, within
+from tests.simulation.scripted import Tenant, reach, simulated, within
 
 RECORDS = [record("a", "canary", who="ada"), record("b", "text")]
 
@@ -90,3 +92,75 @@ async def test_tenants_are_served_again_once_both_lost_places_are_abandoned(shop
         await shop.ask("move_snapshots", s.Places(*places, abandon=True))
         assert await within(60, lambda: shop.once("get_record", id="b"))
         await shop.certificate(await shop.erase("ada"))
+
+
+async def abandon_bundle(tenant):
+    tenant.world.stores["/elsewhere/bundle"] = SlowStore("/elsewhere/bundle", tenant.world.random)
+    await attempt(tenant.once("move_snapshots", s.Places(None, "/elsewhere/bundle", abandon=True)))
+
+
+@simulated()
+async def test_a_replaced_cluster_cannot_go_on_with_a_new_bundle(shop):
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    with bundle_away(shop.world):
+        old = Tenant(await restoring.restore(shop.clients, (taken, 0)))
+        await shop.certificate(await shop.erase("ada"))
+        await abandon_bundle(old)
+        assert not await within(30, lambda: old.once("get_record", id="a"))
+        assert "a restore has replaced this cluster" in " ".join(shop.world.notes)
+    await shop.certificate(await shop.erase("bob"))
+
+
+@simulated()
+async def test_a_replaced_cluster_that_gave_its_snapshots_up_leaves_its_successors_alone(shop):
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    with bundle_away(shop.world, unmounted=True):
+        with snapshots_away(shop, how="unmounted"):
+            old = Tenant(await restoring.restore(shop.clients, (taken, 0)))
+            await shop.certificate(await shop.erase("ada"))
+            await old.ask("delete_snapshot", id=taken)
+            await reach("the archive to be abandoned", lambda: old.world.etcd.state.snapshots.abandoned)
+        await attempt(old.once("create_snapshot", s.Empty()))
+        await asyncio.sleep(30)
+        assert not await attempt(old.once("get_record", id="a"))
+    await shop.restore(taken)
+    assert await shop.ask("get_record", id="b")
+
+
+@simulated()
+async def test_a_restore_that_cannot_write_to_the_bundle_leaves_no_claim(shop):
+    async def read_only(*_):
+        raise ArchiveError("it is read-only")
+
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    for machine in shop.world.machines.values():
+        machine.kill()
+    with patch.object(shop.bundle, "swap", read_only), pytest.raises(ArchiveError, match="read-only"):
+        await restoring.run_command(shop.world, shop.world.config, taken)
+    for machine in shop.world.machines.values():
+        machine.start()
+    await shop.settle()
+    with bundle_away(shop.world):
+        await asyncio.sleep(20)
+        assert await attempt(shop.once("get_record", id="a"))
+
+
+@simulated()
+async def test_a_slow_snapshots_place_gives_a_lease(shop):
+    def slowly(read):
+        async def late(name):
+            await asyncio.sleep(1.1)
+            return await read(name)
+
+        return late
+
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    shop.archive.get, shop.archive.names = slowly(shop.archive.get), slowly(shop.archive.names)
+    with bundle_away(shop.world):
+        for _ in range(100):
+            assert await attempt(shop.once("get_record", id="a"))
+            await asyncio.sleep(0.3)

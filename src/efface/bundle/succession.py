@@ -7,7 +7,8 @@ count. So at every instant one place has all that was acknowledged, and a restor
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import AsyncIterable, Callable
+import secrets
+from collections.abc import AsyncIterable, Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -33,11 +34,16 @@ async def advances(bundle: Bundle) -> bool:
     return False
 
 
-async def claim(bundle: Bundle, recovers: int | None = None, above: int = 0) -> Tail:
+async def claim(
+    bundle: Bundle, recovers: int | None = None, above: int = 0, snapshots: tuple[ObjectStore, str] | None = None
+) -> Tail:
     """Shuts out the cluster that has the bundle, and returns once its nodes have stopped serving.
 
     The tail that is returned holds all that they ever acknowledged. The new cluster's log must go on from it, with a
     `ClaimBundle` that names its origin and generation. An old copy may be behind the generation to get `above`.
+
+    `snapshots` are their place and its marker. A claim there shuts out a cluster that does not see the bundle. It comes
+    second, so that a restore which fails harms none that could go on.
     """
 
     def next_generation(tail: Tail) -> Tail:
@@ -46,21 +52,36 @@ async def claim(bundle: Bundle, recovers: int | None = None, above: int = 0) -> 
             require_recoverable(bundle, tail, recovers)
         return replace(tail, generation=max(tail.generation, above) + 1, writer="", recovers=recovers)
 
+    if snapshots:
+        await _require_writable(snapshots[0])
     claimed = await _change(bundle, next_generation)
+    if snapshots:
+        await _claim_snapshots(*snapshots)
     await asyncio.sleep(LOOK_LASTS_S)
     return claimed
 
 
-async def claim_snapshots(store: ObjectStore, marker: str) -> None:
-    """Before `claim`, which outwaits it. It shuts out a cluster that sees its snapshots' place and not the bundle."""
+class Claimed(ArchiveError):
+    """The snapshots' place shows that a restore has replaced this cluster."""
+
+
+async def require_unclaimed(store: ObjectStore, markers: Iterable[str]) -> None:
+    """`markers` are those that the cluster has, or has given up."""
+    if claims := {f"{CLAIMS}/{marker}" for marker in markers}.intersection(await store.names(CLAIMS)):
+        raise Claimed(
+            f"a restore has replaced this cluster, so it must stay stopped. Only if that restore was given a copy of"
+            f" the bundle and never started, delete {store.place}/{min(claims)}"
+        )
+
+
+async def _claim_snapshots(store: ObjectStore, marker: str) -> None:
     with contextlib.suppress(Conflict):
         await store.swap(f"{CLAIMS}/{marker}", b"", None)
 
 
-async def is_unclaimed(store: ObjectStore, marker: str) -> bool:
-    """The marker, before and after, shows that this is the place and not an empty mount point."""
-    found = [await store.get(name) is not None for name in (marker, f"{CLAIMS}/{marker}", marker)]
-    return found == [True, False, True]
+async def _require_writable(store: ObjectStore) -> None:
+    await store.swap(probe := f"{CLAIMS}/{secrets.token_hex(8)}", b"", None)
+    await store.delete([probe])
 
 
 def require_recoverable(bundle: Bundle, tail: Tail, generation: int) -> None:

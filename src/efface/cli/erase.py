@@ -9,6 +9,7 @@ import click
 import msgspec
 
 from efface.api.schemas import Target
+from efface.base.errors import Unavailable
 from efface.base.spellings import names_several
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
@@ -86,7 +87,16 @@ def erase(
     entries = listed.entries
     targets = [Target(everything=True)] if everything else [target(entry.id) for entry in entries]
     lines = [entry.line for entry in entries] or [None]
-    preview = Preview(client, tenant, list(zip(targets, lines, strict=True)))
+    try:
+        preview = Preview(client, tenant, list(zip(targets, lines, strict=True)))
+    except Unavailable as failure:
+        if everything or dry_run or not (yes and allow_unmatched):
+            raise
+        # Nothing in a preview could have spared these, and a cluster that shows no data still hides people.
+        client.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant)
+        raise Unavailable(
+            f"the targets are blocked, but there was no preview. Run this again to find other spellings: {failure}"
+        ) from failure
     if near:
         preview.include_near()
     preview.show(err=as_json or not dry_run)

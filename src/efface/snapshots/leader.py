@@ -16,6 +16,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
+from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -233,7 +234,7 @@ class SnapshotLeader:
         """Deleting every snapshot is the operator's word that an archive which no node finds is destroyed."""
         snapshots = self._snapshots
         if await attempt(adopt_earlier_copy(self._sites.at(), self._env.config, self._state)):
-            log.error("the recovery bundle is a copy from before the cluster was restored, or had snapshots")
+            log.error("the recovery bundle is a copy from before the cluster was restored")
             return
         if self._election.lost and not snapshots.kept and self._failure and now_s() > self._failing_s + FAILING_S:
             log.error("the snapshot archive is abandoned, and certificates will say so")
@@ -255,6 +256,7 @@ class SnapshotLeader:
             found = [marker for marker in list(snapshots.abandoned) if await site.has_marker(marker)]
             if not (found or snapshots.taking):
                 return
+            await require_unclaimed(site.content, snapshots.abandoned)
             if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
                 raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
             await self._election.prove_shared(marker := site.new_marker())

@@ -82,6 +82,7 @@ class ArchiveMover:
     async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         source, target = self._sites.at(), self._sites.at(move.target)
         self._copied.clear()
+        await succession.require_unclaimed(target.content, [self._snapshots.marker, *self._snapshots.abandoned])
         sealed, has_plain = await self._sealed_files(archive)
         await replace(target, plain=has_plain).require_no_history()
         if target.bundle is not source.bundle:

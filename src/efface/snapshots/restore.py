@@ -167,11 +167,10 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
         await succession.begin(remains.log, remains.pages())
     elif remains.tail.moved_to:
         await succession.follow_moves(remains.log, open_store)
-    if marker := remains.state.snapshots.marker:
-        await succession.claim_snapshots(remains.site.content, marker)
+    snapshots = (remains.site.content, marker) if (marker := remains.state.snapshots.marker) else None
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
-        claimed = await succession.claim(remains.log, above=remains.state.bundle.generation)
+        claimed = await succession.claim(remains.log, above=remains.state.bundle.generation, snapshots=snapshots)
         return claimed, reading.result() if reading.done() and not reading.exception() else None
     finally:
         reading.cancel()

@@ -17,7 +17,7 @@ from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, together
-from efface.bundle.succession import BEAT_S, LOOK_LASTS_S, is_unclaimed
+from efface.bundle.succession import BEAT_S, LOOK_LASTS_S, Claimed, require_unclaimed
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
@@ -41,6 +41,7 @@ class Lookout:
         self.seen: tuple[Bundle, Tail] | None = None  # by the last look, if it succeeded
         self.last_seen: tuple[Bundle, Tail] | None = None  # by the last look that let the node serve
         self.trouble = ""
+        self._claims: dict[int, str] = {}  # by generation: how the snapshots' place says that it has been replaced
         self._trusted = False
         self._contradicted, self._sound_s = False, self._now_s()
         self._admitted = asyncio.Event()
@@ -52,6 +53,15 @@ class Lookout:
 
     def _now_s(self) -> float:
         return self._env.uptime_s()
+
+    @property
+    def _claim(self) -> str:
+        """A node that catches up passes through the generations before its own."""
+        return self._claims.get(self._state.bundle.generation, "")
+
+    @property
+    def _must_stop(self) -> bool:
+        return self._contradicted or bool(self._claim)
 
     @property
     def look_lasts(self) -> bool:
@@ -72,23 +82,24 @@ class Lookout:
             began_s, earlier = self._now_s(), self.trouble
             try:
                 await self._look()
-                self.trouble, self._contradicted, self._sound_s = "", False, self._now_s()
+                self.trouble, self._claims, self._contradicted, self._sound_s = "", {}, False, self._now_s()
                 env.notices.clear(UNSEEN)
                 env.notices.clear(CONTRADICTED)
             except Unavailable as failure:
-                self.seen, self.trouble = None, str(failure)
+                self.seen, self.trouble = None, self._claim or str(failure)
                 self._failed(failure)
             pause_s = AGAIN_S if self._until_s < self._now_s() or (self.trouble and not earlier) else BEAT_S
             await self._wake.wait(max(began_s + pause_s - self._now_s(), AGAIN_S / 5))
 
     def _failed(self, failure: Unavailable) -> None:
         env, state = self._env, self._state
-        if self._site.booted and self._site.generation > state.bundle.generation and not self._log.has_seceded:
-            raise Reboot(str(failure))  # and is not admitted again, so that it leaves the snapshots alone too
+        is_replaced = self._claim or self._site.generation > state.bundle.generation
+        if self._site.booted and is_replaced and not self._log.has_seceded:
+            raise Reboot(self.trouble)  # and is not admitted again, so that it leaves the snapshots alone too
         if isinstance(failure, Behind) and self._admitted.is_set():  # it only lags, and its last look may run out
             return
         self._contradicted = self._contradicted or isinstance(failure, Contradicted)
-        if self._contradicted:
+        if self._must_stop:
             self._looked_until_s = self._until_s = -math.inf
             env.board.serve_until(0)
         elif not state.bundle.shared:
@@ -98,9 +109,9 @@ class Lookout:
         if (
             lasts
             and not self._log.has_seceded
-            and (self._contradicted or (state.bundle.shared and env.node in state.control))
+            and (self._must_stop or (state.bundle.shared and env.node in state.control))
         ):
-            if isinstance(failure, Contradicted):
+            if self._claim or isinstance(failure, Contradicted):
                 env.notices.problem(CONTRADICTED, self.trouble)
             else:
                 env.notices.problem(UNSEEN, f"cannot read the recovery bundle: {self.trouble}")
@@ -168,16 +179,29 @@ class Lookout:
         self._env.board.lease_until(self._leased_until_s)
 
     async def _keep_leased(self) -> NoReturn:
-        """By the snapshots' place, while the bundle gives no lease."""
+        """By the snapshots' place, while the bundle gives no lease. A claim there counts like one of the bundle."""
         while True:
-            await asyncio.sleep(AGAIN_S if self._leased_until_s < self._now_s() else ASK_S)
-            began_s, marker = self._now_s(), self._state.snapshots.marker
-            if marker and self._leased_until_s < began_s + RENEW_S and await attempt(self._is_unclaimed(marker)):
-                self._lease_until(began_s + LOOK_LASTS_S)
+            began_s, snapshots, generation = self._now_s(), self._state.snapshots, self._state.bundle.generation
+            if (snapshots.marker or snapshots.abandoned) and self._leased_until_s < began_s + RENEW_S:
+                try:
+                    if await self._sees_snapshots():
+                        self._lease_until(began_s + LOOK_LASTS_S)
+                        self._claims = {}
+                except Claimed as claim:
+                    if self._leased_until_s < self._now_s():  # else some node sees that the bundle is still ours
+                        self._claims[generation] = str(claim)
+                except Unavailable:
+                    pass
+            pause_s = AGAIN_S if self._leased_until_s < self._now_s() else ASK_S
+            await asyncio.sleep(max(began_s + pause_s - self._now_s(), AGAIN_S / 5))
 
-    async def _is_unclaimed(self, marker: str) -> bool:
-        async with self._site.within(LOOK_S, place := self._env.settings.snapshot_dir):
-            return await is_unclaimed(self._site.open_store(place), marker)
+    async def _sees_snapshots(self) -> bool:
+        """The marker, before and after, shows that this is the place and not an empty mount point."""
+        snapshots, store = self._state.snapshots, self._site.open_store(place := self._env.settings.snapshot_dir)
+        async with self._site.within(LOOK_LASTS_S / 2, place):
+            was_there = (marker := snapshots.marker) and await store.get(marker)
+            await require_unclaimed(store, [marker, *snapshots.abandoned])
+            return bool(was_there and await store.get(marker))
 
     # The word of others
 
@@ -192,7 +216,7 @@ class Lookout:
             return calls.Word(0.0, False, self._site.generation)
         left_s = max(self._looked_until_s - self._now_s(), 0.0)
         leased_s = max(self._leased_until_s - self._now_s(), 0.0)
-        return calls.Word(left_s, self._stayed_up and not self._contradicted, self._site.generation, leased_s)
+        return calls.Word(left_s, self._stayed_up and not self._must_stop, self._site.generation, leased_s)
 
     async def _keep_asking(self) -> NoReturn:
         while True:
@@ -201,7 +225,7 @@ class Lookout:
             ends_s = min(self._until_s, self._leased_until_s if self._state.snapshots.marker else math.inf)
             ends_soon = ends_s < self._now_s() + LOOK_LASTS_S / 2
             cannot_look = leans_on_majority(self._state) or (self._state.bundle.shared and not self.seen)
-            if ends_soon and cannot_look and not self._contradicted:
+            if ends_soon and cannot_look and not self._must_stop:
                 await attempt(self._ask_others())
 
     async def _ask_others(self) -> None:
@@ -213,7 +237,7 @@ class Lookout:
             return
         nodes = [name for name, node in state.nodes.items() if node.started and not node.leaving]
         words += await self._words([node for node in nodes if node != self._env.node and node not in state.control])
-        if sum(word.stayed_up for word in (*words, self._word())) >= majority(len(nodes)) and not self._contradicted:
+        if sum(word.stayed_up for word in (*words, self._word())) >= majority(len(nodes)) and not self._must_stop:
             self._serve_until(began_s + LOOK_LASTS_S)
 
     async def _words(self, nodes: list[str]) -> list[calls.Word]:
