@@ -19,7 +19,7 @@ from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
 from efface.engine.lineage.encoding import decode
-from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.jobs.calls import FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
@@ -27,6 +27,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 
 RECORDS_A_SUMMARY = 200
+READS_A_STEP = 8  # a roll-up may have megabytes of sources
 PREFIX = "nightly/"
 DAY_MS = 86_400_000
 CHECK_S = 5.0
@@ -98,16 +99,13 @@ async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]
         catalog = slice_.catalog
         numbers = catalog.living(call.records)[1]
         numbers = numbers.compress(numbers)
-        async for keys in paced(sorted(catalog.ancestry.reached(numbers)), STEP_ITEMS):
+        async for keys in paced(sorted(catalog.ancestry.reached(numbers)), READS_A_STEP):
             for key in keys:
-                if catalog.recipes.get(key) == SUMMARY and _is_nightly(slice_, key):
-                    found += catalog.keys_of(numbers[np.isin(numbers, decode(slice_.stored(key).head.sources))])
+                item = slice_.stored(key) if catalog.recipes.get(key) == SUMMARY else None
+                if item and item.body and item.body.id.startswith(PREFIX):
+                    found += catalog.keys_of(numbers[np.isin(numbers, decode(item.head.sources))])
     await primary.committed()
     return found
-
-
-def _is_nightly(slice_: Slice, artifact: bytes) -> bool:
-    return slice_.read(slice_.segment_store.get_id, artifact).startswith(PREFIX)
 
 
 async def run_nightly(primary: Primary) -> NoReturn:
