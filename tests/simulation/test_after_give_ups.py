@@ -6,7 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import PATIENCE_S, simulated
 from tests.simulation.test_given_up_moves import NAMES, SHAPE, first_whole_search, give_up
 
 
@@ -38,6 +38,26 @@ async def test_a_snapshot_that_was_rolled_back_counts_again_once_it_is_restored(
     await shop.restore(newer)
     await shop.settle()
     assert await lose_and_give_up(shop) == ["kept", "wanted"]
+
+
+async def report(shop, person):
+    [accepted] = (await shop.ask("erase", s.Erase([s.Target(person)]))).erasures
+    status = await shop.status_after(PATIENCE_S, accepted.id)
+    assert accepted.found is status.found
+    return status.state, status.found, status.records, status.at_least
+
+
+@pytest.mark.parametrize("loss", ["give-up", "restore"])
+@simulated(**SHAPE)
+async def test_a_person_whose_record_was_lost_is_not_reported_as_unknown(shop, loss):
+    snapshot = await store_and_save(shop, "kept")
+    await shop.store(record("lost", "canary"))
+    await (lose_and_give_up(shop) if loss == "give-up" else shop.restore(snapshot))
+    await shop.settle()
+    assert await report(shop, "of lost") == ("complete", None, 0, True)
+    assert await report(shop, "of kept") == ("complete", True, 1, False)
+    await (later := shop.other("later")).store(record("r", "text"))
+    assert await report(later, "nobody") == ("complete", False, 0, False)
 
 
 async def condense(shop):

@@ -50,9 +50,14 @@ async def test_a_person_whose_record_went_with_another_is_not_reported_as_unknow
     await shop.certificate(await shop.erase(**first))
     if between:
         await between(shop)
+    if between is restore:  # which may have lost anybody's record, so the list is looked at itself
+        assert listed(shop) >= {shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ben")}
     ben, typo = (await shop.ask("erase", s.Erase([s.Target("ben"), s.Target("bne")]))).erasures
     assert ben.found is not False and typo.found is not True
-    assert [await told(shop, ben.id), await told(shop, typo.id)] == [UNKNOWN, NOTHING]
+    assert [await told(shop, ben.id), await told(shop, typo.id)] == [
+        UNKNOWN,
+        UNKNOWN if between is restore else NOTHING,
+    ]
     assert (await shop.ask("erase", s.Erase([s.Target("ben")]))).erasures[0].found is None
 
 

@@ -47,6 +47,10 @@ class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
     erasures: list[bytes]
 
 
+class MayHaveLost(ToLedger[bool]):
+    """Whether the tenant may have lost records, of which no trace is left."""
+
+
 class TookRecords(ToLedger[dict[bytes, bool | None]]):
     """Whether each of the erasures is complete and removed a record. None if nobody could count."""
 

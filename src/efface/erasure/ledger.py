@@ -83,6 +83,7 @@ class Tally(Struct):
     ranges: dict[bytes, list[Ranges]] = {}  # by tenant with open erasures, oldest first
     has_witnesses: bool = False  # from the first entry of format 3 on (census.py)
     bystanders: dict[bytes, None] = {}  # erasures that must not say that they found nothing
+    bereft: dict[bytes, None] = {}  # tenants that may have lost records, and nobody can tell whose
 
 
 class Ledger:
@@ -145,6 +146,8 @@ class Ledger:
             return
         tally = self.tally
         self.book.audit.record(entry, command, self.state)
+        if entry.format > 2 and isinstance(command, c.GiveUp | c.Restored | c.Salvage):
+            self._note_loss(entry, command)
         match command:
             case c.Erase():
                 if batch := self.book.add(entry, command):
@@ -221,11 +224,20 @@ class Ledger:
             for batch in batches if self.state.tenants[tenant].shards else ():
                 batch.uncounted = (_NO_SHARD,)
 
+    def _note_loss(self, entry: c.Entry, command: c.GiveUp | c.Restored | c.Salvage) -> None:
+        tenants = self.state.tenants
+        if isinstance(command, c.Restored):
+            self.tally.bereft |= dict.fromkeys(tenants)
+        elif isinstance(command, c.Salvage) or self.state.losses.reloaded_at.get(command.shard) == entry.position:
+            self.tally.bereft |= {key: None for key, tenant in tenants.items() if command.shard in tenant.shards}
+
     def _open(self, entry: c.Entry, batch: Batch) -> None:
         tenant, known = self.state.tenants[batch.tenant], self.tally.ranges.setdefault(batch.tenant, [])
         self.tally.open.setdefault(batch.tenant, []).append(batch)
         if not known or (known[-1].starts, known[-1].owners) != (tenant.starts, tenant.owners):
             known.append(Ranges(batch.id, tenant.starts, tenant.owners))
+        if batch.tenant in self.tally.bereft:
+            self.tally.bystanders |= dict.fromkeys(unpack(batch.digests))
         if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
             is_beyond_telling = tenant.gone and _EVERYTHING not in batch.kinds
             batch.uncounted = (_NO_SHARD,) if is_beyond_telling else tuple(dict.fromkeys(tenant.owners))

@@ -80,6 +80,7 @@ class StatusQueries:
         self._notary = Notary(mirror, ledger.book.merkle, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
+        self._env.net.handle(calls.MayHaveLost, self._may_have_lost)
         self._answer(calls.GetStates, self._states)
         self._answer(calls.TookRecords, lambda call: {each: self._took_records(each) for each in call.erasures})
         self._answer(calls.GetErasure, self._get)
@@ -143,6 +144,10 @@ class StatusQueries:
 
     def _tenant_name(self, tenant: bytes) -> str:
         return self._env.sealer.open_name(self._state.tenants[tenant].sealed_name)
+
+    async def _may_have_lost(self, call: calls.MayHaveLost) -> bool:
+        await self._mirror.reach(call.position)
+        return call.tenant in self._ledger.tally.bereft
 
     def _states(self, call: calls.GetStates) -> list[tuple[s.State, bool | None]]:
         rows = (self._find(erasure, None) for erasure in call.erasures)

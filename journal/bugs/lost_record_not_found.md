@@ -1,0 +1,12 @@
+# A person whose record was lost was reported as not found
+
+- **Found by** a tester (a model), as a lead with no script.
+- **How it showed.** A `give-up` lost a record that was written after the snapshot. Its person's erasure then said
+  `found: false` with exact counts, as for a typing error. The same held after a restore.
+- **Cause.** Only erasures that were open at the loss counted as inexact. Nothing is left that names whom a loss took.
+- **Fix.** The ledger lists the tenants of a shard that is given up or merged from damaged replicas, and all tenants at a restore.
+  A later erasure of theirs that counts nothing has `at_least`, and `found` is null. One that counts something is as before.
+  Only entries of format 3 add to the list, so earlier certificates keep their hashes.
+- **Test.** `test_a_person_whose_record_was_lost_is_not_reported_as_unknown` in `tests/simulation/test_after_give_ups.py`.
+- **Cost.** Those tenants' erasures never again report a typing error. A preview still says what is stored now.
+- **Left.** Losses under an earlier release, and a tenant whose very first write was lost with the cluster, before the bundle knew of it.
