@@ -12,3 +12,5 @@ same moment. Under Linux's defaults the kernel kills the process before any allo
 **What is open.** All replicas of a shard grow alike, so on equal machines they run out together, and may again as they load.
 A reserve like the disk's would refuse writes first. It was not built: any other program on one machine could then stop the
 writes to all of that node's shards.
+
+**Test:** `test_writes_are_refused_before_a_store_runs_out_of_memory`, expected to fail.
