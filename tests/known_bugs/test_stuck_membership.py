@@ -21,3 +21,17 @@ async def test_nodes_that_first_start_while_one_is_dead_can_destroy_keys(shop):
     shop.lose("n2")
     status = await shop.status_after(180, await shop.erase("ada"))
     assert status.state == "complete", status.waiting_on
+
+
+@known_bug("two_voters_while_growing", strict=False)
+async def test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_votes(make_rig):
+    rig = make_rig(1, spares=2)
+    await rig.start()
+    second, third = rig.add_node(), rig.add_node()
+    await second.start()
+    await rig.settle([rig.nodes[0], second])
+    await second.kill()
+    await third.start()
+    async with asyncio.timeout(20):
+        await rig.settle([rig.nodes[0], third])
+        await rig.append()
