@@ -9,9 +9,18 @@
 - **Tests.** `test_no_step_of_a_preview_or_a_page_grows_with_the_person` and
   `test_an_erasure_removes_many_phrases_in_steps_and_none_is_suggested_meanwhile` in `tests/simulation/test_heavy_reads.py`.
 - **Cost.** The first suggestion after such an erasure waits for the removal. Each suggestion takes a task in the store.
-- **Left.** The records are still hidden in one step: 2 s for 500,000 on a crowded machine, where a neighbour's write waited
-  2.3 s, down from 5.2. A million or so would cause a failover. Steps were weighed and not built: the gate and the door both
-  rely on a tombstone being applied whole between two turns. So do the census, the purge, the audit and every write that is
-  under way. Each would have to wait, or to finish the hiding itself, and in a busy tenant one soon would. Hiding in steps before
-  the entry is applied keeps the store behind the log, for which every other tenant's write waits too.
-  Test: `tests/known_bugs/test_stalling_erasures.py`.
+
+## The erasure itself
+
+- **How it showed.** The records were hidden in the step that applies the tombstone: 2 s for 500,000. A million or so could
+  cause a failover.
+- **A wrong guess.** Steps seemed to need every user of a slice to wait or to finish the hiding. But the door knows the
+  tombstone from the first step, so a slice that is half hidden is like a replica that lags. Copies and calls under way are safe.
+- **Options.** Holding the store behind the log makes every tenant's writes wait. Holding back the position that it shows to
+  the gate makes all tenants wait that have a later erasure.
+- **Fix.** A slice hides 8,192 records in a step (`shard/hiding.py`). Meanwhile the board names its tenant for that shard, and
+  the gate is shut for it. The tenant's new calls wait for 2 s, and then get 503. Its jobs are put off. The census and the purge
+  finish the hiding before they begin.
+- **Tests.** `tests/simulation/test_large_erasures.py`. The simulation's schedules also ran with one record to a step, and pauses between.
+- **Cost.** The gate reads one more shared number. While two tenants of one shard are being hidden, the reads of all its tenants wait.
+- **Left.** One native call still lists the person's keys, at the erasure and a few times in its purge.

@@ -1,5 +1,7 @@
 """A few numbers in memory that all processes of a node share. Each cell has one writer; all are zero at a boot."""
 
+import zlib
+from collections.abc import Sequence
 from mmap import mmap
 from typing import NamedTuple
 
@@ -14,6 +16,8 @@ _PURGING = 768  # one for each store process
 _APPLIED = 1024  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
+_HIDING = 4096  # one for each shard
+_SEVERAL = -1
 
 _BEATS_BUSY = 0.15  # what a serving process spends on its wake-ups and rounds, once it has searches
 
@@ -22,6 +26,10 @@ class ServerLoad(NamedTuple):
     busy: float  # the share of its time that a serving process has lately spent working, or waiting for a CPU
     searches_per_s: int = 0
     at_s: float = 0.0  # when it said so
+
+
+def _tag(sealed_name: bytes) -> int:
+    return zlib.crc32(sealed_name) + 1
 
 
 class SharedCounters:
@@ -92,11 +100,18 @@ class SharedCounters:
         self._cells[_PURGING + store] = round(at_s * 1000)
 
     def applied(self, store: int) -> int:
-        """The position through which this store process has set the dead bits of every tombstone."""
+        """The position through which this store process has set the dead bits of every tombstone, or `is_hiding`."""
         return self._cells[_APPLIED + store]
 
     def set_applied(self, store: int, position: int) -> None:
         self._cells[_APPLIED + store] = position
+
+    def is_hiding(self, shard: int, tenant: bytes) -> bool:
+        """Whether the tenant with this sealed name may have dead bits yet to be set. Ask after `applied`."""
+        return bool(cell := self._cells[_HIDING + shard]) and cell in (_SEVERAL, _tag(tenant))
+
+    def set_hiding(self, shard: int, tenants: Sequence[bytes]) -> None:
+        self._cells[_HIDING + shard] = _SEVERAL if len(tenants) > 1 else sum(map(_tag, tenants))
 
     def serving(self, shard: int) -> int:
         """Odd while the shard's index may be read. It rises with each change, so a reader can tell that none came."""

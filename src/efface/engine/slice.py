@@ -35,6 +35,7 @@ from efface.engine.unconfirmed import New, Put, Stored, Unconfirmed
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
+STEP_HIDDEN = 8192
 
 T = TypeVar("T")
 
@@ -96,6 +97,7 @@ class Slice:
       the only way to forget. Each updates all four before it returns, and any exception in one closes the replica.
     - What is dead is in neither the index nor the suggest list, or is `leaving` that. It is hidden before anything of
       its batch is shown.
+    - While it `is_hiding`, some of what a tombstone covers is still alive, and the gate must not open.
     - An artifact is shown only while every one of its sources is here and alive.
     - A record that is admitted as `new` is shown only after `confirm`.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
@@ -120,6 +122,7 @@ class Slice:
         self.publishing = asyncio.Semaphore(PUBLISHERS)
         self.condensing = asyncio.Lock()
         self._confirming = asyncio.Lock()
+        self._unhidden: list[bytes] = []
         self.closed = self._failed = False
 
     @property
@@ -228,7 +231,7 @@ class Slice:
 
     def _fail(self, error: Exception) -> Refused | Unavailable:
         """Closes the replica until this slice has been loaded afresh from its files. Its peers take over meanwhile."""
-        env, self._failed = self.context.env, True
+        env, self._failed, self._unhidden = self.context.env, True, []
         if not self.closed:
             self.context.on_failure(self, isinstance(error, Corrupt))
         if not isinstance(error, OSError | Corrupt):
@@ -333,12 +336,33 @@ class Slice:
             raise self._fail(error) from error
 
     def erase(self, targets: Iterable[bytes]) -> None:
-        """Applies tombstones: what they cover, and all that descends from it, is dead on return."""
+        """Applies tombstones: what they cover, and all that descends from it, is dead on return, unless `is_hiding`."""
         try:
-            self._hide(list(dict.fromkeys(self.catalog.heads.covered(b"".join(targets), False))), [])
+            self._unhidden += self.catalog.heads.covered(b"".join(targets), False)
+        except Exception as error:
+            raise self._fail(error) from error
+        self.hide_some()
+
+    @property
+    def is_hiding(self) -> bool:
+        """The door stops the rest already, so it is as on a replica that lags, and may be copied and written over."""
+        return bool(self._unhidden)
+
+    def hide_some(self) -> None:
+        """One step's share. Each leaves a whole lineage, as an erasure of those records alone would."""
+        some = b"".join(self._unhidden[-STEP_HIDDEN:])
+        del self._unhidden[-STEP_HIDDEN:]
+        try:
+            self._hide(list(dict.fromkeys(self.catalog.heads.covered(some, False))), [])
             self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error
+
+    async def hide_rest(self) -> None:
+        while self.is_hiding:
+            await asyncio.sleep(0)
+            if self.is_hiding:
+                self.hide_some()
 
     def _hide(self, keys: list[bytes], died: list[int]) -> None:
         """Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand."""
@@ -457,5 +481,5 @@ class Slice:
     def close(self) -> None:
         if not self.closed:
             self.closed = True
-            self.unconfirmed = Unconfirmed()
+            self.unconfirmed, self._unhidden = Unconfirmed(), []
             self.index.close()

@@ -10,15 +10,17 @@ is left when it purges. That may be less, since records move, and a start destro
 import asyncio
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.errors import Unavailable
 from efface.base.items import Kind
 from efface.base.tasks import Signal, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
-from efface.engine.slice import Slice
+from efface.engine.slice import STEP_HIDDEN, Slice
 from efface.erasure.driver import Records, Removed
 from efface.proof.custody import Asked, Debt
 from efface.shard.replica import Replica
@@ -173,10 +175,17 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
         own = catalog.records - len(guests), catalog.chunks - sum(guests)
         yield [*own, slice_.phrases.total(), len(catalog.waiting), catalog.artifacts, 0, 0]
         return
-    keys, numbers = _covered(slice_, debt, target), list[int]()
+    while slice_.is_hiding:  # which notes the phrases and jobs that go with each record
+        with suppress(Unavailable):
+            slice_.hide_some()
+        yield None
+    keys, numbers, reached = _covered(slice_, debt, target), list[int](), set[bytes]()
     records = chunks = phrases = jobs = 0
     for at in range(0, len(keys), HEADS_A_STEP):
         if at:
+            if len(numbers) >= STEP_HIDDEN:
+                reached |= catalog.ancestry.reached(numbers)
+                numbers = []
             yield None
         for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
             if head and (stubs or not head.purged):
@@ -189,5 +198,6 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
                         phrases + lost[0],
                         jobs + lost[1],
                     )
-    built = [key for key in catalog.ancestry.reached(numbers) if catalog.heads[key].version] if numbers else []
+    reached |= catalog.ancestry.reached(numbers) if numbers else set()
+    built = [key for key in reached if (head := catalog.heads.get(key)) and head.version]
     yield [records, chunks, phrases, jobs, len(built), sum(key in catalog.recipes for key in built), 0]

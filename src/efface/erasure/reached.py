@@ -57,6 +57,7 @@ class ReachedRecords:
         await primary.writable()
         for tenant, targets in call.erasures.items():
             if slice_ := primary.replica.find(tenant):
+                await slice_.hide_rest()
                 known, dropped = slice_.bystanders, set(unpack(call.dropped.get(tenant, b"")))
                 async for some in paced(unpack(targets), RECORDS_AN_ENTRY):
                     if listed := [one for one in some if known.may_be_anybody or known.has(one) or one in dropped]:

@@ -30,7 +30,7 @@ class Gate:
     """It is open only if every erasure that was acknowledged before the read index was made is dead in the replica.
 
     - This process has applied the log through the read index, so it knows the tenant's latest tombstone.
-    - The replica's store process has applied that tombstone too.
+    - The replica's store process has applied that tombstone too, and hidden all that it covers.
     - The replica is loaded, and the log calls it trusted, so it knows every subject of every record.
     - It reads no clock, and where it cannot tell it is not open.
     """
@@ -48,7 +48,7 @@ class Gate:
             return Verdict.CLOSED
         if self._board.applied(shard % self._stores) < tenant.erased_at or self._state.position < at.position:
             return Verdict.LAGGING
-        return _OPEN
+        return Verdict.LAGGING if self._board.is_hiding(shard, tenant.sealed_name) else _OPEN
 
     def opened(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> int:
         """0 unless it is open for all these shards; else a number that changes if one of them ever closes."""

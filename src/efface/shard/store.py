@@ -25,6 +25,7 @@ from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads, refilling
+from efface.shard.hiding import Hiding
 from efface.shard.replica import Replica
 from efface.shard.replication import mending, succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -57,6 +58,7 @@ class Store:
         self.duties.append(linking.settle_leftovers)
         self.index_due: dict[Slice, None] = {}
         self.index_stirred = Signal()
+        self._hiding = Hiding(env, numbers)
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
         self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
@@ -101,7 +103,7 @@ class Store:
         self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
-        await together(*map(self._live, replicas), *map(vouching.vouch_if_alone, replicas))
+        await together(self._hiding.run(), *map(self._live, replicas), *map(vouching.vouch_if_alone, replicas))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
@@ -118,6 +120,7 @@ class Store:
                     debt = debt_of(self.state, replica.number, self.state.position, {command.tenant: command.digests})
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
                         slice_.erase(unpack(debt.tombstones(command.tenant)))
+                    self._hiding.follow(slice_)
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
             self.env.board.set_flipped(command.move.source, self.state.position)
         elif isinstance(command, c.BeginMove) and command.move.target in self.replicas:
@@ -222,6 +225,8 @@ class Store:
 
     def as_primary(self, kind: type[ToPrimary], handler: Callable[[Primary, ToPrimary], Awaitable[Any]]) -> None:
         async def handle(call: ToPrimary) -> Any:
+            await self.mirror.reach(call.position)
+            await self._hiding.wait(call.shard, call.tenant)
             return await handler(await self.primary(call.shard, call.term, call.position), call)
 
         self.env.detours.handle(kind, handle)
@@ -240,11 +245,13 @@ class Store:
 
         async def later(call: Read) -> Any:
             await self.mirror.reach(call.position)
+            await self._hiding.wait(call.shard, call.tenant)
             answer = begin(call)
             answer = await answer if inspect.isawaitable(answer) else answer
             return finish(call, answer)
 
         def at_once(call: Read) -> Any:
-            return later(call) if self.state.position < call.position else finish(call, begin(call))
+            must_wait = self.state.position < call.position or self._hiding.has(call.shard, call.tenant)
+            return later(call) if must_wait else finish(call, begin(call))
 
         self.env.detours.handle(kind, later if inspect.iscoroutinefunction(read) else at_once)

@@ -34,6 +34,7 @@ from efface.shard.writes.artifacts import derive, draft_of
 from efface.shard.writes.inheriting import Inheritance
 from efface.shard.writes.updates import body_of, rewritten_in
 
+HIDING_S = 1.0
 PREPARE_S = 30.0
 RETRY_S = 0.5
 PARENT_PENDING_S = 10.0  # a fallback: the parent's own change hastens its children
@@ -315,6 +316,9 @@ class Jobs:
             if worker and self.failures.is_kept_from(job, worker):
                 self.queue.put_off(job, PREPARE_S)
                 passed.append(job)
+                continue
+            if slice_.is_hiding:
+                self.queue.put_off(job, HIDING_S)
                 continue
             if (lease := self._begin(slice_, job, recipe, ask, worker)) is None:
                 continue

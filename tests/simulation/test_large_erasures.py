@@ -1,0 +1,91 @@
+"""An erasure of very many records is applied in steps, and only its own tenant waits for them."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.tasks import attempt
+from efface.engine.slice import Slice
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
+from tests.simulation.steps import calls_by_step
+
+NAMES = [f"r{n}" for n in range(12)]
+
+
+@simulated(nodes=1)
+async def test_no_step_of_an_erasure_grows_with_the_person(shop):
+    async def erase(person):
+        await shop.erase(person)
+        await shop.found("anything")  # once the store has applied it
+
+    steps = []
+    for person, records in ("small", 4000), ("large", 64_000):
+        await shop.store(*(s.Record(f"{person}{n}", [person]) for n in range(records)))
+        steps.append(max(await calls_by_step(shop.world, erase(person))))
+    assert steps[1] < 4 * steps[0], steps
+
+
+@pytest.fixture
+def held(monkeypatch):
+    """While the list is not empty, no erasure gets past its first two records. Its steps then take time."""
+    holds, hide_some, sleep, stalled = [True], Slice.hide_some, asyncio.sleep, []
+
+    def hide_unless_held(slice_):
+        if holds and slice_.catalog.hidden and slice_.is_hiding:
+            stalled[:] = [True]
+        else:
+            hide_some(slice_)
+
+    monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)
+    monkeypatch.setattr(Slice, "hide_some", hide_unless_held)
+    monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s or 0.001 * bool(holds and stalled)))
+    return holds
+
+
+async def begin_erasure(shop):
+    await shop.store(*(record(name, "canary", who="ann", suggest=["canary"]) for name in NAMES), record("b", "canary"))
+    await shop.store(summary("hers", NAMES[:1], "canary"))
+    await shop.store(record("unembedded", "canary", who="ann", embedded=False))
+    assert len(await shop.found("canary")) == len(NAMES) + 3
+    return await shop.erase("ann")
+
+
+@simulated()
+async def test_nothing_of_the_person_is_served_between_the_steps_and_other_tenants_go_on(shop, held):
+    await (other := shop.other("other")).store(record("stays", "canary"), record("goes", "canary", who="cy"))
+    erasure = await begin_erasure(shop)
+    terms = [shard.term for shard in shop.shards]
+    await other.erase("cy")
+    assert await other.found("canary") == ["stays"]
+    assert await other.is_stored(record("new", "text"))
+
+    for node in shop.world.machines:
+        through = shop.through(node)
+        reply = await attempt(through.once("search", s.Search(text="canary")))
+        assert not reply or (reply.partial and not reply.hits)
+        assert not await attempt(through.once("get_record", id="r0"))
+        assert not await attempt(through.once("get_artifact", id="hers"))
+    assert not await shop.is_stored(summary("late", NAMES[:1], "canary"))
+    assert not await shop.is_stored(record("r0", "canary", who="bob"))
+    assert await shop.lease() == []
+    assert (await shop.status_after(10, erasure)).state != "complete"
+
+    held.clear()
+    assert await shop.found("canary") == ["b"]
+    certificate = await shop.certificate(erasure)
+    assert (certificate["records"], certificate["removed"]["suggest_phrases"]) == (len(NAMES) + 1, 3 * len(NAMES))
+    assert [shard.term for shard in shop.shards] == terms
+
+
+@simulated()
+async def test_replicas_that_restart_between_the_steps_hide_the_rest(shop, held):
+    erasure = await begin_erasure(shop)
+    await asyncio.sleep(1)
+    for machine in shop.world.machines.values():
+        machine.kill()
+        machine.start()
+    held.clear()
+    await shop.certificate(erasure)
+    assert await shop.found("canary") == ["b"]
