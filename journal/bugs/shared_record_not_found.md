@@ -27,6 +27,7 @@ primary has looked at it. A primary that restarted and took its shard back had l
 **Cost.** One more write in each purge that changes the list, of up to 512 KB. Past 32,768 people in a slice the list is
 dropped, and that tenant's erasures no longer say `found: false`. The log has a new command.
 
-**Still open.** The list goes back with a snapshot that is restored, and the loader keeps no subject of an erased row. And
-if all replicas crash between such an early purge and the next pass, none has the name. Both need a stub to carry it
-for a while, which is the link that this avoids. Earlier releases kept no list.
+The list goes back with a snapshot that is restored, but [no erasure says `found: false` after a restore](lost_record_not_found.md).
+
+**Still open.** If all replicas crash between such an early purge and the next pass, none has the name. That needs a stub to
+carry it for a while, which is the link that this avoids. Earlier releases kept no list.

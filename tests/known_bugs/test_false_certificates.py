@@ -1,6 +1,5 @@
 """A certificate says what is not so."""
 
-from efface.api import schemas as s
 from tests.known_bugs.marks import known_bug
 from tests.simulation.scripted import simulated
 from tests.simulation.test_bystanders import erase_ada_during_another_purge, restart
@@ -10,17 +9,5 @@ from tests.simulation.test_bystanders import erase_ada_during_another_purge, res
 @simulated()
 async def test_a_person_is_listed_though_all_replicas_crash_just_after_the_record_is_purged(shop):
     await erase_ada_during_another_purge(shop, restart)
-    await shop.certificate(erasure := await shop.erase("ben"))
-    assert (await shop.ask("get_erasure", id=erasure)).found is not False
-
-
-@known_bug("bystander_lost_in_a_restore")
-@simulated()
-async def test_a_person_is_listed_again_after_a_restore_from_before_the_other_erasure(shop):
-    await shop.store(s.Record("shared", ["ada", "ben"]))
-    snapshot = await shop.snapshot()
-    await shop.certificate(await shop.erase("ada"))
-    await shop.restore(snapshot)
-    await shop.settle()
     await shop.certificate(erasure := await shop.erase("ben"))
     assert (await shop.ask("get_erasure", id=erasure)).found is not False

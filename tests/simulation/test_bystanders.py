@@ -118,3 +118,14 @@ async def test_past_the_longest_list_nobody_is_reported_as_unknown(shop, monkeyp
     await shop.certificate(await shop.erase("ada"))
     assert len(listed(shop)) == 1
     assert [await told(shop, await shop.erase(name)) for name in ("ben", "eve")] == [UNKNOWN, (True, 1, False)]
+
+
+@simulated()
+async def test_a_person_is_listed_again_after_a_restore_from_before_the_other_erasure(shop):
+    await shop.store(s.Record("shared", ["ada", "ben"]))
+    snapshot = await shop.snapshot()
+    await shop.certificate(await shop.erase("ada"))
+    await shop.restore(snapshot)
+    await shop.settle()
+    await shop.certificate(erasure := await shop.erase("ben"))
+    assert (await shop.ask("get_erasure", id=erasure)).found is not False
