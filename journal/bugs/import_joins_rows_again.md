@@ -11,6 +11,9 @@ counted as a pause.
 
 **Fix.** Only a space is a pause, and a line with an address under a person's heading is never prose.
 
+A second tester showed the same with customer ids such as `C-52` (`import_joins_rows_of_numbered_people`), so those count as
+addresses do.
+
 **Test.** `test_a_row_between_stray_quotes_is_no_prose_because_its_id_is_longer`.
 
 **Cost.** A few more valid texts are refused, with the cure.

@@ -19,6 +19,10 @@ outdated vector, the roll-up would stay short of that parent.
 The script still failed at first: the mark waited up to five minutes for the next report, while no job was listed. So a retry now
 reports at once.
 
+A tester then showed two more cases (`rollup_stays_without_taken_back_vector`). After a restart, a child did not wait for a
+parent's first vector, since no worker had asked yet. So an artifact that is taken back says so until it is embedded. And a
+plain `reembed` took back without queuing the builds.
+
 **Test.** tests/simulation/test_retried_embeddings.py, in ten cases.
 
 **Cost.** One more field in a record's detail, and a rebuild of each descendant after such a retry.
