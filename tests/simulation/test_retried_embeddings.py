@@ -71,3 +71,37 @@ def test_a_roll_up_follows_a_parent_that_is_embedded_after_a_retry(parent, cure,
         assert rebuild.inputs[0].vector != build.inputs[0].vector
 
     script()
+
+
+@pytest.mark.parametrize("parent", ["record", "artifact"])
+@pytest.mark.parametrize("cure", ["retry", "reembed"])
+def test_a_roll_up_waits_for_a_first_vector_that_is_taken_back_though_no_worker_has_asked(parent, cure):
+    @scenario(builtin_workers=False)
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.ask("put_settings", s.Settings(refresh_after_s=10))
+        await plain.store(
+            record("r", "text"), record("other", "hard" if parent == "record" else "easy", embedded=False)
+        )
+        [version] = await plain.store(NOTE)
+        await plain.reembed()  # which queues its embedding
+        above = s.Parent(record="other") if parent == "record" else s.Parent(artifact=NOTE.id, version=version)
+        await plain.store(summary("top", [], None, above))
+        while len(await plain.set_aside()) < (2 if parent == "record" else 1) or not await plain.text("top"):
+            assert clients.world.loop.now_s < 300
+            for job in await plain.lease():
+                if job.recipe == "embed" and job.inputs[0].text == "hard":
+                    await plain.ask("fail_jobs", s.FailJobs([job.token]))
+                else:
+                    await plain.complete(job)
+            await asyncio.sleep(0.25)
+        assert await plain.text("top") == "hard"
+        await plain.fail_over(0)
+        await (plain.reembed() if cure == "reembed" else retry(plain, ""))
+        for _ in range(20):
+            assert await plain.lease("summary") == []
+            await asyncio.sleep(1)
+        [rebuild] = [job for job in await plain.work(30) if job.recipe == "summary"]
+        assert rebuild.inputs[0].vector
+
+    script()

@@ -82,6 +82,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts
     writes: Writes = ()
     outdated: bool = False  # `reembed` has left its vector to a build, which has yet to succeed
+    retried: bool = False  # its embedding was set aside and is due again, and its children's builds wait for that
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

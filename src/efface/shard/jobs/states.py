@@ -33,16 +33,16 @@ def _with_job(artifact: Item, job: str) -> Item:
     return Item(replace(artifact.head, job=job), artifact.body)
 
 
-def _with_outdated(artifact: Item, outdated: bool) -> Item:
+def _marked(artifact: Item, **marks: bool) -> Item:
     body = body_of(artifact)
-    detail = replace(artifact_detail(body.detail), outdated=outdated)
+    detail = replace(artifact_detail(body.detail), **marks)
     return Item(artifact.head, replace(body, detail=encode_detail(detail)))
 
 
 def left_to_build(artifact: Item) -> Item:
     """After reembed. It is marked if its new vector depends on a build."""
     is_served = any(chunk.text and chunk.vector for chunk in body_of(artifact).chunks)
-    return _with_outdated(artifact, True) if is_served and artifact.head.job != EMBED else artifact
+    return _marked(artifact, outdated=True) if is_served and artifact.head.job != EMBED else artifact
 
 
 def places_to_embed(item: Item) -> list[int]:
@@ -56,7 +56,7 @@ def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
     chunks = [Chunk(chunk.text, vectors[at]) if at in due else chunk for at, chunk in enumerate(body.chunks)]
     if item.head.kind is Kind.ARTIFACT:
         own, item = artifact_detail(body.detail), Item(item.head, replace(body, chunks=chunks))
-        return _with_job(_with_outdated(item, False), SET_ASIDE + own.recipe if own.outdated else "")
+        return _with_job(_marked(item, outdated=False, retried=False), SET_ASIDE + own.recipe if own.outdated else "")
     detail = record_detail(body.detail)
     return revised(item, chunks, replace(detail, outdated=tuple(at for at in detail.outdated if at not in due)))
 
@@ -81,7 +81,8 @@ def set_aside(item: Item, place: int) -> Item:
 def taken_back(item: Item) -> Item:
     """With all that was set aside in it queued again. A record is marked, so that what descends from it follows."""
     if item.head.kind is Kind.ARTIFACT:
-        return _with_job(item, item.head.job.removeprefix(SET_ASIDE))
+        marked = _marked(item, retried=True) if item.head.job == SET_ASIDE + EMBED else item
+        return _with_job(marked, item.head.job.removeprefix(SET_ASIDE))
     body = body_of(item)
     detail = replace(record_detail(body.detail), set_aside=(), unreported=True, retried=item.head.seqno)
     return revised(item, body.chunks, detail)
@@ -114,7 +115,9 @@ def to_reembed(item: Item) -> Item | None:
     if item.head.kind is Kind.ARTIFACT:
         return taken_back(item) if item.head.job else to_embed(item)
     outdated = tuple(at for at, chunk in enumerate(body.chunks) if chunk.vector)
-    detail = replace(record_detail(body.detail), outdated=outdated, set_aside=())
+    if record_detail(body.detail).set_aside:
+        body = body_of(item := taken_back(item))
+    detail = replace(record_detail(body.detail), outdated=outdated)
     return revised(item, body.chunks, detail) if body.chunks else None
 
 

@@ -209,7 +209,7 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    if (old.head.sources, before.label, replace(was, read=now.read, outdated=False)) != (
+    if (old.head.sources, before.label, replace(was, read=now.read, outdated=False, retried=False)) != (
         new.head.sources,
         after.label,
         now,
