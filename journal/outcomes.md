@@ -7,14 +7,14 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 
 | Outcome | Rows | Means |
 | --- | --- | --- |
-| Fixed | 26 | The test named shows it |
-| Partly fixed | 46 | The test shows a part, and the row says what is left |
+| Fixed | 27 | The test named shows it |
+| Partly fixed | 47 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 6 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 7 | Left, since this release is about correctness |
-| Not reached | 11 | A fix may exist, however large, and none was built |
+| Not reached | 9 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N27 | An update is not an erasure | Not a bug | Nothing promises that it is. An erasure reaches every version |
 | N28 | An erased row's past influence on the index | Not reached | Each purge would have to train the tenant's index anew |
 | N29 | Verification skips files, and counts may be low | Partly fixed | A count of records is exact or marked: `test_a_restore_does_not_certify_that_an_erasure_found_nothing`. The rest is as it was |
-| N30 | A `write` token can test for erased ids, unlisted | Not reached | A writer must learn that its write was not kept. The audit trail could count such writes, and does not |
+| N30 | A `write` token can test for erased ids, unlisted | Fixed | `test_writes_that_tell_who_is_erased_are_in_the_trail_though_the_process_is_killed_as_it_replies` |
 | N31 | Nodes, `fsync` and etcd are trusted | Not reached | A node cannot check its own code or disk. But entries of the log could be signed, and are not |
 | N32 | A minority holds all three replicas | No fix possible | More disks are lost than there are copies. With three replicas on seven nodes, some minority holds them all |
 | N33 | Under five nodes, a write is on two disks | No fix possible | More disks are lost than there are copies, and a majority with them. To ask for three of three would let one loss stop all writes |
@@ -59,7 +59,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N39 | A late write with no `seen` | No fix possible | Nothing in it tells it from a new write |
 | N40 | Reads are not linearizable | Partly fixed | What was read stays within reach of erasure: `test_a_summary_of_what_was_read_goes_with_the_person`. No new record is shown or saved before its commit: `tests/simulation/test_uncommitted_records.py`. An update can still be seen and lost |
 | N41 | A chunk has no vector until a worker has run | No fix possible | The model is the user's. The chunk is found by its words at once |
-| N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb` it can fall to 0.94 |
+| N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb`, a search among over 32,768 alike vectors is `partial` |
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |
 | N44 | One nearly full disk stops its shards' writes | Partly fixed | [It counts as a lost node after a minute](bugs/one_full_disk_stops_writes.md): `test_one_nearly_full_disk_stops_no_writes_for_long`. A shard with one replica still takes no write until it is copied, or one more loss would lose it |
 | N45 | Bystanders lose shared records, and wait for summaries | No fix possible | The cluster was never told which words are whose, and the old summary holds the erased person. Hiding wins. How long a rebuild takes is speed |
@@ -118,11 +118,11 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7, N12 and N25 gained a fix |
 | K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
-| K15 | A person whose record went with another's is "not found" | Not reached | [It needs a new kind of item](bugs/open/shared_record_not_found.md). Shown by `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown` |
+| K15 | A person whose record went with another's is "not found" | Partly fixed | `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown`. [Not after a restore from before](bugs/shared_record_not_found.md) the other erasure. Shown by `test_a_person_is_listed_again_after_a_restore_from_before_the_other_erasure` |
 | K16 | An emptied cell, and a rounded id | Partly fixed | `test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import`. In one column, an emptied cell is the same bytes as a blank line, so nothing can tell them apart |
 | K17 | A bare cursor is taken from any history | Fixed | `test_a_cursor_from_another_history_is_refused` |
 | K18 | Tied hits swap, and a deep hybrid rank is off by one | Fixed | `test_tied_hits_whose_keys_share_32_bits_come_in_one_order`, `test_a_hybrid_score_counts_a_deep_rank_of_the_vector_rightly` |
-| K19 | A broken worker gets a sound input set aside | Partly fixed | `test_a_broken_worker_beside_a_sound_one_sets_nothing_aside`. Not for workers with one token and no lasting name |
+| K19 | A broken worker gets a sound input set aside | Partly fixed | `test_a_broken_worker_beside_a_sound_one_sets_nothing_aside`. Not for nameless workers with one token, if the broken one wins that job every time and fails no other |
 | K20 | A rebuild may pass 1,000,000 sources | Not a bug | The limit is for posting. To refuse the rebuild would take a summary from its bystanders |
 | K21 | A killed process loses lines of the audit trail | Partly fixed | `test_who_looked_or_was_refused_is_in_the_trail_though_the_process_is_killed_as_it_replies`. [The count of repeats](bugs/killed_process_loses_look_ups.md) can be lost, or any token could grow the log without bound |
 | K22 | A wrong `tls` is not named | Fixed | `tests/node/test_tls_check.py`. Of only two founders, neither can tell who is right |

@@ -193,7 +193,7 @@ def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> N
     except TimeoutError as error:
         raise Stop(Exit.NOT_YET, str(error), "`efface erasure show ID` says what one waits for.") from error
     for item, erasure in zip(items, erasures, strict=True):
-        item.state, item.found = erasure.state, item.found if erasure.found is None else erasure.found
+        item.state, item.found = erasure.state, (item.found or None) if erasure.found is None else erasure.found
     if any(item.found for item in items):
         remark("Complete: every copy of those records is gone. `efface erasure certificate ID` gives the proof.")
 
@@ -211,12 +211,13 @@ def _show_result(preview: Preview, repeats: Sequence[Entry], as_json: bool) -> N
         about = {"tenant": preview.tenant, "unknown_tenant": preview.unknown_tenant, "total": preview.total}
         print_json(about | {"targets": targets})
     else:
-        rows = [(item.erasure, item.state, item.label, "" if item.found else "nothing found") for item in preview.items]
+        notes = {True: "", False: "nothing found", None: "unknown"}
+        rows = [(item.erasure, item.state, item.label, notes[item.found]) for item in preview.items]
         click.echo(table(["ERASURE", "STATE", "TARGET", ""], rows))
 
 
 def _show_caveats(preview: Preview) -> None:
-    if missed := {item.erasure for item in preview.items if not item.found}:
+    if missed := {item.erasure for item in preview.items if item.found is False}:
         remark(f"Nothing was found for {counted(len(missed), 'target')}. What arrives later is refused.")
     if mentions := preview.mentions_left():
         remark(f"Still to deal with: {counted(mentions, 'other record')} with an erased address, listed above.")

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.errors import Unavailable
-from efface.base.items import EMBED, Chunk, Item, Kind
+from efface.base.items import EMBED, Chunk, Item, Kind, artifact_detail
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
@@ -378,13 +378,16 @@ class Jobs:
     def _awaits(self, slice_: Slice, parent: bytes) -> bool:
         """A parent that has content holds its children up only while there is a worker to improve it.
 
-        An outdated vector always does, as a record's does, since its new one queues no rebuild.
+        A vector that is outdated or taken back always does, as a record's does, since its new one queues no rebuild.
         """
         if (recipe := slice_.catalog.waiting.by_key.get(parent)) is None:
             return False
         if self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent):
             return True
-        return recipe == EMBED and any(chunk.vector for chunk in body_of(slice_.stored(parent)).chunks)
+        if recipe != EMBED:
+            return False
+        body = body_of(slice_.stored(parent))
+        return artifact_detail(body.detail).retried or any(chunk.vector for chunk in body.chunks)
 
     def is_served(self, tenant: bytes, recipe: str) -> bool:
         """Whether a worker that could do such a job has asked for one lately."""
