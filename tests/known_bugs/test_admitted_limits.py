@@ -21,6 +21,7 @@ async def test_old_copies_of_all_folders_bring_nobody_back_without_a_shared_bund
     await asyncio.sleep(5)
     backup = Backup(shop.world)
     await shop.certificate(await shop.erase("ada"))
+    await asyncio.sleep(1)  # or a simulated call that is still on its way would tell the old folders of the present
     with running_on(shop.world, backup):
         assert not await within(30, lambda: shop.once("get_record", id="a"))
 
