@@ -15,12 +15,12 @@ needs no index, but many processes read the log. To refuse every torn log would 
 A note at every sync would do the same for damage that etcd can still make good.
 
 **Fix.** The index is in the node's shared memory, and on no disk (`node/wal_indexes.py`). Before a checkpoint writes its first
-page, it notes in `*.db-copied` how far the log is synced. A log that ends before that at a start counts as damaged, and is
+page, it notes in `*.db-copied` how far the log is synced. A log that is gone or ends before that at a start counts as damaged, and is
 fetched again.
 
 **Tests.** `test_damage_to_the_index_of_the_write_ahead_log_lets_no_erased_person_back`,
 `test_damage_after_a_crash_is_not_believed_though_a_reader_held_the_checkpoint_back` and
 `test_a_power_cut_may_take_the_frames_after_a_checkpoint`.
 
-**Cost.** One more `fdatasync` at each checkpoint. Another program that opens a running node's database shares no locks on
+**Cost.** Two more `fdatasync` calls at each checkpoint. Another program that opens a running node's database shares no locks on
 its write-ahead log, so it should read a copy.

@@ -127,6 +127,22 @@ def test_damage_after_a_crash_is_not_believed_though_a_reader_held_the_checkpoin
             assert Quiet(crashed).is_condemned() or rows(crashed) == ROWS, at
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_write_ahead_log_may_be_gone_only_if_all_of_it_was_copied(tmp_path, is_deleted):
+    def is_condemned_without_it():
+        log = after_crash(live, crashed := tmp_path / "crashed")
+        log.unlink(missing_ok=True) if is_deleted else log.write_bytes(b"")
+        return Quiet(crashed).is_condemned()
+
+    with held_back(live := tmp_path / "live"):
+        assert is_condemned_without_it()
+    assert not is_condemned_without_it()
+    with contextlib.closing(Quiet(live).open("log")) as db:
+        db.execute("INSERT INTO later VALUES (1)")
+        empty_write_ahead_log(db)
+        assert not is_condemned_without_it()
+
+
 def test_a_power_cut_may_take_the_frames_after_a_checkpoint(tmp_path):
     with held_back(live := tmp_path / "live") as log, contextlib.closing(Quiet(live).open("log")) as db:
         synced = log.stat().st_size

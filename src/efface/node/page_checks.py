@@ -32,6 +32,7 @@ _FRAME_HEADER = struct.Struct(">II8xII")  # the page's number, the database's si
 _FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
 _SALT_AT, _FRAME_SALT_AT = slice(16, 24), slice(8, 16)  # it is new whenever the log begins again
 _NOTE = struct.Struct(">8sQ")  # a salt and a length, before their checksum
+_NOTHING_COPIED = _NOTE.pack(b"", 0)
 
 _synced: dict[str, bytes] = {}  # by database: the note that a checkpoint would have to leave now
 
@@ -55,6 +56,11 @@ class _CheckedVfs(apsw.VFS):
         elif flags[0] & apsw.SQLITE_OPEN_WAL:
             kind = _WriteAheadLog
         return kind(self.base, name, flags)
+
+    def xDelete(self, filename: str, syncdir: bool) -> None:
+        if filename.endswith("-wal"):
+            _write_note(filename.removesuffix("-wal"), _NOTHING_COPIED)
+        super().xDelete(filename, syncdir)
 
 
 class _File(apsw.VFSFile):
@@ -82,23 +88,28 @@ class _Database(_File):
 
 class _WriteAheadLog(_File):
     _uncommitted_at = math.inf  # this connection's frames from here on may get their checksums only at the commit
-    _committed = b""  # a note of its last commit
+    _committed = _committing = b""  # notes of its last commit, and of one whose page has yet to be written
 
     def xWrite(self, data: Any, offset: int) -> None:
-        if not offset:
+        if not offset:  # the database has all that it held
             self._committed = b""
-            if not self.xFileSize():  # a power cut may leave a new file with no header, and that is no damage
-                _write_note(self._database, _NOTE.pack(b"", 0))
+            _write_note(self._database, _NOTHING_COPIED)
+        committing, self._committing = self._committing, b""
         super().xWrite(data, offset)
+        self._committed = committing or self._committed
         if len(data) == _FRAME_HEADER.size:
             commits = _FRAME_HEADER.unpack(data)[1]
             self._uncommitted_at = math.inf if commits else min(offset, self._uncommitted_at)
             if commits:
-                self._committed = _NOTE.pack(bytes(data[_FRAME_SALT_AT]), offset + _FRAME_BYTES)
+                self._committing = _NOTE.pack(bytes(data[_FRAME_SALT_AT]), offset + _FRAME_BYTES)
+
+    def xTruncate(self, newsize: int) -> None:
+        _write_note(self._database, _NOTHING_COPIED)
+        super().xTruncate(newsize)
 
     def xSync(self, flags: int) -> None:
         super().xSync(flags)
-        _synced[self._database] = self._committed
+        _synced[self._database] = self._committing or self._committed  # a header that is rewritten comes last
 
     def xRead(self, amount: int, offset: int) -> bytes:
         start = offset - _FRAME_HEADER.size
@@ -125,11 +136,10 @@ def _write_note(database: str, note: bytes) -> None:
 
 def lacks_copied_frames(database: Path) -> bool:
     """Whether the write-ahead log would now end before frames that a checkpoint has copied. Ask before opening."""
-    try:
-        note, log = Path(f"{database}-copied").read_bytes(), Path(f"{database}-wal").read_bytes()
-    except FileNotFoundError:
-        return False
-    if not log or zlib.crc32(note[: _NOTE.size]).to_bytes(4) != note[_NOTE.size :]:
+    note, log = (
+        path.read_bytes() if (path := Path(f"{database}-{end}")).exists() else b"" for end in ("copied", "wal")
+    )
+    if zlib.crc32(note[: _NOTE.size]).to_bytes(4) != note[_NOTE.size :]:
         return False
     (salt, length), previous = _NOTE.unpack_from(note), log[_LOG_HEADER_BYTES - CHECKSUM_BYTES : _LOG_HEADER_BYTES]
     if not _is_sound_header(log[:_LOG_HEADER_BYTES]):
