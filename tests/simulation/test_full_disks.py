@@ -8,6 +8,7 @@ from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.shard.jobs import nightly
+from tests.set_up import need
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import record
 from tests.simulation.scenarios import TENANT, scenario, write
@@ -126,3 +127,19 @@ async def test_a_nearly_full_node_that_is_needed_stays_in_its_shards_and_signs(s
     await asyncio.sleep(300)
     assert ("n2", "verified") in await shop.outcomes(await shop.erase("ada"))
     assert shop.world.etcd.state.nodes["n2"].incarnation == 1
+
+
+@simulated(nodes=6, shards=2)
+async def test_a_nearly_full_node_whose_replicas_would_fill_another_disk_stays_in_its_shards(shop):
+    other = shop.other("other")
+    await shop.store(*(record(f"r{number}", "text " * 10_000) for number in range(20)))
+    await other.store(record("a", "canary", who="ada"))
+    need(not set(shop.shards[0].members) & set(other.shards[0].members), "two shards on separate nodes")
+    for name in other.shards[0].members:
+        (disk := shop.world.machines[name].disk).write_file("ballast", bytes(8 << 20))
+        disk.fill(disk.used_bytes // 2 + 600_000)
+    shop.nearly_fill(shop.shards[0].members[-1])
+    await asyncio.sleep(120)
+    assert await other.is_stored(record("b", "text"))
+    for tenant in shop, other:
+        assert (await tenant.status_after(30, await tenant.erase("ada"))).state == "complete"

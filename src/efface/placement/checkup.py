@@ -15,22 +15,20 @@ from efface.base.room import room_on
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control.state import ClusterState
 from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
+from efface.placement.full_disk import FullDisk
 
 CHECKUP_S = 1.0
 ANSWER_S = 30.0
 SETTLED_S = 10.0  # a process that has lived this long is in no crash loop
-FULL_S = 60.0  # in which the operator, a purge or a merge may make room, before the others go on without the node
 DISK_FULL = Notice("disk_full", "its disk is nearly full, so it takes no writes", True)
 STARTING = Notice("starting", "it is starting", True)
 
 
 class Checkups:
     def __init__(
-        self, env: Environment, state: ClusterState, unfit: Callable[[], tuple[str, ...]], is_spare: Callable[[], bool]
+        self, env: Environment, state: ClusterState, unfit: Callable[[], tuple[str, ...]], full_disk: FullDisk
     ) -> None:
-        """`is_spare` says whether the other nodes could take writes without this one."""
-        self._env, self._state, self._unfit, self._is_spare = env, state, unfit, is_spare
-        self._full_s = 0.0
+        self._env, self._state, self._unfit, self._full_disk = env, state, unfit, full_disk
         processes = [Address(env.node, "supervisor"), *env.processes]
         self._told = {process: [STARTING] for process in processes}
         self._unanswered = dict.fromkeys(processes, 0)  # ticks; counting them keeps our own pause from blaming it
@@ -41,7 +39,7 @@ class Checkups:
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
-        await together(*asking, every(TICK_S, self._judge), self._call_backs.run())
+        await together(*asking, every(TICK_S, self._judge), self._call_backs.run(), self._full_disk.run())
 
     @property
     def notices(self) -> tuple[Notice, ...]:
@@ -82,7 +80,6 @@ class Checkups:
     async def _judge(self) -> None:
         self._unanswered = {process: ticks and ticks + 1 for process, ticks in self._unanswered.items()}
         self._room = room_on(self._env.disk)
-        self._full_s = self._full_s + TICK_S if self._room.spare_bytes <= 0 else 0.0
         if sickness := self._diagnose():
             self._sickness = sickness
             self._probation.lapse()
@@ -96,7 +93,7 @@ class Checkups:
             return f"its {_names(stuck)} process is stuck"
         if posted := [notice.text for told in self._told.values() for notice in told if notice.name == SICK]:
             return posted[0]
-        if self._room.is_exhausted or (self._full_s >= FULL_S and self._is_spare()):
+        if self._room.is_exhausted or self._full_disk.should_leave:
             return "its disk is full"
         if unreached := self._call_backs.unreached:
             return f"other nodes cannot dial it (its ports for {_names(unreached)})"

@@ -15,6 +15,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 from efface.placement.checkup import DISK_FULL, STARTING, Checkups
+from efface.placement.full_disk import FullDisk
 
 BEAT_S = 0.5
 AWAY_S = 3.0
@@ -66,7 +67,8 @@ class Health:
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
         self._rejoined_s: dict[str, float] = {}  # how long ago, while too recently for a new absence to count
         self._ticks = 0
-        self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit, self._is_spare)
+        full_disk = FullDisk(mirror.env, mirror.state, self._roomy)
+        self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit, full_disk)
         self._mute: list[str] = []
         self._sick_s: dict[str, float] = {}
         self._ailments: dict[str, tuple[float, int]] = {}  # how long each has been sick, and the tick when it last was
@@ -111,12 +113,10 @@ class Health:
         known = self._state.nodes.get(node)
         return self._state.absences.waited_s(node, "sick", (known.incarnation,)) if known else 0
 
-    def _is_spare(self) -> bool:
-        """Whether the other nodes that are well and have room are a majority, and enough for a write."""
+    def _roomy(self) -> list[str]:
         state = self._state
         well = [node for node in state.members if state.usable(node) and node not in (self._env.node, *self.away_s)]
-        roomy = sum(DISK_FULL not in self._said.get(node, ()) for node in well)
-        return self.in_touch and roomy >= max(majority(state.size), state.min_disks)
+        return [node for node in well if self.in_touch and DISK_FULL not in self._said.get(node, ())]
 
     def is_away(self, node: str) -> bool:
         return node in self.away_s
