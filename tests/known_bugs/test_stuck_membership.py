@@ -4,7 +4,7 @@ import asyncio
 
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 
 
 @known_bug("added_while_one_is_dead_keeps_keys")
@@ -35,3 +35,13 @@ async def test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_v
     async with asyncio.timeout(20):
         await rig.settle([rig.nodes[0], third])
         await rig.append()
+
+
+@known_bug("first_of_two_never_returns")
+@simulated(nodes=2)
+async def test_the_first_node_of_two_comes_back_on_an_empty_disk(shop):
+    await shop.store(record("r1", "text"))
+    (first := shop.world.machines["n1"]).kill()
+    first.swap_disk()
+    first.start()
+    assert await within(120, lambda: shop.through("n2").is_stored(record("r2", "text")))
