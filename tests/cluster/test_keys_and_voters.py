@@ -73,25 +73,6 @@ def test_with_no_shared_bundle_the_command_keeps_every_erasure(tmp_path):
         wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")
 
 
-def test_six_of_eleven_nodes_go_on_by_themselves_and_take_the_voters_back(tmp_path):
-    with LocalCluster(tmp_path, nodes=11, shards=1, **SMALL) as cluster:
-        cluster.wait_healthy()
-        with Client(cluster.client_toml, urls=cluster.urls[-2:], retry_s=180) as client:
-            client.put_records("a", [record(1), record(2)])
-            client.erase("a", "u1").wait(60)
-            nodes = client.cluster().nodes
-            lost = [number for number, node in enumerate(nodes) if node.control and not node.wanted][:5]
-            for number in lost:
-                cluster.kill(number)
-            assert [bool(client.get_record("a", f"r{number}")) for number in (1, 2)] == [False, True]
-            client.erase("a", "u2").wait(120)
-        for number in lost:
-            cluster.start(number)
-        cluster.wait_healthy()
-        with Client(cluster.client_toml, urls=[cluster.urls[lost[0]]]) as client:
-            assert not client.get_record("a", "r2")
-
-
 def test_erasures_wait_for_a_removed_node_until_its_processes_have_ended(tmp_path):
     with LocalCluster(tmp_path, nodes=4, shards=1, **SMALL) as cluster:
         cluster.wait_healthy()

@@ -45,7 +45,6 @@ from efface.node.calls import Usage
 from efface.placement.health import Health
 from efface.placement.lost import LostShards
 from efface.placement.overseer import Overseer
-from efface.placement.stranding import Stranding
 from efface.server.probe import Probe
 from efface.server.service import NodeService
 from efface.shard import upkeep
@@ -138,8 +137,7 @@ async def run_steward(
         )
 
     env.net.handle(Stats, stats)
-    chores = overseer.run(), keep_up(env, recovering=Stranding(mirror, health).run), every(CHECKPOINT_S, checkpoint)
-    await together(mirror.run(), health.run(), *chores, once_booted())
+    await together(mirror.run(), health.run(), overseer.run(), every(CHECKPOINT_S, checkpoint), once_booted())
 
 
 async def _data_key(env: Environment) -> DataKey:
