@@ -11,6 +11,7 @@ from efface.base.tasks import attempt_all, every
 from efface.cluster.control.model import majority
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.state import ClusterState
+from efface.cluster.etcd.process import ROOM_BYTES
 from efface.cluster.keys.replica_keys import FOLDER
 
 LOOK_S = 1.0
@@ -57,6 +58,7 @@ class FullDisk:
             needed = await env.disk.run(partial(_bytes_in, env.disk, FOLDER))
         except OSError:  # a file has gone meanwhile
             return False
+        needed += ROOM_BYTES * (env.node in state.control)  # its vote may pass on too
         return spare.keys() >= set(self._roomy()) and min(spare.values(), default=0) > needed
 
 
