@@ -7,10 +7,10 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 
 | Outcome | Rows | Means |
 | --- | --- | --- |
-| Fixed | 27 | The test named shows it |
+| Fixed | 26 | The test named shows it |
 | Partly fixed | 47 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
-| Tried and failed | 6 | An attempt did not fix it, or could not make it happen |
+| Tried and failed | 7 | An attempt did not fix it, or could not make it happen |
 | No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 7 | Left, since this release is about correctness |
@@ -61,9 +61,9 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N41 | A chunk has no vector until a worker has run | No fix possible | The model is the user's. The chunk is found by its words at once |
 | N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb`, a search among over 32,768 alike vectors is `partial` |
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |
-| N44 | One nearly full disk stops its shards' writes | Partly fixed | [It counts as a lost node after a minute](bugs/one_full_disk_stops_writes.md): `test_one_nearly_full_disk_stops_no_writes_for_long`. A shard with one replica still takes no write until it is copied, or one more loss would lose it |
+| N44 | One nearly full disk stops its shards' writes | Partly fixed | [It counts as a lost node after a minute](bugs/one_full_disk_stops_writes.md), if every other node has room for its replicas: `test_one_nearly_full_disk_stops_no_writes_for_long`. A shard with one replica still takes no write until it is copied, or one more loss would lose it |
 | N45 | Bystanders lose shared records, and wait for summaries | No fix possible | The cluster was never told which words are whose, and the old summary holds the erased person. Hiding wins. How long a rebuild takes is speed |
-| N46 | Five lost voters stop a large cluster | Partly fixed | [The nodes recover by themselves](bugs/five_voters_of_eleven.md): `test_six_of_eleven_nodes_go_on_without_five_voters`. Calls fail for about a minute first. Above 51 nodes, 26 keepers must still be left |
+| N46 | Five lost voters stop a large cluster | Tried and failed | [A recovery with no operator](bugs/open/five_voters_of_eleven.md) made some faults worse, and was undone. Shown by `test_six_of_eleven_nodes_go_on_without_five_voters` |
 | N47 | A node with no data counts as lost | No fix possible | It cannot vouch for what it has forgotten, nor give shares that it lacks. A dead node cannot be told from one that is cut off |
 | N48 | A lost shard's erasures wait | No fix possible | To complete them, the keys of the only copies must go. Stored data wins over time, and the people are hidden meanwhile |
 | N49 | With `encrypt=false`, a dead node holds up erasures | Partly fixed | Not once it is removed or replaced: `test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasure`. Until then there is no key to destroy, and no word to rest on |
@@ -78,7 +78,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N58 | One core builds a tenant's summaries | Speed or scale | |
 | N59 | Targets of latency are missed | Speed or scale | |
 | N60 | The fault runs are short, and missed a planted bug | Partly fixed | `test_a_status_that_goes_back_is_caught_on_real_nodes`. They still have at most nine nodes |
-| D1 | A full disk needs no operator | Fixed | N44: `test_writes_go_on_without_one_nearly_full_disk_and_its_node_catches_up_later` |
+| D1 | A full disk needs no operator | Partly fixed | As N44. The rest is shown by `test_one_nearly_full_disk_stops_no_writes_though_another_could_not_take_its_replicas` |
 | D2 | A cut-off node never gives a wrong answer | Partly fixed | After `recover`, as N2. After a restore, as N1 |
 | D3 | After a restore the old nodes answer nothing | Partly fixed | As N1 and N6. The promise stays, and names the gaps |
 | D4 | No clock takes part | Corrected | None does in the gate. The guarantees now name the two rules that time a wait. See N6 |
