@@ -118,7 +118,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7, N12 and N25 gained a fix |
 | K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
-| K15 | A person whose record went with another's is "not found" | Partly fixed | `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown`. [Not after a restore from before](bugs/shared_record_not_found.md) the other erasure. Shown by `test_a_person_is_listed_again_after_a_restore_from_before_the_other_erasure` |
+| K15 | A person whose record went with another's is "not found" | Partly fixed | `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown`. [Not if all replicas crash](bugs/shared_record_not_found.md) during the other's purge. Shown by `test_a_person_is_listed_though_all_replicas_crash_just_after_the_record_is_purged` |
 | K16 | An emptied cell, and a rounded id | Partly fixed | `test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import`. In one column, an emptied cell is the same bytes as a blank line, so nothing can tell them apart |
 | K17 | A bare cursor is taken from any history | Fixed | `test_a_cursor_from_another_history_is_refused` |
 | K18 | Tied hits swap, and a deep hybrid rank is off by one | Fixed | `test_tied_hits_whose_keys_share_32_bits_come_in_one_order`, `test_a_hybrid_score_counts_a_deep_rank_of_the_vector_rightly` |
@@ -132,8 +132,8 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K26 | Each artifact copies all its ancestors | Partly fixed | The memory and the 503: `tests/simulation/test_inherited_lineage.py`. [On disk](bugs/open/flattened_lineage.md) it still does |
 | K27 | A chain or roll-up does not return between erasures | Speed or scale | [Each link is built once, with no wait between](bugs/chain_trickle.md): `tests/simulation/test_returning_chains.py`. What is left is the time of the builds |
 | K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/test_heavy_writes.py`, `tests/simulation/test_writes_at_the_limits.py`. A neighbour's write can still wait 8 s |
-| K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`. The erasure still hides in one step |
-| K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed |
+| K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`, `test_no_step_of_an_erasure_grows_with_the_person`. [One native call](bugs/big_person.md) still lists the person's keys |
+| K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed. Shown by `test_no_step_of_a_keyword_search_grows_with_the_query` |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
 | K32 | What a slow node does to the others | Partly fixed | As N54. A link that is 4 s late can still fail writes on three nodes, and searches on a slow disk were not tried |
 | K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |
@@ -141,9 +141,9 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K35 | Calls were held for 6 to 8 s, and an early 429 | Speed or scale | The cause is still not traced |
 | K36 | A node was revoked twice, and summaries came late | Partly fixed | `test_a_node_that_returns_is_not_revoked_again_for_the_same_absence`. The late summaries were not reached |
 | K37 | A range stays frozen | Partly fixed | Not for a full disk: `test_a_spread_to_a_full_disk_does_not_stop_writes`. It waits for a lost shard, and no longer: `test_a_frozen_range_moves_once_its_lost_shard_is_back_or_given_up` |
-| K38 | After a restart, a ticket waits behind an import | Not reached | The size of each write would have to be stored |
+| K38 | After a restart, a ticket waits behind an import | Not reached | The size of each write would have to be stored. Shown by `test_a_small_write_in_the_midst_of_an_import_is_embedded_first_after_a_restart` |
 | K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place |
-| K40 | A store ends when its table of heads has no memory | Not reached | [The ending is safe, and stays](bugs/open/memory_runs_out.md). Nothing refuses writes before it |
+| K40 | A store ends when its table of heads has no memory | Not reached | [The ending is safe, and stays](bugs/open/memory_runs_out.md). Nothing refuses writes before it. Shown by `test_writes_are_refused_before_a_store_runs_out_of_memory` |
 | K41 | Expired certificates, and a lost admin token or `ca.key` | Partly fixed | As N55. A cure for the other two would be a new command |
 | K42 | Going to etcd 3.6 too early | Fixed | `test_a_node_goes_to_3_6_only_from_a_release_that_mends_the_list_of_members`, with programs that only report a version. 3.6 itself was not to be had |
 | K43 | A node on an empty disk cannot find the cluster | Not a bug | [It does](bugs/two_waits_that_did_not_repeat.md), on real nodes with two of three founders replaced. No test has that case |
