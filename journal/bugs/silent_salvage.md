@@ -28,4 +28,4 @@ Two tests that expected the merge now first demand that no whole answer is given
 **Cost.** The shard waits for an operator where it used to go on, also on a lone node with one damaged record. So it does if each
 replica has lost a different slot, or is on an old disk that happens to lack nothing. `give-up` then loses nothing.
 
-**Left.** A disk that is put back after its node came back empty is taken for the right one.
+A disk that is put back later is [judged by its stamp](lost_disk_told_from_older.md).

@@ -9,7 +9,7 @@ import pytest
 
 from efface.base.era import Era
 from efface.cluster.etcd import process, upkeep
-from efface.cluster.etcd.calls import ControlSet, DiskRecovered, EnterEra
+from efface.cluster.etcd.calls import ControlSet, DiskRecovered, EnterEra, GetStanding
 from efface.cluster.etcd.member import DiskWentBack, EraEnded
 from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
 from efface.cluster.etcd.process import Folder
@@ -75,6 +75,22 @@ async def test_an_old_disk_is_found_and_stays_old_until_the_log_knows(three, reb
     assert node.member.disk_is_current
     await node.kill()
     assert await restart(node)
+
+
+async def test_an_old_disk_tells_the_stamp_that_it_came_with_and_that_of_the_lost_one(three):
+    node = three.nodes[2]
+    await node.kill()
+    node.copy_disk()
+    old = read_notes(node.config).stamp
+    assert await restart(node)
+    await node.kill()
+    last = read_notes(node.config).stamp
+    node.restore_disk()
+    for _ in range(2):  # until the log knows
+        assert not await restart(node)
+        standing = await node.tell(GetStanding())
+        assert old == standing.stamp < standing.lost_stamp <= last
+        await node.kill()
 
 
 async def test_an_emptied_node_gives_no_vote_to_a_member_that_is_behind(three, caplog):

@@ -8,6 +8,8 @@ import pytest
 from efface.api import schemas as s
 from efface.base.disk import RealDisk
 from efface.base.tasks import attempt, insist
+from efface.cluster.etcd.calls import Standing
+from efface.cluster.etcd.stamps import LEAP
 from efface.cluster.keys.replica_keys import FOLDER, has_lost_replicas, manifest_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
@@ -66,6 +68,39 @@ async def test_such_a_shard_loses_nothing_if_one_of_its_disks_is_put_back(client
     machine.swap_disk(image)
     machine.start()
     assert await found(world, tenant) == ["ann's", "bob's", "late"]
+
+
+@pytest.mark.parametrize("wrong", [["empty", "old"], ["old", "empty", "old"], ["old"], ["empty"]], ids="-".join)
+def test_only_the_disks_that_were_lost_end_the_loss_whichever_came_between(wrong):
+    @bare(evict_after_s=3600.0)
+    async def run(clients):
+        world = clients.world
+        tenant, machines = (await a_tenant_on_each_shard(world))[0], list(map(world.machines.get, losing(world, 0)[0]))
+        old = {machine: (machine.disk.image(), machine.databases.after_kill()) for machine in machines}
+        await put(world, tenant, "late", "eve")
+        for machine in machines:
+            machine.kill(power=True)
+        right = {machine: (machine.disk, machine.databases) for machine in machines}
+        stamps = {"empty": 0, "old": LEAP + 99, "right": LEAP + 101}
+
+        for leaps, kind in enumerate([*wrong, "right"], 1):
+            for machine in machines:
+                machine.kill()
+                disk, databases = (old if kind == "old" else right)[machine]
+                machine.swap_disk(None if kind == "empty" else (disk.image(), databases.after_kill()))
+                machine.standing = Standing(stamp=stamps[kind], lost_stamp=leaps * LEAP + 100)
+                machine.start()
+            for _ in range(2 * (kind != "right")):  # the second start finds the disk current
+                await asyncio.sleep(15.0)
+                assert any(problem.startswith("lost: ") for problem in (await world.ask("cluster")).problems)
+                for machine in machines:
+                    machine.kill()
+                    machine.standing = Standing(stamp=(leaps + 1) * LEAP + 100)
+                    machine.start()
+        assert await found(world, tenant) == ["ann's", "bob's", "late"]
+        await world.until(lambda: unwhole(world) or world.etcd.state.losses.stamps, 120)
+
+    run()
 
 
 def test_a_node_whose_tenants_have_all_been_erased_has_lost_no_replica(tmp_path):

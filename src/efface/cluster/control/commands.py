@@ -229,6 +229,8 @@ class Restarted(Base):
     unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
     is_blank: bool = False  # its disk is another, or its folder of replicas is gone, so what it `lacks` is lost
     lacks: tuple[int, ...] = ()  # the shards of which it has no file
+    stamp: int = 0  # that its disk came with
+    lost_stamp: int = 0  # if that is another disk: the last that was heard from the one before
 
 
 class Stopping(Base):

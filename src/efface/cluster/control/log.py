@@ -381,7 +381,8 @@ class Log:
         doubted = standing.unvouched or standing.trusted
         is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
         lacks = replica_keys.missing_replicas(env.disk, config.shards)
-        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, is_blank, lacks)
+        disk = is_blank, lacks, standing.stamp, standing.lost_stamp
+        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk)
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)

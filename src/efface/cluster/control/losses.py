@@ -12,6 +12,8 @@ from msgspec import Struct
 from efface.cluster.control.commands import Restarted
 from efface.cluster.control.model import Shard, without
 
+SAME_HISTORY = 1 << 31  # a disk's stamp never rises by as much, and a replacement's leaps by more (etcd/stamps.py)
+
 
 class Losses(Struct):
     latest_at: int = 0  # a position
@@ -20,7 +22,8 @@ class Losses(Struct):
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
     emptied: dict[int, tuple[str, ...]] = {}  # by shard: holders that came back with nothing, and are not whole again
     incomplete: dict[int, tuple[str, ...]] = {}  # the same of those that lack items. No start ends this, but a load
-    outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk. Nothing but being whole ends this
+    outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk
+    stamps: dict[int, dict[str, int]] = {}  # by shard and holder: the last of the disk that it lost, until it is whole
 
     def lacking(self, shard: int) -> set[str]:
         """The holders that may lack something which they had synced."""
@@ -30,7 +33,7 @@ class Losses(Struct):
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard] = position
-            for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated:
+            for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated, self.stamps:
                 by_shard.pop(shard, None)
 
     def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
@@ -47,13 +50,20 @@ class Losses(Struct):
     def note_disk(self, start: Restarted, shards: Sequence[Shard]) -> None:
         lacks = set(start.lacks)
         for number, shard in enumerate(shards):
-            if number in lacks:
-                if start.is_blank and start.node in shard.holders:
-                    _note(self.emptied, number, start.node, True)
-            elif start.node in self.emptied.get(number, ()):  # its disk is back
-                _note(self.emptied, number, start.node, False)
-            elif start.is_blank and start.node in shard.holders:
-                _note(self.outdated, number, start.node, True)
+            is_holder = start.node in shard.holders
+            if start.lost_stamp and is_holder:
+                self.stamps.setdefault(number, {}).setdefault(start.node, start.lost_stamp)
+            if number not in lacks and self._is_back(start, number):
+                for by_shard in self.emptied, self.outdated:
+                    _note(by_shard, number, start.node, False)
+            elif start.is_blank and is_holder:
+                _note(self.emptied if number in lacks else self.outdated, number, start.node, True)
+
+    def _is_back(self, start: Restarted, shard: int) -> bool:
+        """Whether these are the files that the node lost. Where only their folder went, its manifest judges them."""
+        if last := self.stamps.get(shard, {}).get(start.node):
+            return last <= start.stamp < last + SAME_HISTORY
+        return start.node in self.emptied.get(shard, ())
 
     def note_files(self, shard: int, node: str, lacks_items: bool) -> None:
         _note(self.incomplete, shard, node, lacks_items)
@@ -62,6 +72,8 @@ class Losses(Struct):
         for node in nodes:
             for by_shard in self.emptied, self.incomplete, self.outdated:
                 _note(by_shard, shard, node, False)
+        if left := {node: stamp for node, stamp in self.stamps.pop(shard, {}).items() if node not in nodes}:
+            self.stamps[shard] = left
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

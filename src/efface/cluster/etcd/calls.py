@@ -96,6 +96,8 @@ class Standing(Struct, array_like=True):
 
     unvouched: bool = False  # a bare majority found nothing against it, and a node that is away may know better
     trusted: bool = False  # the operator accepts it
+    stamp: int = 0  # that the disk came with
+    lost_stamp: int = 0  # if it is old: the highest that anyone has heard from the disk whose place it has taken
 
 
 class GetStanding(Call[Standing]):

@@ -45,6 +45,8 @@ class Notes(Struct):
     former: list[Member] = []  # the latest to leave the control set, which may run etcd until their successors do
     unvouched: bool = False  # it started with a bare majority, and the log does not know yet
     bundle_moved_to: str = ""
+    found_stamp: int = 0  # that the disk came with. While it is old, this and the next stay as they are
+    lost_stamp: int = 0  # the highest that was shown against it
 
 
 def notes_path(config: NodeConfig) -> Path:

@@ -47,7 +47,7 @@ class Stamper:
         net.handle(calls.EnterEra, lambda call: self.adopt(call.control))
         net.handle(Recall, self._on_recall)
         net.handle(DiskRecovered, self._on_recovered)
-        net.handle(calls.GetStanding, lambda _: calls.Standing(self._notes.unvouched, self._trusted))
+        net.handle(calls.GetStanding, self._on_get_standing)
         net.handle(calls.BootWitnessed, self._on_witnessed)
         net.handle(calls.ShowBundle, self._on_bundle_shown)
 
@@ -65,6 +65,8 @@ class Stamper:
     async def check_disk(self, trust: bool) -> None:
         """Waits for a verdict, and records it."""
         notes = self._notes
+        if not notes.is_old:
+            notes.found_stamp = notes.stamp
         verdict, highest = await self._gather_verdict(trust)
         if self._own_stamp_heard > notes.stamp:  # from a peer that was not asked
             verdict = Verdict.OLD
@@ -209,6 +211,11 @@ class Stamper:
         stamp, stayed_up = notes.heard.get(call.node, 0), call.node in self._heard_first_hand
         return Recollection(stamp, stayed_up, forgot, notes.control, self._is_checked and not forgot)
 
+    def _on_get_standing(self, _: calls.GetStanding) -> calls.Standing:
+        notes = self._notes
+        lost_stamp = max(notes.lost_stamp, self._own_stamp_heard) if notes.is_old else 0
+        return calls.Standing(notes.unvouched, self._trusted, notes.found_stamp, lost_stamp)
+
     async def _on_recovered(self, _: DiskRecovered) -> None:
         if self._notes.is_old:
             self._notes.is_old = False
@@ -248,6 +255,8 @@ class Stamper:
         log.warning(
             "the data folder is %s: this node will catch up before it serves", "old" if notes.stamp else "empty"
         )
+        if not notes.is_old:
+            notes.found_stamp, notes.lost_stamp = notes.stamp, highest
         notes.is_old, notes.seat = True, Seat.NONE
         await self._save(highest + LEAP)
 
