@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base import spellings
 from efface.base.digests import unpack
 from efface.base.net import wire
+from efface.client.session import WRITE_PATIENCE_S
 from efface.engine.index import terms
 from efface.engine.purge import compact
 from efface.server import writing
@@ -326,5 +327,24 @@ def test_a_batch_of_tickets_full_of_links_goes_in_short_calls():
         links = " ".join(f"a/b/c/d/e/f/g/h/{n}@x.y--a--b--c--d--e--f--g--h" for n in range(700))
         await write_once(plain, *(record(name, links) for name in "abcd"))
         assert len(calls) > 1
+
+    script()
+
+
+def test_a_batch_that_outlasts_the_clients_patience_gets_further_at_each_try(monkeypatch):
+    monkeypatch.setattr(stint, "HEAVY_US", 0)
+
+    @scenario(nodes=1, builtin_workers=False)
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("r", "text"))
+        delay(clients, 1, lambda _, __, call: is_a(call, "WriteArtifacts"))
+        left = [summary(f"s{n}", ["r"], "text") for n in range(40)]
+        while left:
+            async with asyncio.timeout(WRITE_PATIENCE_S):
+                results = (await plain.world.ask("write_artifacts", plain.tenant, s.WriteArtifacts(left, ""))).results
+            assert results[0].status == "stored"
+            left = [post for post, result in zip(left, results, strict=True) if result.status != "stored"]
+        assert [await plain.text(f"s{n}") for n in range(40)] == ["text"] * 40
 
     script()

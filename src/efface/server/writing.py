@@ -1,5 +1,6 @@
 """Tenants, records and artifacts on their way in: ids become digests, vectors are checked, and shards are chosen."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal
 
@@ -29,6 +30,7 @@ from efface.shard.routing import MOVED_S, ask_primary
 STEP_WEIGHT = 1 << 20  # in characters of text
 NAMES_A_STEP = 128
 CALL_BYTES = 4 << 20  # of records, and the rest of the last one's writes
+REPLY_S = 7.0  # after which a client that retries gets what has been stored, before it gives up and begins anew
 SEEN_S = (
     60.0  # a primary can tell what became of a try only if the item has had few writes since its `seen`, or that is 0
 )
@@ -180,14 +182,14 @@ class Writing(Erasing):
         moving: list[int] = []
         fenced: list[int] = []
         unsettled: dict[bytes, Outcome | None] = {}  # an id's later writes must go again too, to stay later
-        sent = seen if retries_fenced else dict(seen)
+        sent, reply_at_s = (seen, math.inf) if retries_fenced else (dict(seen), now_s() + REPLY_S)
 
         async def write(shard: int, places: list[int]) -> None:
             before, count = dict(sent), len(places)  # one `seen` for every part, as if they were one call
             earlier = calls.Earlier()
             if sizes:
                 places = [places[n] for run in group([keys[at] for at in places]).values() for n in run]
-            while places:
+            while places and (len(places) == count or now_s() < reply_at_s):
                 part = _first_part(places, keys, sizes) if sizes else places
                 try:
                     places = places[await write_part(shard, part, before, earlier) :]
