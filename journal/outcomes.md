@@ -135,7 +135,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`, `test_no_step_of_an_erasure_grows_with_the_person`. [One native call](bugs/big_person.md) still lists the person's keys |
 | K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed. Shown by `test_no_step_of_a_keyword_search_grows_with_the_query` |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
-| K32 | What a slow node does to the others | Partly fixed | As N54. A link that is 4 s late can still fail writes on three nodes, and searches on a slow disk were not tried |
+| K32 | What a slow node does to the others | Partly fixed | As N54. Searches on a slow disk, and a slow leader of etcd, were not tried |
 | K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |
 | K34 | A replica's copy had not ended after five minutes | Tried and failed | It did not repeat. Silence begins the comparison again, but what was copied stays: `test_a_copy_under_writes_ends_though_it_is_interrupted_again_and_again`. Millions of items were not tried |
 | K35 | Calls were held for 6 to 8 s, and an early 429 | Speed or scale | The cause is still not traced |
