@@ -12,7 +12,7 @@ from efface.shard.replication.primary import Primary
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scenarios import is_a
-from tests.simulation.scripted import PATIENCE_S, simulated, within
+from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 
 
 def carries_items(call):
@@ -59,6 +59,38 @@ async def test_a_record_that_a_lone_replica_has_shown_outlasts_that_replica(shop
     for machine in peers:
         machine.start()
     await asyncio.sleep(30)
+    assert await shop.found("text") == ["first", "uncommitted"]
+
+
+@simulated(nodes=2)
+async def test_of_two_nodes_the_voter_answers_after_a_restart_while_the_other_is_dead(shop):
+    await shop.store(record("first", "text"))
+    for machine in shop.world.machines.values():
+        machine.kill()
+    shop.world.machines["n1"].start()
+    assert await shop.through("n1").found("text") == ["first"]
+
+
+@simulated(nodes=2)
+async def test_of_two_nodes_a_record_that_one_has_shown_stays_though_the_other_leads_next(shop):
+    first, other = await leave_uncommitted(shop)
+    need(first.name == "n1", "the voter as the primary")
+    first.kill()
+    shop.world.wires.taps[:] = [lambda sender, to, _: 1e6 if other.name in (sender[0], to.node) else None]
+    first.start()
+    assert await within(PATIENCE_S, lambda: is_shown(shop.through(first.name)), 0.01)
+    first.kill()
+    shop.world.wires.taps.clear()
+    load = Replica.load
+
+    async def load_once_deposed(replica):
+        await reach("the other to lead", lambda: shop.shards[0].primary == other.name)
+        await load(replica)
+
+    with mock.patch.object(Replica, "load", load_once_deposed):
+        first.start()
+        await reach("the other to lead", lambda: shop.shards[0].primary == other.name)
+        await shop.settle()
     assert await shop.found("text") == ["first", "uncommitted"]
 
 

@@ -153,7 +153,8 @@ class Primary:
                 await self._progress.wait(1.0)
         self._whole = True
         self._progress.notify()
-        await self._until_trusted_have_all()
+        # Of two nodes no spare can copy this one. But it is never dropped either, so the other merges it if it leads.
+        await self._until_trusted_have_all(but_silent=self.state.size == 2)
         self.replica.note_level()
         while not self._is_level:
             await self._progress.wait(1.0)
