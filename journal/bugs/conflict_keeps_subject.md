@@ -25,15 +25,5 @@ job result, an update or a repeat.
 
 **Cost.** A fenced record is read once more.
 
-## The subject that stayed unseen
-
-**How it showed.** A write that ended in doubt after its first step left a subject whose erasure took the record. A get did not list it.
-
-**Fix.** The first step also stores the new ids, apart from those of the version. A get lists them, but while that write is the
-record's last, it first asks the primary whether they are committed. That is the rejected option without its fault.
-
-**Test.** `test_a_write_that_a_failover_cut_after_its_subjects_is_finished_or_in_doubt`, which now reads the subjects three times.
-
-**Cost.** A get of such a record takes one more call, and gets 503 while the shard takes no writes.
-
-**Left.** The log has only digests. So a subject that a restore or a `give-up` takes from it has no id for a get to list.
+**Left.** A write that ends in doubt may leave a subject that lineage lists and a get does not.
+[That is open](open/subject_of_a_cut_write.md).

@@ -122,12 +122,13 @@ def test_a_write_that_a_failover_cut_after_its_subjects_is_finished_or_in_doubt(
         request = s.WriteRecords([update], first.seen)
         world.spawn(attempt(world.ask("write_records", TENANT, request, node=shard.primary)))
         await asyncio.sleep(0.5)
-        assert (await world.ask("get_record", TENANT, id="ticket", node=shard.primary)).subjects == ["ann"]
+        before = await world.ask("get_record", TENANT, id="ticket", node=shard.primary)
+        assert (before.version, before.subjects) == (version, ["ann"])
         world.wires.taps.clear()
         await plain.fail_over(0)
         await world.until(lambda: unwhole(world), 60)
+        assert await plain.ask("get_record", id="ticket") == before  # one version, one content
         assert await plain.text("ticket") == "ann asks"
-        assert (await plain.ask("get_record", id="ticket")).subjects == ["ann", "bob"]
         if meanwhile == "a job result":
             assert await plain.complete(*await plain.lease()) == ["stored"]
         if rival := {"an update": "closed", "a repeat": "ann asks"}.get(meanwhile):
@@ -138,7 +139,6 @@ def test_a_write_that_a_failover_cut_after_its_subjects_is_finished_or_in_doubt(
         else:
             assert result.status == "stored" and result.version > version
         assert await plain.text("ticket") == (rival or WORDS)
-        assert (await plain.ask("get_record", id="ticket")).subjects == ["ann", "bob"]
 
     script()
 

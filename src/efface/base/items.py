@@ -65,7 +65,6 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     writes: Writes = ()
     begun: bytes = b""  # the mark of a write that has put its subjects and not its content, until any write is stored
     retried: int = 0  # until it is reported: its seqno just before a chunk that was set aside was taken back
-    added: tuple[str, ...] = ()  # subjects of writes that have put no more than that. They belong to no version
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

@@ -15,7 +15,7 @@ from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
 from efface.server.front import Front, not_found
 from efface.shard import calls
-from efface.shard.routing import across_moves, ask_primary
+from efface.shard.routing import across_moves
 from efface.shard.writes.updates import body_of
 
 SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
@@ -38,12 +38,7 @@ class Reading(Front):
         body = body_of(item)
         detail, chunks = record_detail(body.detail), [s.ChunkText(chunk.text) for chunk in body.chunks]
         meta = msgspec.json.decode(detail.meta)
-        subjects = [*detail.subjects, *detail.added]
-        if detail.added and detail.begun:  # no id is shown while it could still be lost
-            shard = known.shard_of(digest)
-            if not await ask_primary(self.mirror, shard, calls.HasSubjects, key, digest, item.head.subjects):
-                subjects = detail.subjects
-        return s.StoredRecord(body.id, item.head.version, subjects, chunks, meta, detail.suggest)
+        return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest)
 
     async def get_artifact(self, tenant: str, artifact: str, at: ReadIndex) -> s.StoredArtifact:
         key = self.tenant_key(tenant)

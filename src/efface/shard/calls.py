@@ -175,13 +175,6 @@ class SettleLinks(ToPrimary[int]):
     records: list[bytes]
 
 
-class HasSubjects(ToPrimary[bool]):
-    """Whether these subjects of the record are committed."""
-
-    record: bytes
-    subjects: bytes
-
-
 class FindSources(ToPrimary[list[bytes]]):
     """To the tenant's first shard. The reply is those of the records that it has a remote record for."""
 

@@ -86,7 +86,6 @@ class Store:
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
-        self.as_primary(calls.HasSubjects, subjects.has_subjects)
         self.as_primary(calls.FindSources, subjects.find_sources)
         self.as_primary(calls.Flush, records.flush)
         self.as_primary(calls.Describe, describing.describe)

@@ -18,7 +18,6 @@ from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.updates import begun_by
 
 COMMAND_BYTES = 64 << 10
 
@@ -110,15 +109,6 @@ async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set
     heads = primary.slice(tenant).catalog.heads
     absent = [record for record in records if record not in heads]
     return set(await ask_primary(primary.mirror, first, calls.FindSources, tenant, absent)) if absent else set()
-
-
-async def has_subjects(primary: Primary, call: calls.HasSubjects) -> bool:
-    await primary.writable()
-    slice_ = primary.slice(call.tenant)
-    head = slice_.catalog.readable(call.record)
-    if head is None or not set(unpack(call.subjects)).issubset(unpack(head.subjects)):
-        return False
-    return not (primary.is_uncommitted({call.record}) and begun_by(slice_.stored(call.record)))
 
 
 async def find_sources(primary: Primary, call: calls.FindSources) -> list[bytes]:

@@ -1,7 +1,6 @@
 """What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
 
 from collections.abc import Container, Sequence
-from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -59,7 +58,6 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
         writes=was.writes,
         retried=was.retried,
-        added=_without(was.added, now.subjects),
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
@@ -110,15 +108,9 @@ def begun_by(record: Item) -> bytes:
 def with_subjects_of(old: Item, planned: Item, seqno: int, mark: bytes) -> Item:
     """The first half of a write: its subjects and its mark, with the old content and version."""
     body = body_of(old)
-    was, now = record_detail(body.detail), record_detail(body_of(planned).detail)
-    added = _without([*was.added, *now.subjects], was.subjects)
-    detail = replace(was, writes=now.writes, begun=mark, added=added)
+    detail = replace(record_detail(body.detail), writes=writes_of(planned), begun=mark)
     head = replace(old.head, seqno=seqno, subjects=planned.head.subjects)
     return Item(head, replace(body, detail=encode_detail(detail)))
-
-
-def _without(names: Sequence[str], others: Sequence[str]) -> tuple[str, ...]:
-    return tuple(filterfalse(set(others).__contains__, dict.fromkeys(names))) if names else ()
 
 
 def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:
