@@ -16,11 +16,13 @@
   cause a failover.
 - **A wrong guess.** Steps seemed to need every user of a slice to wait or to finish the hiding. But the door knows the
   tombstone from the first step, so a slice that is half hidden is like a replica that lags. Copies and calls under way are safe.
+- **Another.** With 8,192 in every step a neighbour's write still waited 2 s, since it takes dozens of turns of the loop.
 - **Options.** Holding the store behind the log makes every tenant's writes wait. Holding back the position that it shows to
   the gate makes all tenants wait that have a later erasure.
-- **Fix.** A slice hides 8,192 records in a step (`shard/hiding.py`). Meanwhile the board names its tenant for that shard, and
+- **Fix.** A slice hides 8,192 records at once, and then 512 in a step (`shard/hiding.py`). Meanwhile the board names its tenant for that shard, and
   the gate is shut for it. The tenant's new calls wait for 2 s, and then get 503. Its jobs are put off. The census and the purge
   finish the hiding before they begin.
 - **Tests.** `tests/simulation/test_large_erasures.py`. The simulation's schedules also ran with one record to a step, and pauses between.
-- **Cost.** The gate reads one more shared number. While two tenants of one shard are being hidden, the reads of all its tenants wait.
+- **Cost.** With 500,000 records, three nodes on four cores, one run: the tenant's first search takes 6.3 s, and a neighbour's
+  slowest write 0.5 s. The gate reads one more shared number. While two tenants of one shard are being hidden, the reads of all its tenants wait.
 - **Left.** One native call still lists the person's keys, at the erasure and a few times in its purge.

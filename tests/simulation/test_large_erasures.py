@@ -38,6 +38,7 @@ def held(monkeypatch):
         else:
             hide_some(slice_)
 
+    monkeypatch.setattr("efface.engine.slice.HIDDEN_AT_ONCE", 2)
     monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)
     monkeypatch.setattr(Slice, "hide_some", hide_unless_held)
     monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s or 0.001 * bool(holds and stalled)))

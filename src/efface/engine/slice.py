@@ -35,7 +35,8 @@ from efface.engine.unconfirmed import New, Put, Stored, Unconfirmed
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
-STEP_HIDDEN = 8192
+HIDDEN_AT_ONCE = 8192
+STEP_HIDDEN = 512  # of the rest. Another tenant's write takes dozens of turns, and each may have a few such steps
 
 T = TypeVar("T")
 
@@ -341,7 +342,7 @@ class Slice:
             self._unhidden += self.catalog.heads.covered(b"".join(targets), False)
         except Exception as error:
             raise self._fail(error) from error
-        self.hide_some()
+        self._hide_next(HIDDEN_AT_ONCE)
 
     @property
     def is_hiding(self) -> bool:
@@ -350,8 +351,11 @@ class Slice:
 
     def hide_some(self) -> None:
         """One step's share. Each leaves a whole lineage, as an erasure of those records alone would."""
-        some = b"".join(self._unhidden[-STEP_HIDDEN:])
-        del self._unhidden[-STEP_HIDDEN:]
+        self._hide_next(STEP_HIDDEN)
+
+    def _hide_next(self, count: int) -> None:
+        some = b"".join(self._unhidden[-count:])
+        del self._unhidden[-count:]
         try:
             self._hide(list(dict.fromkeys(self.catalog.heads.covered(some, False))), [])
             self.context.on_change(self)
