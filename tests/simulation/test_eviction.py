@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from efface.base.net.rpc import Address
+from efface.base.notices import Knock
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
 from efface.placement.checkup import Checkups
 from tests.simulation.plain import record
@@ -223,3 +224,16 @@ async def test_sicknesses_do_not_add_up_if_the_node_is_well_between_them(shop):
             await asyncio.sleep(35)
         await asyncio.sleep(35)
     assert shop.world.etcd.state.nodes["n3"].incarnation == 1
+
+
+@simulated(nodes=4)
+async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone(shop):
+    await shop.store(*ADAS)
+    node, world = shop.shards[0].members[-1], shop.world
+    store, shop = store_of(shop, node), shop.through(shop.shards[0].primary)
+    world.wires.taps.append(lambda _, to, call: 1e6 if to.node == node and isinstance(call, Knock) else None)
+    cut_off(shop, node)
+    await shop.ask("remove_node", id=node)
+    await reach("an early revocation", lambda: world.etcd.state.nodes[node].has_lease, 0.05)
+    world.wires.cuts.clear()
+    assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete" and store.dead

@@ -45,6 +45,8 @@ class DataKeyHolder:
             if node.revoked_at:
                 # Voters that are cut off may log a revocation which a new control store then lacks.
                 await insist(partial(mirror.published, node.revoked_at))
+                if node.has_lease:  # no process of this boot has had the key
+                    await attempt(mirror.propose(c.Lapsed(self._env.node)))
                 await disk.run(partial(remove_replicas, disk, FOLDER))
                 if node.leaving:
                     await mirror.wait_until(
