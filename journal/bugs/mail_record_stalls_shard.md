@@ -12,6 +12,9 @@ bypassed the limits that hold between chunks.
 **Fix.** No header is parsed. Once a record has said `base64`, every run of such lines is decoded, a chunk at a time with
 some overlap. No pattern backtracks, and a library call decodes quoted-printable. The longest wait in the script is now 2 s.
 
+The next tester found that the overlap was always joined with a line end, which broke mail that a writer cuts inside a line
+(`base64_cut_by_chunks_missed`). Both ways of joining are now read.
+
 **Test.** tests/base/test_mail.py.
 
 **Cost.** A line that only looks like base64 is decoded too.

@@ -86,3 +86,12 @@ def test_no_text_costs_far_more_to_read_as_mail_than_others(line):
 def test_a_record_with_base64_is_still_read_a_chunk_at_a_time():
     chunks = [MAILS["base64"](""), *["some text"] * 9]
     assert set(chunks) <= set(texts_of(Body("r", "chunk", list(map(Chunk, chunks)), b""), RecordDetail([], [], b"{}")))
+
+
+@pytest.mark.parametrize("size", [299, 500])
+def test_an_address_is_found_in_base64_that_a_writer_has_cut_anywhere(size):
+    for length in range(0, 800, 3):
+        mail = MAILS["base64"](("the parcel was late " * 60)[:length])
+        lines = mail.splitlines(keepends=True)
+        assert is_found(["".join(lines[at : at + 5]) for at in range(0, len(lines), 5)]), mail
+        assert is_found([mail[at : at + size] for at in range(0, len(mail), size)]), mail

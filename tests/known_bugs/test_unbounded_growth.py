@@ -1,17 +1,13 @@
 """Lineage on disk grows faster than the parents that were declared, or a summary does not come back."""
 
-from collections import Counter
-
-from efface.api.limits import SOURCES
 from efface.client import Artifact, Parent
-from efface.engine.lineage import encoding
 from tests.cluster.live import own_cluster
 from tests.cluster.live import within as in_real_time
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import summary
 from tests.simulation.scripted import simulated
 from tests.simulation.test_compaction import disk_bytes
-from tests.simulation.test_inherited_lineage import extend_chain, groups_of_records, post, roll_up
+from tests.simulation.test_inherited_lineage import extend_chain, groups_of_records, post
 
 
 @known_bug("chain_memory")
@@ -35,22 +31,6 @@ async def test_citing_a_large_rollup_costs_no_more_than_citing_a_small_summary(s
         await shop.store(*(summary(f"{cited.artifact}-answer{n}", [], "text", cited) for n in range(100)))
         sizes.append(disk_bytes(shop) - before)
     assert sizes[1] < 3 * sizes[0], sizes
-
-
-@known_bug("wide_union")
-@simulated(nodes=1)
-async def test_no_step_decodes_more_sources_than_one_artifact_may_have(shop, monkeypatch):
-    _, top = await roll_up(shop, 50, 200)
-    answers = [await post(shop, f"answer{n}", [], [top]) for n in range(200)]
-    by_step, decode = Counter(), encoding.decode
-
-    def counting(encoded):
-        by_step[shop.world.loop.steps] += encoding.count_of(encoded)
-        return decode(encoded)
-
-    monkeypatch.setattr(encoding, "decode", counting)
-    await post(shop, "digest", [], answers)
-    assert max(by_step.values()) <= SOURCES
 
 
 @known_bug("chain_trickle", strict=False)

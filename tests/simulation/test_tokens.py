@@ -239,3 +239,14 @@ async def test_a_token_that_is_refused_for_many_tenants_adds_few_entries(clients
         assert await refusal(ask_as(clients, token, "preview", f"t{number}", s.Preview([s.Target("a")]))) == "forbidden"
     assert world.etcd.state.position - before <= 12
     assert sum(line[1] == "refused" for line in await trail(clients)) == 40
+
+
+@scenario(nodes=1)
+async def test_a_token_cannot_hide_a_look_up_behind_refusals(clients):
+    token = await new_token(clients, "audit")
+    for number in range(12):
+        await clients.read("put_tenant", f"t{number}", s.TenantSettings())
+        assert await refusal(ask_as(clients, token, "condense", f"t{number}", s.Empty())) == "forbidden"
+    await ask_as(clients, token, "preview", TENANT, s.Preview([s.Target("ada")]))
+    clients.world.machines["n1"].kill_process(Address("n1", "serve", 0))
+    assert "look_up" in [line[1] for line in await trail(clients)]

@@ -38,8 +38,11 @@ def base64_bodies(chunks: Sequence[str]) -> Iterator[str]:
     is_announced = False
     for before, chunk in pairwise(["", *chunks]):
         if is_announced := is_announced or says_base64(chunk):
-            lines = _with_line_ends(before[-_OVERLAP:].partition("\n")[2] + "\n" + chunk)
-            yield " ".join(map(_from_base64, filter(None, _BASE64_LINES.findall(lines))))
+            overlap = _with_line_ends(before[-_OVERLAP:]).partition("\n")[2]
+            # A cut may fall inside a line, or take a line's end away.
+            after, across = overlap.rstrip() + "\n" + chunk.lstrip(), overlap + chunk[:_OVERLAP]
+            runs = _BASE64_LINES.findall(_with_line_ends(f"{after}\n\n{across}" if overlap else chunk))
+            yield " ".join(map(_from_base64, filter(None, runs)))
 
 
 def _with_line_ends(text: str) -> str:

@@ -20,7 +20,7 @@ from efface.server.front import Front
 FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
 WRITE_WAIT_S = 1.0
 TALLIES_A_NOTE = 500
-HURRIES = 10  # the notes that one token can call for in a minute
+HURRIES = 10  # the notes that one token can call for in a minute by its refusals, and by each kind of look-up
 SEVERAL = "several"  # in place of a token, a route or a reason
 
 Line = tuple[str, str, str, str]  # a token, a route, a tenant, and why it was refused
@@ -32,7 +32,7 @@ class Noting(Front):
         self._tallies: dict[Line, list[int]] = {}  # the calls and targets of each
         self._unsent: tuple[c.Note, list[Line]] | None = None
         self._noted_s: dict[Line, float] = {}
-        self._hurried_s: dict[str, deque[float]] = {}  # by token, when its latest calls have waited for a note
+        self._hurried_s: dict[tuple[str, str], deque[float]] = {}  # when such calls have last called for a note
         self._sent_s = -FIRST_GAP_S
         self._made = self._landed = self._awaited = 0  # notes, by their numbers
         self._counted, self._hurried, self._noted, self._sending = Signal(), Signal(), Signal(), asyncio.Lock()
@@ -48,7 +48,8 @@ class Noting(Front):
         tally[0] += 1
         tally[1] += targets
         self._counted.notify()
-        since_s, hurried_s = now_s() - LONGEST_GAP_S, self._hurried_s.setdefault(grant.id, deque(maxlen=HURRIES))
+        since_s, alike = now_s() - LONGEST_GAP_S, (grant.id, "" if refusal else route)
+        hurried_s = self._hurried_s.setdefault(alike, deque(maxlen=HURRIES))
         if self._noted_s.get(line, since_s) > since_s or (len(hurried_s) == HURRIES and hurried_s[0] > since_s):
             return 0
         if self._awaited <= self._made:  # else it shares a note that is called for already, as all do in an outage
