@@ -12,7 +12,7 @@ few bits of it there say the same with longer odds, and cannot be taken back at 
 nobody, but then no typing error is reported again.
 
 **Fix.** Each slice has one item that lists, sorted, the people who have no record left in it (`engine/bystanders.py`). The
-primary rewrites it whole before the replicas purge, so they shred its old version. It is sealed, copied and saved like
+primary rewrites it whole before the replicas purge, so they shred its old version. It is sealed and copied like
 any item. At Ben's erasure the primary logs that he was listed, and takes him out. If nothing is counted, his certificate
 has `at_least`, and `found` is null.
 
@@ -27,7 +27,7 @@ primary has looked at it. A primary that restarted and took its shard back had l
 **Cost.** One more write in each purge that changes the list, of up to 512 KB. Past 32,768 people in a slice the list is
 dropped, and that tenant's erasures no longer say `found: false`. The log has a new command.
 
-The list goes back with a snapshot that is restored, but [no erasure says `found: false` after a restore](lost_record_not_found.md).
+[No snapshot has the list](list_in_snapshots.md), and [no erasure says `found: false` after a restore](lost_record_not_found.md).
 
 **Still open.** If all replicas crash between such an early purge and the next pass, none has the name. That needs a stub to
 carry it for a while, which is the link that this avoids. Earlier releases kept no list.

@@ -2,14 +2,17 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from efface.api import schemas as s
 from efface.base.digests import unpack
 from efface.engine import bystanders
 from efface.erasure import reached
+from efface.snapshots.format import content
 from tests.simulation import inspection
 from tests.simulation.scripted import Tenant, reach, simulated
+from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_counts import told
 from tests.simulation.test_forgetting import named
 
@@ -50,13 +53,11 @@ async def test_a_person_whose_record_went_with_another_is_not_reported_as_unknow
     await shop.certificate(await shop.erase(**first))
     if between:
         await between(shop)
-    if between is restore:  # which may have lost anybody's record, so the list is looked at itself
-        assert listed(shop) >= {shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ben")}
     ben, typo = (await shop.ask("erase", s.Erase([s.Target("ben"), s.Target("bne")]))).erasures
     assert ben.found is not False and typo.found is not True
     assert [await told(shop, ben.id), await told(shop, typo.id)] == [
         UNKNOWN,
-        UNKNOWN if between is restore else NOTHING,
+        UNKNOWN if between is restore else NOTHING,  # a restore may have lost anybody's record
     ]
     assert (await shop.ask("erase", s.Erase([s.Target("ben")]))).erasures[0].found is None
 
@@ -73,6 +74,37 @@ async def test_only_those_with_no_record_left_are_listed_and_only_until_their_ow
     await shop.store(s.Record("new", ["dee"]))
     assert [await told(shop, await shop.erase(name)) for name in ("cy", "dee")] == [(True, 1, False)] * 2
     assert not listed(shop)
+
+
+async def list_ben_and_cy(shop):
+    """Returns Ben's digest."""
+    await shop.store(s.Record("shared", ["ada", "ben", "cy"]), *(s.Record(f"r{at}", ["dee"]) for at in range(8)))
+    await shop.certificate(await shop.erase("ada"))
+    return shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ben")
+
+
+@pytest.mark.parametrize("loss", ["give-up", "restore"])
+@simulated(nodes=7, evict_after_s=10.0)
+async def test_a_snapshot_does_not_list_an_erased_person_again(shop, loss):
+    ben, snapshot = await list_ben_and_cy(shop), await shop.snapshot()
+    await shop.certificate(await shop.erase("ben"))
+    if loss == "give-up":
+        await lose_and_give_up(shop)
+    else:
+        await shop.restore(snapshot)
+        await shop.settle()
+    assert ben not in listed(shop)
+    assert await told(shop, await shop.erase("cy")) == UNKNOWN
+
+
+@simulated()
+async def test_no_snapshot_holds_the_list(shop, monkeypatch):
+    pack, saved = content.pack, []
+    monkeypatch.setattr(content, "pack", lambda name, items, plain: saved.extend(items) or pack(name, items, plain))
+    ben = await list_ben_and_cy(shop)
+    await shop.snapshot()
+    assert ben in listed(shop) and saved
+    assert ben not in msgspec.msgpack.encode(saved)
 
 
 async def erase_ada_during_another_purge(shop, then):
