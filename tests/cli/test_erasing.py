@@ -8,6 +8,7 @@ import pytest
 
 from efface.cli.exits import Exit
 from efface.client import Artifact, Chunk, Client, Parent, Record, Refused
+from efface.engine.bystanders import MOST_LISTED
 
 INPUTS = Path(__file__).parent / "inputs"
 RENEE = "ren\u00e9e@example.com"
@@ -98,6 +99,15 @@ def test_a_hash_of_an_address_is_said_to_have_found_nothing(efface, client, tena
     shown = efface("erase", tenant, hashlib.sha256(RENEE.encode()).hexdigest(), "--yes", "--allow-unmatched", "--wait")
     assert "is a hash" in shown and "Nothing was found for 1 target" in shown and "is gone" not in shown
     assert "nothing found" in efface("erasure", "list", "--tenant", tenant)
+
+
+def test_the_command_does_not_say_that_nothing_was_found_where_nobody_can_tell(efface, client, tenant):
+    mailings = range(MOST_LISTED // 999 + 1)
+    client.put_records(tenant, [Record(f"m{m}", ["ada", *(f"p{m}_{at}" for at in range(999))]) for m in mailings])
+    client.erase(tenant, "ada").wait()
+    for words in ["p0_1"], ["p0_2", "--wait"]:
+        [target] = efface("erase", tenant, *words, "--yes", "--allow-unmatched", "--json")["targets"]
+        assert target["found"] is None
 
 
 def test_a_second_request_shows_the_true_state_and_is_listed_under_its_reference(efface, client, tenant):

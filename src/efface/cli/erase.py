@@ -116,7 +116,7 @@ def erase(
     )
     for item, accepted in zip(items, erasing.accepted, strict=True):
         item.erasure, item.state = accepted.id, accepted.state
-        item.found = is_known(item.reach) if accepted.found is None else accepted.found
+        item.found = (is_known(item.reach) or None) if accepted.found is None else accepted.found
     if any(item.found for item in items):
         remark(f"Blocked: no search returns {'it' if len(items) == 1 else 'them'} from now on.")
     try:
