@@ -350,3 +350,13 @@ def test_a_broken_worker_that_always_asks_first_keeps_no_job_from_a_sound_one(sa
         assert await backlog(plain) == s.Backlog(0, 0, [], None)
 
     script()
+
+
+@scenario(nodes=1, builtin_workers=False)
+async def test_a_sound_worker_is_not_doubted_for_doing_the_good_half_of_what_it_has_failed(clients):
+    plain, texts = Plain(clients), [f"text {at}" for at in range(15)]
+    await plain.store(record("long", *texts, POISON, embedded=False))
+    await plain.serve(refuses=POISON)
+    assert (await plain.set_aside(), await plain.embedded()) == ({"long"}, set(texts))
+    await plain.ask("retry_jobs", s.RetryJobs())
+    await plain.serve()

@@ -85,7 +85,7 @@ def pause_at(world, store, method, prefix, is_due=lambda snapshots: snapshots.is
     paused, call = [], getattr(store, method)
 
     async def pausing(name, *more):
-        if name.startswith(prefix) and not paused and is_due(known(world)):
+        if "".join(name).startswith(prefix) and not paused and is_due(known(world)):
             paused.extend(
                 one for one in world.machines.values() if any(end.process is current() for end in one.ends.values())
             )
@@ -156,3 +156,21 @@ async def test_a_dead_node_holds_up_no_move_between_folders_and_is_named_before_
         await asyncio.sleep(10)
         assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
         assert "n5 does not answer" in (await moved(clients, await start_move(clients, "s3://new"))).detail
+
+
+@scenario()
+async def test_no_move_goes_back_to_a_place_that_a_paused_leader_is_still_clearing(clients):
+    world, record = clients.world, await write(clients)
+    await take(clients)
+    assert (await moved(clients, await start_move(clients, "/first"))).state == "done"
+    paused = pause_at(world, stores_of(world)[0], "delete", "content-")
+    await start_move(clients, "/second")
+    await world.until(lambda: not paused or known(world).moving, 120)
+    other = next(name for name, machine in world.machines.items() if machine is not paused[0])
+    back = await insist(lambda: world.ask("move_snapshots", request=s.Places("/first"), node=other))
+    await world.until(lambda: known(world).moving, 120)
+    paused[0].thaw()
+    await asyncio.sleep(3)
+    assert record in await words_in_snapshots(world)
+    assert "does not answer" in (await moved(clients, back.operation)).detail
+    assert (await moved(clients, await start_move(clients, "/first"))).state == "done"

@@ -145,7 +145,7 @@ class AwaitTasks(ToShard[None]):
 
 
 class AwaitCopies(Call[None]):
-    """The reply says that the node has reached the position, and that no file of a move is on its way from it."""
+    """The reply says that the node has reached the position, and that no copying or clearing of a move runs there."""
 
     position: int
 

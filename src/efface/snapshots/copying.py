@@ -1,7 +1,8 @@
 """Copies an archive's objects to another place, for a move or a drill."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Coroutine, Iterable
+from typing import Any, TypeVar
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
@@ -10,6 +11,8 @@ from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
 from efface.snapshots.dispatch import AWAIT_S
 from efface.snapshots.sites import for_each
+
+T = TypeVar("T")
 
 
 async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -> list[str]:
@@ -27,23 +30,30 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -
 
 
 class Copies:
-    """A move's copying at this node. A leader may be paused in it, and a bucket takes a new file from anybody."""
+    """A move's copying and clearing at this node. A leader may be paused in them, and no store always shuts it out."""
 
     def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env = mirror, mirror.env
-        self._running: asyncio.Task[list[str]] | None = None
+        self._running: set[asyncio.Task[Any]] = set()
         self._env.net.handle(calls.AwaitCopies, self._await_own)
 
     async def copy(self, source: ObjectStore, target: ObjectStore, names: Iterable[str]) -> list[str]:
         """If it is cancelled, the files that are on their way still arrive, and no more are begun."""
         await self._ended()
         is_wanted = True
-        self._running = asyncio.create_task(copy(source, target, (name for name in names if is_wanted)))
-        self._running.add_done_callback(lambda task: task.cancelled() or task.exception())
         try:
-            return await asyncio.shield(self._running)
+            return await self._to_its_end(copy(source, target, (name for name in names if is_wanted)))
         finally:
             is_wanted = False
+
+    async def delete(self, store: ObjectStore, names: list[str]) -> None:
+        await self._to_its_end(store.delete(names))
+
+    def _to_its_end(self, work: Coroutine[Any, Any, T]) -> asyncio.Future[T]:
+        self._running.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._running.discard)
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        return asyncio.shield(task)
 
     async def await_all(self) -> None:
         state = self._mirror.state
@@ -53,7 +63,7 @@ class Copies:
                 await self._env.net.call(Address(name, "steward"), calls.AwaitCopies(state.position), AWAIT_S)
             except Unavailable:
                 raise ArchiveError(
-                    f"{name} does not answer, and could still write plain files to a bucket; start it or remove it"
+                    f"{name} does not answer, and could still be at work in these places; start it or remove it"
                 ) from None
 
     async def _await_own(self, call: calls.AwaitCopies) -> None:
@@ -61,5 +71,5 @@ class Copies:
         await self._ended()
 
     async def _ended(self) -> None:
-        if self._running and not self._running.done():
-            await asyncio.wait([self._running])
+        if self._running:
+            await asyncio.wait(self._running)

@@ -220,6 +220,7 @@ def _count(trouble: _Trouble, attempt: Attempt, was_alone: bool) -> None:
         return
     if len(attempt.places) > 1:
         trouble.width = len(attempt.places) // 2
+        trouble.accusers.clear()  # that a half is done does not show them wrong
     elif was_alone:
         trouble.strikes = trouble.strikes + 1 if trouble.struck == attempt else 1
         trouble.struck = attempt
