@@ -7,6 +7,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.engine.slice import Slice
+from efface.shard.hiding import Hiding
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
 from tests.simulation.steps import calls_by_step
@@ -90,3 +91,28 @@ async def test_replicas_that_restart_between_the_steps_hide_the_rest(shop, held)
     held.clear()
     await shop.certificate(erasure)
     assert await shop.found("canary") == ["b"]
+
+
+@pytest.fixture
+def under_way(monkeypatch):
+    """As if each call had begun before the erasure."""
+    monkeypatch.setattr(Hiding, "wait", lambda *_: asyncio.sleep(0))
+
+
+@pytest.mark.parametrize("call", ["write", "embedding"])
+@simulated(nodes=1, builtin_workers=False)
+async def test_a_call_that_is_under_way_takes_no_record_of_the_person_for_living(shop, held, under_way, call):
+    shared = [s.Record(name, ["ann", f"with {name}"], [s.Chunk("canary")]) for name in NAMES]
+    await shop.store(*shared)
+    jobs = await shop.lease("embed", lease_s=600)
+    erasure = await shop.erase("ann")
+    await asyncio.sleep(0.1)
+    if call == "write":
+        assert {result.status for result in (await shop.put(*shared)).results} == {"erased"}
+    else:
+        await shop.complete(*jobs)
+    held.clear()
+    await shop.certificate(erasure)
+    for name in NAMES:
+        await shop.certificate(later := await shop.erase(f"with {name}"))
+        assert (await shop.ask("get_erasure", id=later)).found is None

@@ -12,7 +12,7 @@ import numpy as np
 from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
-from efface.base.items import Item, Kind, record_detail
+from efface.base.items import Head, Item, Kind, record_detail
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
@@ -185,6 +185,9 @@ class Slice:
                 kept.update(zip(part, self.admit([items[at] for at in part], new), strict=True))
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, items)
+        if self.is_hiding:  # a write that is under way may make a stub of a record before its turn
+            replaced = (self.catalog.heads.get(item.head.key) for item in screened if item.head.purged)
+            self._note_bystanders([head for head in replaced if head and head.kind is Kind.RECORD])
         try:
             self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, new)
         except Exception as error:
@@ -420,16 +423,27 @@ class Slice:
         hidden = [
             head for key in keys if key in catalog.hidden and (head := catalog.heads[key]).kind is not Kind.ARTIFACT
         ]
-        erased = self.context.door.tombstones(self.tenant, hidden) if hidden else set()
+        erased = self._note_bystanders(hidden)
         stubs = {head.key: record_stub(head, erased) for head in hidden}
-        if others := subjects_of(hidden) - erased:
-            self.bystanders.note_dropped(others, self.context.door.logged.newest(list(erased)))
         read = (self.stored(key) for key in keys if key not in stubs)
         items = [stubs.get(key) or next(read) for key in keys]
         return [
             artifact_stub(self, item) if item.head.kind is Kind.ARTIFACT and item.head.key in catalog.hidden else item
             for item in items
         ]
+
+    def _note_bystanders(self, heads: list[Head]) -> set[bytes]:
+        """Of records that are about to become stubs. Returns the tombstones that cover them."""
+        erased = self.context.door.tombstones(self.tenant, heads) if heads else set()
+        if erased and (others := subjects_of(heads) - erased):
+            self.bystanders.note_dropped(others, self.context.door.logged.newest(list(erased)))
+        return erased
+
+    def is_erased(self, head: Head) -> bool:
+        """Of a stored record: whether it is dead, or only waits for its step."""
+        return self.catalog.is_dead(head) or (
+            self.is_hiding and bool(self.context.door.tombstones(self.tenant, [head]))
+        )
 
     def hosted(self) -> Move | None:
         """The range whose records are here only for a move: their owner answers for them."""

@@ -276,7 +276,7 @@ class _Plan:
         if self._tenant.writer_of(head.key) != self.slice.shard:
             return None
         known, is_covered = catalog.heads.get(head.key), self._erased and covers(self._erased, head)
-        if head.key in self._erased or (known and catalog.is_dead(known)):
+        if head.key in self._erased or (known and self.slice.is_erased(known)):
             return "merged" if terms.merge and is_covered else "erased", None
         if head.key in self._learnt.withheld:
             return "unavailable", None
