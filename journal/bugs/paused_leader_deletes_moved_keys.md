@@ -12,8 +12,7 @@ its deletions.
 are never used again, so what was surplus while the archive was frozen stays so. A copy also reads the target's tag before
 the source, so it cannot put back what was purged meanwhile.
 
-A leader that is paused in its last instant before a deletion in the old place, and for so long that another move has gone
-back there, is not stopped. No store can fence a deletion.
+A move back to the old place [needed more](paused_clearing_empties_place_in_force.md).
 
 The same mistake was in `forget_other_markers`, which could delete the marker in force.
 

@@ -92,7 +92,7 @@ def erase(
     except Unavailable as failure:
         if everything or dry_run or not (yes and allow_unmatched):
             raise
-        # Nothing in a preview could have spared these, and a cluster that shows no data still hides people.
+        # These were confirmed whatever they match, and a cluster that shows no data still hides people.
         client.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant)
         raise Unavailable(
             f"the targets are blocked, but there was no preview. Run this again to find other spellings: {failure}"
