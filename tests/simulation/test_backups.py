@@ -405,3 +405,19 @@ def test_separate_machines_with_the_default_places_are_told_that_they_have_no_ba
         assert not any("there are no backups" in warning for warning in (await status(clients)).warnings)
 
     assert simulate(0, script, Shape(shares_bundle=False, apart=True)).failure is None
+
+
+def test_no_part_of_a_snapshot_is_left_to_a_node_whose_writes_are_known_to_hang():
+    @scenario(shards=3)
+    async def script(clients):
+        world, record = clients.world, await write(clients)
+        await take(clients)
+        with impaired(world.machines["n1"], places_of(world)[0], True):
+            await outcomes(clients, record)
+            await asyncio.sleep(20)
+            for _ in range(6):  # the replicas take turns
+                await write(clients)
+                await take(clients)
+                await asyncio.sleep(0.7)
+
+    script()

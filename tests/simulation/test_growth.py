@@ -156,8 +156,6 @@ async def change_nodes_under_faults(clients: Clients) -> None:
             await world.until(partial(leftovers, machine), 30)
             with pytest.raises(ConfigError, match=f"holds the data of {name}"):
                 ownership.check(machine.disk, replace(machine.config, me=world.member(99)))
-            # A machine that is off cannot show that its node has stopped.
-            await world.until(lambda name=name: world.etcd.state.nodes[name].has_lease, 30)
             machine.gone, machine.holds = True, 1
             machine.kill(power=True)
             clients.counts["removed"] += 1

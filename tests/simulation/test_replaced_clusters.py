@@ -164,3 +164,21 @@ async def test_a_slow_snapshots_place_gives_a_lease(shop):
         for _ in range(100):
             assert await attempt(shop.once("get_record", id="a"))
             await asyncio.sleep(0.3)
+
+
+@simulated()
+async def test_a_node_that_has_just_thawed_does_not_call_its_cluster_healthy(shop):
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    await asyncio.sleep(10)
+    machines = list(shop.world.machines.values())
+    assert (await shop.ask("cluster")).healthy
+    for machine in machines:
+        machine.freeze()
+    await asyncio.sleep(30)
+    machines[0].thaw()
+    process, service = machines[0].services[0]
+    await asyncio.wait([asked := shop.world.loop.start(process, service.cluster())])
+    for machine in machines[1:]:
+        machine.thaw()
+    assert not asked.result().healthy

@@ -97,7 +97,12 @@ def test_a_roll_up_waits_for_a_first_vector_that_is_taken_back_though_no_worker_
             await asyncio.sleep(0.25)
         assert await plain.text("top") == "hard"
         await plain.fail_over(0)
-        await (plain.reembed() if cure == "reembed" else retry(plain, ""))
+        if cure == "reembed":  # which needs no build
+            await plain.reembed()
+            await plain.work(30, lambda jobs: all(job.recipe == "embed" for job in jobs))
+            assert (await plain.ask("list_jobs", s.JobsQuery())).waiting == 0
+            return
+        await retry(plain, "")
         for _ in range(20):
             assert await plain.lease("summary") == []
             await asyncio.sleep(1)

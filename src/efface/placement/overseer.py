@@ -100,6 +100,8 @@ class Overseer:
         problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick)
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
+        elif not problems and state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s():
+            problems.append(f"{self._env.node} has yet to see that no restore has replaced the cluster")
         changes = plan.changes(state, health.away_s)
         changes = changes or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
         return s.Cluster(nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False))

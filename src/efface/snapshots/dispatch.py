@@ -60,8 +60,9 @@ class Dispatcher:
             ticket = Ticket(self.archive.catalog.archive, shard, manifest, self.archive.next_turn())
             return kind(calls.Brief(ticket, self._state.position, replica, self.archive.pulse), *fields)
 
-        me, sight = self._env.node, calls.SeesArchive(self._state.snapshots.marker)
-        if replica != me and (await self._env.net.call(Address(replica, "steward"), sight, ASK_S)).sees:
+        me, look = self._env.node, calls.SeesArchive(self._state.snapshots.marker)
+        sight = await self._env.net.call(Address(replica, "steward"), look, ASK_S) if replica != me else None
+        if sight and sight.sees and not sight.unwritable:
             try:
                 if not (answer := await self._run(replica, call())).losses:
                     return answer

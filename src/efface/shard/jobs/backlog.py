@@ -83,11 +83,8 @@ async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[i
         queued = (states.to_refresh(slice_, artifact) if call.rebuild else None) or states.to_reembed(artifact)
         return queued and states.left_to_build(queued)
 
-    def with_children(slice_: Slice, changed: list[Item]) -> list[Item]:
-        return list(map(states.left_to_build, states.with_children(slice_, changed)))
-
     jobs.start_over(call.tenant, keys)
-    count = await changes.change_all(primary, call.tenant, keys, change, with_children)
+    count = await changes.change_all(primary, call.tenant, keys, change)
     if call.rebuild:  # a child whose turn came first may have been built from a vector that was not yet outdated
         embedded = (key for key in keys if key not in catalog.recipes or catalog.waiting.get(key) == EMBED)
         children = {child for key in embedded for child in catalog.children.get(key, ()) if child <= keys[-1]}

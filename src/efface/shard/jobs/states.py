@@ -13,6 +13,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
+Not so with reembed, which gives each of them a new vector anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
 when that ends either way.
 For a roll-up with no parent left, reembed queues an embedding whatever the state.
@@ -115,9 +116,7 @@ def to_reembed(item: Item) -> Item | None:
     if item.head.kind is Kind.ARTIFACT:
         return taken_back(item) if item.head.job else to_embed(item)
     outdated = tuple(at for at, chunk in enumerate(body.chunks) if chunk.vector)
-    if record_detail(body.detail).set_aside:
-        body = body_of(item := taken_back(item))
-    detail = replace(record_detail(body.detail), outdated=outdated)
+    detail = replace(record_detail(body.detail), outdated=outdated, set_aside=())
     return revised(item, body.chunks, detail) if body.chunks else None
 
 
