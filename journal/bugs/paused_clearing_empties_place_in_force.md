@@ -11,6 +11,9 @@ an instant, but one deletion of many files is long.
 **Fix.** A move to a place that an earlier one has cleared first has every node that is not revoked confirm that it is
 clearing nothing. A node that stays paused until it is revoked is not waited for.
 
+The first form knew such a place by its name, and the next tester came back through a link (`paused_clearing_other_name`). It is
+now known by the marker that every move leaves.
+
 **Test.** `test_no_move_goes_back_to_a_place_that_a_paused_leader_is_still_clearing`.
 
 **Cost.** Such a move is refused while a node is away.

@@ -167,7 +167,8 @@ async def test_no_move_goes_back_to_a_place_that_a_paused_leader_is_still_cleari
     await start_move(clients, "/second")
     await world.until(lambda: not paused or known(world).moving, 120)
     other = next(name for name, machine in world.machines.items() if machine is not paused[0])
-    back = await insist(lambda: world.ask("move_snapshots", request=s.Places("/first"), node=other))
+    world.stores["/link"] = world.stores["/first"]
+    back = await insist(lambda: world.ask("move_snapshots", request=s.Places("/link"), node=other))
     await world.until(lambda: known(world).moving, 120)
     paused[0].thaw()
     await asyncio.sleep(3)

@@ -100,7 +100,8 @@ def test_a_roll_up_waits_for_a_first_vector_that_is_taken_back_though_no_worker_
         if cure == "reembed":  # which needs no build
             await plain.reembed()
             await plain.work(30, lambda jobs: all(job.recipe == "embed" for job in jobs))
-            assert (await plain.ask("list_jobs", s.JobsQuery())).waiting == 0
+            assert await plain.ask("list_jobs", s.JobsQuery()) == s.Backlog(0, 0, [], None)
+            assert (await plain.ask("get_artifact", id=NOTE.id)).vector
             return
         await retry(plain, "")
         for _ in range(20):

@@ -89,8 +89,9 @@ class ArchiveMover:
             await self._require_vacant(target, archive)
         for store in (store for store in target.stores if store not in source.stores):
             await self._require_unused(store)
-        if archive and self._has_cleared(set(target.stores) - set(source.stores)):
-            await self._copies.await_all()  # the files come back under the same names
+        for store in (store for store in target.stores if archive and store not in source.stores):
+            if set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
+                await self._copies.await_all()  # as the files come back under the same names
         if archive and target.content is not source.content:
             if has_plain and any(map(_takes_any_writer, (source.content, target.content))):
                 await self._copies.await_all()  # now, while erasures go on
@@ -107,10 +108,6 @@ class ArchiveMover:
             if target.content is not source.content and sealed:
                 await target.content.claim()
                 self._copied.update(await self._copies.copy(source.content, target.content, sorted(sealed)))
-
-    def _has_cleared(self, stores: set[ObjectStore]) -> bool:
-        earlier = (move for move in self._snapshots.moves.values() if move.stage == "ended" and not move.abandon)
-        return any(not stores.isdisjoint(self._sites.at(move.left).stores) for move in earlier)
 
     async def _sealed_files(self, archive: Archive | None) -> tuple[set[str], bool]:
         """The content that is known to be sealed, and whether there may be other. A restore can turn `encrypt` on."""

@@ -13,7 +13,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
-Not so with reembed, which gives each of them a new vector anyway.
+Not so with reembed, which embeds their text anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
 when that ends either way.
 For a roll-up with no parent left, reembed queues an embedding whatever the state.
