@@ -7,4 +7,4 @@
 - **Fix.** The command says `unknown` then, as it does for a null in the status.
 - **Test.** `test_the_command_does_not_say_that_nothing_was_found_where_nobody_can_tell` in `tests/cli/test_erasing.py`.
 - **Cost.** Without `--wait`, a mistyped id is `unknown` if a shard takes over 50 ms to answer. Its preview still says that it matches nothing.
-- **Left.** [The console](open/console_says_nothing_found.md) makes the same mistake.
+- **Elsewhere.** [The console](console_says_nothing_found.md) made the same mistake.

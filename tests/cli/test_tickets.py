@@ -46,6 +46,14 @@ def test_json_fields_are_mapped():
     assert rows == [(2, Record("7", ["12"], [Chunk("a\n\nb", [1.0, 2.0])], meta={"rank": 0}))]
 
 
+@pytest.mark.parametrize("row", ["Total,2,", "Grand Total,35,2", "T-2 Total,18,", "SUM:,35,"])
+def test_a_row_of_totals_is_no_ticket(row):
+    text = f"id,subjects,text\nT-1,17,help\ntotal,18,a ticket with an odd id\n{row}\n"
+    (_, first), (_, odd), (line, problem) = read(read_csv, text)
+    assert (first.id, odd.id, line) == ("T-1", "total", 4) and "row of totals" in problem
+    assert all(isinstance(record, Record) for _, record in read(read_csv, text, literal_ids=True))
+
+
 def test_a_tickets_subject_line_is_never_taken_for_a_person():
     with pytest.raises(BadFile, match=r"no heading 'subjects'.*--subject-column"):
         read(read_csv, "id,Subject,text\n1,Printer on fire,help\n")

@@ -6,6 +6,8 @@ import time
 import pytest
 from playwright.sync_api import expect
 
+from efface.client import Client, Record
+from efface.engine.bystanders import MOST_LISTED
 from tests.console.test_console import path, sign_in, total
 from tests.http.live import PATIENCE_S
 from tests.proxies import proxy
@@ -90,7 +92,7 @@ def test_a_typo_that_is_blocked_is_said_to_have_found_nothing(erasing, tenant):
     expect(page.get_by_text("may have gone with someone else's erasure")).to_be_visible()
     page.get_by_role("checkbox", name="Also block").check()
     page.get_by_role("button", name="Erase 2 targets").click()
-    expect(page.get_by_text("Nothing was found for 1 target")).to_be_visible()
+    expect(page.get_by_text("No stored record matched 1 target")).to_be_visible()
     preview(page, tenant, "omar\ntypo", "CASE-2")
     page.get_by_role("button", name="Erase 2 targets").click()
     page.get_by_role("link", name="Follow the purge").click()
@@ -98,6 +100,19 @@ def test_a_typo_that_is_blocked_is_said_to_have_found_nothing(erasing, tenant):
     expect(page.locator("tbody td:nth-child(5)")).to_have_text(["nothing found", "1 record"])
     page.locator("td a").first.click()
     expect(page.get_by_text("Nothing was found, so nothing was erased")).to_be_visible()
+
+
+def test_the_form_does_not_say_that_nothing_was_found_where_nobody_can_tell(page, cluster, tenant):
+    mailings = [["ada", *(f"p{m}_{at}" for at in range(999))] for m in range(MOST_LISTED // 999 + 1)]
+    with Client(cluster.client_toml) as client:
+        client.put_records(tenant, [Record(f"m{m}", people) for m, people in enumerate([*mailings, ["cy"]])])
+        client.erase(tenant, "ada").wait()
+    sign_in(page, cluster.token, "New erasure")
+    preview(page, tenant, "cy\np0_1")
+    page.get_by_role("checkbox", name="Also block").check()
+    page.get_by_role("button", name="Erase 2 targets").click()
+    expect(page.get_by_text("No stored record matched 1 target")).to_contain_text("with someone else's erasure")
+    assert page.get_by_text("Nothing was found").count() == 0
 
 
 def test_a_record_of_one_person_is_not_called_shared(erasing, tenant):

@@ -90,9 +90,14 @@ def erase(
     try:
         preview = Preview(client, tenant, list(zip(targets, lines, strict=True)))
     except Unavailable as failure:
-        if everything or dry_run or not (yes and allow_unmatched):
+        if everything or dry_run:
             raise
-        # These were confirmed whatever they match, and a cluster that shows no data still hides people.
+        if not (yes and allow_unmatched and near is not None):
+            raise Unavailable(
+                f"nothing was erased, because there is no preview: {failure}."
+                " To hide the targets without one, pass --yes --allow-unmatched --ignore-near"
+            ) from failure
+        # These were confirmed whatever a preview says, and a cluster that shows no data still hides people.
         client.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant)
         raise Unavailable(
             f"the targets are blocked, but there was no preview. Run this again to find other spellings: {failure}"

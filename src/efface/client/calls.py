@@ -222,9 +222,22 @@ class AsyncClient:
         async def check(batch: list[bytes]) -> None:
             await ask(batch, b'"check":true,')
 
+        async def send(batch: list[bytes]) -> list[schemas.Accepted]:
+            """With its bundle away, a cluster hides people and acknowledges none. So the rest is still sent."""
+            if failures:
+                await check(batch[:1])
+            try:
+                return (await ask(batch)).erasures
+            except Unavailable as failure:
+                failures.append(failure)
+                return []
+
+        failures: list[Unavailable] = []
         # Every target is encoded before the first is sent, so that a bad one stops the call with nothing erased.
-        replies = await change_in_parts(list(batches(_as_targets(targets), limits.TARGETS)), ask, check)
-        accepted = [erasure for reply in replies for erasure in reply.erasures]
+        parts = await change_in_parts(list(batches(_as_targets(targets), limits.TARGETS)), send, check)
+        if failures:
+            raise failures[0]
+        accepted = [erasure for part in parts for erasure in part]
         return AsyncErasing(self, tenant, accepted, self._session.transport.sleep)
 
     async def erasure(self, erasure_id: str) -> schemas.Erasure:

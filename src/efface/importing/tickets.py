@@ -23,6 +23,7 @@ from efface.importing.sheet import BadFile, MissingHeading, Sheet
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
 _ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"(?:=[0-9A-F]{2})?(?:[\w.%+@-]|=\r?\n|=40)*", re.ASCII), 256
+_TOTALS = re.compile(r"((.+ |sub)?totals?|sum|count):?", re.IGNORECASE)
 _MISSING = object()
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
@@ -89,7 +90,10 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
                 values[name] = [cell for index in (first, *more) if (cell := cells[index].strip())]
         if layout.vector and values[layout.vector].startswith("["):
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
-        return _record(values, layout)
+        record = _record(values, layout)
+        if _TOTALS.fullmatch(record.id) and not layout.literal_ids and not _has_words(_texts(values, layout.text)):
+            raise ValueError(f"{record.id!r} looks like a spreadsheet's row of totals, not a ticket; delete that row")
+        return record
 
     parts = [[at for name in names for at in indexes[name]] for names in ((layout.id,), layout.subjects, layout.text)]
     for row in sheet.title:
@@ -97,6 +101,10 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
     for row in sheet.rows(last, people=parts[1]):
         yield row.line, row.problem or _attempt(parse, row.cells)
+
+
+def _has_words(texts: list[str]) -> bool:
+    return any(sign.isalpha() for text in texts for sign in text)
 
 
 def _may_be_a_ticket(cells: list[str], parts: list[list[int]]) -> bool:

@@ -208,7 +208,8 @@ function blocked(tenant, reference, erasures, missed, unsent) {
   return card(
     "Blocked",
     notice(found ? "good" : "plain", `Blocked ${count(ids.length, "target")}: ${effect}. `, follow),
-    missed.length > 0 && [notice("warn", `Nothing was found for ${count(missed.length, "target")}:`), idList(missed.map(label))],
+    // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.
+    missed.length > 0 && [notice("warn", `No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`), idList(missed.map(label))],
     unsent > 0 && notice("warn", `Left out ${count(unsent, "target")} that matched nothing.`),
   );
 }
