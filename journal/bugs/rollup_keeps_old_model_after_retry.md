@@ -23,7 +23,7 @@ A tester then showed two more cases (`rollup_stays_without_taken_back_vector`). 
 parent's first vector, since no worker had asked yet. So an artifact that is taken back says so until it is embedded. And a
 plain `reembed` took back without queuing the builds.
 
-That last case is a bug only [for a child with no text](open/reembed_takes_back_no_rollup.md), since `reembed` embeds the others.
+That last case was a bug only [for a child with no text](reembed_takes_back_no_rollup.md), since `reembed` embeds the others.
 Queuing builds there left the old vector to a worker
 that might not run (`reembed_leaves_old_vector`), and was taken out again.
 

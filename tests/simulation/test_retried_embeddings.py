@@ -8,6 +8,7 @@ from efface.api import schemas as s
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import scenario
+from tests.simulation.scripted import simulated
 
 NOTE = s.Artifact("parent", "note", [s.Parent(record="r")], text="hard")
 
@@ -109,5 +110,35 @@ def test_a_roll_up_waits_for_a_first_vector_that_is_taken_back_though_no_worker_
             await asyncio.sleep(1)
         [rebuild] = [job for job in await plain.work(30) if job.recipe == "summary"]
         assert rebuild.inputs[0].vector
+
+    script()
+
+
+@pytest.mark.parametrize("is_under_way", [False, True])
+@pytest.mark.parametrize("parent", ["record", "artifact"])
+def test_a_roll_up_with_no_text_follows_a_parent_that_reembed_takes_back(parent, is_under_way):
+    @simulated(nodes=1, builtin_workers=False)
+    async def script(shop):
+        await shop.store(record("r", "hard" if parent == "record" else "easy", embedded=False))
+        above = s.Parent(record="r")
+        if parent == "artifact":
+            await shop.store(NOTE)
+            above = s.Parent(artifact=NOTE.id, version=1)
+            await shop.reembed()  # which queues its embedding
+        await shop.serve(refuses="hard")
+        assert await shop.set_aside() == {above.record or above.artifact}
+        await shop.store(summary("worded", [], None, above))
+        await shop.work(3)
+        await shop.store(s.Record("r", ["bob"], [s.Chunk("hard" if parent == "record" else "easy")]))  # no new text
+        await shop.store(summary("top", [], None, above))
+        await asyncio.sleep(1)
+        [build] = await shop.lease("summary", lease_s=3600)
+        if not is_under_way:
+            result = s.JobResult(build.token, [s.JobOutput(vector=vector_of("v"))])
+            await shop.ask("complete_jobs", s.CompleteJobs([result]))
+        await shop.reembed()
+        [rebuild] = [job for job in await shop.work(30) if job.recipe == "summary"]  # and none of `worded`
+        assert rebuild.inputs[0].vector
+        assert not build.inputs[0].vector
 
     script()

@@ -64,7 +64,9 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
     writes: Writes = ()
     begun: bytes = b""  # the mark of a write that has put its subjects and not its content, until any write is stored
-    retried: int = 0  # until it is reported: its seqno just before a chunk that was set aside was taken back
+    # Until it is reported: its seqno just before a chunk that was set aside was taken back. It is negated if `reembed`
+    # did that, and there is nothing else to report.
+    retried: int = 0
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

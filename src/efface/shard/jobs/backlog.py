@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from functools import partial
 
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED, Item, artifact_detail, record_detail
@@ -68,7 +69,11 @@ async def reembed_records(jobs: Jobs, call: calls.ReembedRecords) -> tuple[int, 
     end = min(call.end, call.first + math.ceil(PAGE_CHUNKS * ranges.slots_owned(known)[slice_.shard] / size))
     keys = slice_.catalog.records_in(Move(call.first, end, slice_.shard, slice_.shard))
     jobs.start_over(call.tenant, keys)
-    return await changes.change_all(primary, call.tenant, keys, lambda _, record: states.to_reembed(record)), end
+    takes_back = any(map(slice_.catalog.set_aside.__contains__, keys))
+    count = await changes.change_all(primary, call.tenant, keys, lambda _, record: states.to_reembed(record))
+    if takes_back:
+        await attempt(refresh.report(primary, call.tenant))
+    return count, end
 
 
 async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[int, bytes | None]:
@@ -84,7 +89,7 @@ async def reembed_artifacts(jobs: Jobs, call: calls.ReembedArtifacts) -> tuple[i
         return queued and states.left_to_build(queued)
 
     jobs.start_over(call.tenant, keys)
-    count = await changes.change_all(primary, call.tenant, keys, change)
+    count = await changes.change_all(primary, call.tenant, keys, change, partial(states.with_children, by_reembed=True))
     if call.rebuild:  # a child whose turn came first may have been built from a vector that was not yet outdated
         embedded = (key for key in keys if key not in catalog.recipes or catalog.waiting.get(key) == EMBED)
         children = {child for key in embedded for child in catalog.children.get(key, ()) if child <= keys[-1]}

@@ -86,6 +86,7 @@ class QueueRefresh(ToPrimary[int]):
 
     records: list[bytes]
     retried: list[bytes]  # those of them with an embedding that was set aside, which no version shows
+    reembedded: list[bytes]  # others, where `reembed` has taken one back, which only artifacts with no text follow
 
 
 class SetAside(Struct, array_like=True):

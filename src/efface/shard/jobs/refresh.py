@@ -58,7 +58,9 @@ async def report(primary: Primary, tenant: bytes) -> int:
         retried = {key: seqno for key in records if (seqno := catalog.unreported.get(key))}
         await primary.committed()
         first = primary.state.tenants[tenant].shards[0]
-        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records, list(retried))
+        changed = [key for key in records if retried.get(key, 0) >= 0]
+        taken_back = [key for key in retried if retried[key] > 0], [key for key in retried if retried[key] < 0]
+        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, changed, *taken_back)
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     return queued
 
@@ -80,7 +82,11 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
     if (await RemoteParents(primary, call.tenant).describe(records)).unreachable:
         raise Unavailable("a shard with a record that has changed cannot be reached")
     reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
-    jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
+    textless: list[bytes] = []
+    async for artifacts in paced(list(_descendants(catalog, call.reembedded)), ARTIFACTS_A_STEP):
+        slice_ = primary.slice(call.tenant)
+        textless += [key for key in artifacts if not (catalog.readable(key) and states.has_text(slice_.stored(key)))]
+    jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, [*outdated, *textless]))
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
     in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
@@ -89,7 +95,8 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
             is_settled = catalog.readable(key) or key in catalog.set_aside  # any other waits for a build
             if key not in outdated and is_settled and _is_outdated(slice_, key):
                 outdated |= catalog.descendants(key)
-    due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
+    wanted = dict.fromkeys([*filter(outdated.__contains__, in_order), *textless])
+    due = [key for key in wanted if states.can_refresh(catalog, key)]
     queued = await changes.change_all(primary, call.tenant, due, states.to_refresh)
     await primary.committed()  # what an earlier call has queued, too
     return queued

@@ -13,7 +13,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
-Not so with reembed, which embeds their text anyway.
+With reembed that holds only for those with no text, since it embeds the others anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
 when that ends either way.
 For a roll-up with no parent left, reembed queues an embedding whatever the state.
@@ -89,12 +89,16 @@ def taken_back(item: Item) -> Item:
     return revised(item, body.chunks, detail)
 
 
-def with_children(slice_: Slice, changed: list[Item]) -> list[Item]:
+def has_text(artifact: Item) -> bool:
+    return any(chunk.text for chunk in body_of(artifact).chunks)
+
+
+def with_children(slice_: Slice, changed: list[Item], by_reembed: bool = False) -> list[Item]:
     """Adds a build of each child that may have gone on without the embedding of an artifact that is taken back."""
     aside = slice_.catalog.set_aside
     parents = [item.head.key for item in changed if item.head.job == EMBED == aside.get(item.head.key)]
     children = [child for parent in parents for child in children_to_refresh(slice_, parent, is_posted=False)]
-    builds = {child.head.key: child for child in children}
+    builds = {child.head.key: child for child in children if not (by_reembed and has_text(child))}
     return [*builds.values(), *(item for item in changed if item.head.key not in builds)]
 
 
@@ -107,7 +111,7 @@ def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
 
 def to_embed(artifact: Item) -> Item | None:
     """In place of any build. None if it has no text."""
-    return _with_job(artifact, EMBED) if any(chunk.text for chunk in body_of(artifact).chunks) else None
+    return _with_job(artifact, EMBED) if has_text(artifact) else None
 
 
 def to_reembed(item: Item) -> Item | None:
@@ -116,8 +120,11 @@ def to_reembed(item: Item) -> Item | None:
     if item.head.kind is Kind.ARTIFACT:
         return taken_back(item) if item.head.job else to_embed(item)
     outdated = tuple(at for at, chunk in enumerate(body.chunks) if chunk.vector)
-    detail = replace(record_detail(body.detail), outdated=outdated, set_aside=())
-    return revised(item, body.chunks, detail) if body.chunks else None
+    detail = record_detail(body.detail)
+    if detail.set_aside:
+        is_all = not detail.unreported or detail.retried < 0
+        detail = replace(detail, unreported=True, retried=-item.head.seqno if is_all else item.head.seqno)
+    return revised(item, body.chunks, replace(detail, outdated=outdated, set_aside=())) if body.chunks else None
 
 
 def can_refresh(catalog: Catalog, artifact: bytes) -> bool:

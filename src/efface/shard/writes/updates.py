@@ -57,7 +57,7 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
         outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
         writes=was.writes,
-        retried=was.retried,
+        retried=abs(was.retried) if is_rewritten else was.retried,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
