@@ -51,6 +51,9 @@ class MemoryStore:
             self._change()
             self.objects.pop(name, None)
 
+    async def discard(self, names: list[str]) -> None:
+        await self.delete(names)
+
     async def require_no_history(self, prefix: str) -> None:
         """It keeps none."""
 

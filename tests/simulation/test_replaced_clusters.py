@@ -9,6 +9,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
+from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
@@ -182,3 +183,18 @@ async def test_a_node_that_has_just_thawed_does_not_call_its_cluster_healthy(sho
     for machine in machines[1:]:
         machine.thaw()
     assert not asked.result().healthy
+
+
+@pytest.mark.parametrize("bundle", [None, "/elsewhere/bundle"])
+@simulated()
+async def test_a_cluster_whose_lease_still_lasts_cannot_abandon_the_places_that_a_restore_has_claimed(shop, bundle):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    shop.world.stores |= {place: SlowStore(place, shop.world.random) for place in ("/elsewhere/snapshots", bundle)}
+    with bundle_away(shop.world, unmounted=True):
+        await asyncio.sleep(15)
+        await succession.claim_snapshots(shop.archive, shop.world.etcd.state.snapshots.marker)
+        await attempt(shop.once("move_snapshots", s.Places("/elsewhere/snapshots", bundle, abandon=True)))
+        await asyncio.sleep(succession.LOOK_LASTS_S)
+        assert not await within(30, lambda: shop.once("get_record", id="a"))
+        del shop.archive.objects[f"{succession.CLAIMS}/{shop.world.etcd.state.snapshots.marker}"]

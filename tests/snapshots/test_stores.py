@@ -199,3 +199,16 @@ async def test_a_folder_that_cannot_be_written_is_named(tmp_path):
 def test_bad_places_are_refused(settings, reason):
     with pytest.raises(ConfigError, match=reason):
         parse_settings(settings)
+
+
+async def test_a_claim_of_a_folder_stops_an_earlier_writer_that_is_discarding(tmp_path):
+    earlier, later = FolderStore(tmp_path), FolderStore(tmp_path)
+    await earlier.claim()
+    for name in "keys/1", "keys/2":
+        await earlier.put(name, name.encode())
+    await earlier.discard(["keys/1", "keys/absent", "absent/1"])
+    assert [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()] == [b"keys/2"]
+    await later.claim()
+    with pytest.raises(TakenOver):
+        await earlier.discard(["keys/2"])
+    assert await later.names("keys") == ["keys/2"]

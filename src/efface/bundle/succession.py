@@ -56,7 +56,7 @@ async def claim(
         await _require_writable(snapshots[0])
     claimed = await _change(bundle, next_generation)
     if snapshots:
-        await _claim_snapshots(*snapshots)
+        await claim_snapshots(*snapshots)
     await asyncio.sleep(LOOK_LASTS_S)
     return claimed
 
@@ -74,7 +74,7 @@ async def require_unclaimed(store: ObjectStore, markers: Iterable[str]) -> None:
         )
 
 
-async def _claim_snapshots(store: ObjectStore, marker: str) -> None:
+async def claim_snapshots(store: ObjectStore, marker: str) -> None:
     with contextlib.suppress(Conflict):
         await store.swap(f"{CLAIMS}/{marker}", b"", None)
 

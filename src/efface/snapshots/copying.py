@@ -30,7 +30,7 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -
 
 
 class Copies:
-    """A move's copying and clearing at this node. A leader may be paused in them, and no store always shuts it out."""
+    """A move's copying and clearing at this node. A leader may be paused in them, and a bucket does not shut it out."""
 
     def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env = mirror, mirror.env
@@ -46,8 +46,8 @@ class Copies:
         finally:
             is_wanted = False
 
-    async def delete(self, store: ObjectStore, names: list[str]) -> None:
-        await self._to_its_end(store.delete(names))
+    async def discard(self, store: ObjectStore, names: list[str]) -> None:
+        await self._to_its_end(store.discard(names))
 
     def _to_its_end(self, work: Coroutine[Any, Any, T]) -> asyncio.Future[T]:
         self._running.add(task := asyncio.create_task(work))

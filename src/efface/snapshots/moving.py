@@ -69,6 +69,7 @@ class ArchiveMover:
                 await self._copy_the_rest(move, marker, archive)
             elif stage == "switching" and move.abandon:
                 await self._abandon_bundle(move)
+                await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
                 await self._move_tail(self._sites.at(move.target), succession.move)
             elif stage == "clearing":
@@ -82,7 +83,9 @@ class ArchiveMover:
     async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         source, target = self._sites.at(), self._sites.at(move.target)
         self._copied.clear()
-        await succession.require_unclaimed(target.content, [self._snapshots.marker, *self._snapshots.abandoned])
+        await self._require_unclaimed(target.content)
+        if move.abandon:
+            await self._require_unreplaced()
         sealed, has_plain = await self._sealed_files(archive)
         await replace(target, plain=has_plain).require_no_history()
         if target.bundle is not source.bundle:
@@ -92,6 +95,7 @@ class ArchiveMover:
         for store in (store for store in target.stores if archive and store not in source.stores):
             if set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
                 await self._copies.await_all()  # as the files come back under the same names
+                await store.claim()  # which also stops a node that was revoked while it cleared a folder
         if archive and target.content is not source.content:
             if has_plain and any(map(_takes_any_writer, (source.content, target.content))):
                 await self._copies.await_all()  # now, while erasures go on
@@ -108,6 +112,14 @@ class ArchiveMover:
             if target.content is not source.content and sealed:
                 await target.content.claim()
                 self._copied.update(await self._copies.copy(source.content, target.content, sorted(sealed)))
+
+    async def _require_unclaimed(self, store: ObjectStore) -> None:
+        await succession.require_unclaimed(store, [self._snapshots.marker, *self._snapshots.abandoned])
+
+    async def _require_unreplaced(self) -> None:
+        """A claim stops the nodes only once their lease has run out, and by then they would look elsewhere."""
+        async with _if_it_answers():
+            await self._require_unclaimed(self._sites.at().content)
 
     async def _sealed_files(self, archive: Archive | None) -> tuple[set[str], bool]:
         """The content that is known to be sealed, and whether there may be other. A restore can turn `encrypt` on."""
@@ -188,13 +200,12 @@ class ArchiveMover:
         await self._copies.copy(source, target, sorted(names - (self._copied & present)))
         await target.delete(sorted(present - names))
 
-    async def _delete_all(self, move: ArchiveMove, store: ObjectStore, folder: str) -> None:
-        names = await own_names(store, folder)
+    async def _discard(self, move: ArchiveMove, store: ObjectStore, names: list[str]) -> None:
         await self._require_stage(move, "clearing")
-        await self._copies.delete(store, names)
+        await self._copies.discard(store, names)
 
     async def _require_stage(self, move: ArchiveMove, stage: c.MoveStage) -> None:
-        """Between a listing and what is done by it. No claim stops a deletion, and this node may have been paused."""
+        """Between a claim or a read and what is done by it, since this node may have been paused before."""
         await self._mirror.propose()
         if move.stage != stage:
             raise Unavailable("the move has gone on")
@@ -237,12 +248,14 @@ class ArchiveMover:
 
     async def _clear_bundle(self, move: ArchiveMove, store: ObjectStore, marker: str, signpost: Head) -> None:
         await _require_marker(store, marker)
+        await store.claim()
         old = await store.get(HEAD)
+        await self._require_stage(move, "clearing")
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await _require_no_history(store, HEAD)
         for folder in (*KEY_FOLDERS, PARTS):
-            await self._delete_all(move, store, folder)
-        await store.delete([self._snapshots.marker, pulse.name_of(signpost.cluster)])
+            await self._discard(move, store, await own_names(store, folder))
+        await self._discard(move, store, [self._snapshots.marker, pulse.name_of(signpost.cluster)])
 
     async def _clear_content(self, move: ArchiveMove, left: Site, marker: str, archive: Archive) -> None:
         was_in_force = not move.failure
@@ -252,11 +265,11 @@ class ArchiveMover:
             if was_in_force and _takes_any_writer(store):
                 await await_writers(self._mirror, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
-        await self._delete_all(move, store, archive.catalog.archive)
+        await self._discard(move, store, await own_names(store, archive.catalog.archive))
         if was_in_force:  # no later verification looks there
             await verify.own_files(left, archive.catalog.archive)
         await _require_no_history(store, archive.catalog.archive)
-        await store.delete([self._snapshots.marker, pulse.name_of(archive.site.cluster)])
+        await self._discard(move, store, [self._snapshots.marker, pulse.name_of(archive.site.cluster)])
         await _require_marker(store, marker)
 
 
@@ -267,9 +280,13 @@ def _takes_any_writer(store: ObjectStore) -> bool:
 
 @contextlib.asynccontextmanager
 async def _if_it_answers() -> AsyncIterator[None]:
-    with contextlib.suppress(ArchiveError, TimeoutError):
+    try:
         async with asyncio.timeout(ABANDONED_S):
             yield
+    except succession.Claimed:
+        raise
+    except (ArchiveError, TimeoutError):
+        pass
 
 
 async def _require_no_history(store: ObjectStore, prefix: str) -> None:

@@ -2,7 +2,7 @@
 
 A file system has no compare-and-swap, and a lock would be held for ever by a frozen process. So each writer drafts
 its files in a folder of its own and renames them into place, and a new writer takes the earlier ones' folders away:
-their renames then fail, however late they come.
+their renames then fail, however late they come. It discards a file by a rename the other way.
 
 A swap does the same among equals. It makes its draft, deletes every other draft of that object, compares, and renames.
 Of two rivals at least one sees the other's draft, and then reads the object only after that draft has landed or gone.
@@ -87,18 +87,33 @@ class FolderStore:
             paths = [self._root / name for name in names]
             for path in paths:
                 path.unlink(missing_ok=True)
-            for folder in {path.parent for path in paths}:
-                with contextlib.suppress(FileNotFoundError):
-                    sync_folder(folder)
+            _sync_parents(paths)
 
         await self._run(unlink)
+
+    async def discard(self, names: list[str]) -> None:
+        drafts = self._own_drafts()
+
+        def rename_away() -> None:
+            paths, draft = [self._root / name for name in names], drafts / secrets.token_hex(8)
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError), self._unless_taken(drafts):
+                    path.rename(draft)
+                    draft.unlink()
+            _sync_parents([*paths, draft])
+
+        await self._run(rename_away)
 
     async def require_no_history(self, prefix: str) -> None:
         """A file system does not tell of its own snapshots and backups."""
 
-    async def _write(self, name: str, data: bytes, may_land: Callable[[], bool]) -> None:
-        if (drafts := self._drafts) is None:
+    def _own_drafts(self) -> Path:
+        if self._drafts is None:
             raise ArchiveError(f"{self.place} was opened for reading only")
+        return self._drafts
+
+    async def _write(self, name: str, data: bytes, may_land: Callable[[], bool]) -> None:
+        drafts = self._own_drafts()
 
         def write() -> None:
             with self._unless_taken(drafts), self._drafted(drafts, name, data) as draft:
@@ -213,6 +228,12 @@ def _read(path: Path) -> Stored | None:
     except FileNotFoundError:
         return None
     return Stored(data, _tag_of(data))
+
+
+def _sync_parents(paths: list[Path]) -> None:
+    for folder in {path.parent for path in paths}:
+        with contextlib.suppress(FileNotFoundError):
+            sync_folder(folder)
 
 
 def _tag_of(data: bytes) -> str:

@@ -61,6 +61,9 @@ class ObjectStore(Protocol):
     async def delete(self, names: list[str]) -> None:
         """Ignores those that do not exist."""
 
+    async def discard(self, names: list[str]) -> None:
+        """A deletion by the writer that holds the claim. In a folder the next claim stops it, however late it comes."""
+
     async def require_no_history(self, prefix: str) -> None:
         """Raises if the store shows that it keeps what was overwritten or deleted under names that start so."""
 

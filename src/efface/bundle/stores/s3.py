@@ -101,6 +101,9 @@ class BucketStore:
             with self._translated():
                 await self._s3.delete_async(names)
 
+    async def discard(self, names: list[str]) -> None:
+        await self.delete(names)
+
     async def require_no_history(self, prefix: str) -> None:
         """Suspending versioning keeps the versions that there are, so then they are listed."""
         problem = f"{self.place} keeps old versions of objects, which would outlive an erasure"

@@ -1,0 +1,35 @@
+"""A node may be paused in a move for so long that it is revoked, and no later move waits for it."""
+
+import asyncio
+
+from efface.api import schemas as s
+from efface.base.tasks import insist
+from tests.fakes.objects import MemoryStore
+from tests.simulation.archive import words_in_snapshots
+from tests.simulation.scenarios import scenario, write
+from tests.simulation.test_backups import known, moved
+from tests.simulation.test_left_places import pause_at, start_move
+from tests.simulation.test_snapshots import take
+
+
+def is_clearing(snapshots):
+    return any(move.stage == "clearing" for move in snapshots.moves.values())
+
+
+@scenario(nodes=5, evict_after_s=5.0)
+async def test_a_leader_that_was_revoked_while_it_cleared_leaves_a_bundle_that_has_come_back(clients):
+    world, record = clients.world, await write(clients)
+    await take(clients)
+    first = world.stores["/first"] = MemoryStore(place="/first")  # which takes no time
+    assert (await moved(clients, await start_move(clients, "/content", "/first"))).state == "done"
+    paused = pause_at(world, first, "get", "head", is_clearing)
+    await start_move(clients, "/other", "/second")
+    await world.until(lambda: not paused or known(world).moving, 120)
+    await world.until(lambda: not world.etcd.state.nodes[paused[0].name].revoked_at, 300)
+    other = next(name for name, machine in world.machines.items() if machine is not paused[0])
+    back = await insist(lambda: world.ask("move_snapshots", request=s.Places(None, "/first"), node=other))
+    await world.until(lambda: known(world).moving, 120)
+    assert not known(world).moves[back.operation].failure
+    paused[0].thaw()
+    await asyncio.sleep(10)
+    assert record in await words_in_snapshots(world)
