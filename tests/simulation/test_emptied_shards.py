@@ -11,8 +11,10 @@ from efface.base.tasks import attempt, insist
 from efface.cluster.etcd.calls import Standing
 from efface.cluster.etcd.stamps import LEAP
 from efface.cluster.keys.replica_keys import FOLDER, has_lost_replicas, manifest_of
+from tests.set_up import need
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scenarios import NEVER_S, delay, is_a
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.settling import unwhole
 from tests.simulation.test_lost_shards import (
     a_tenant_on_each_shard,
@@ -101,6 +103,67 @@ def test_only_the_disks_that_were_lost_end_the_loss_whichever_came_between(wrong
         await world.until(lambda: unwhole(world) or world.etcd.state.losses.stamps, 120)
 
     run()
+
+
+def start_on(machine, image, stamp=0, lost_stamp=0):
+    machine.kill(power=True)
+    machine.swap_disk(image and (image[0].image(), image[1].after_kill()))
+    machine.standing = Standing(stamp=stamp, lost_stamp=lost_stamp)
+    machine.start()
+
+
+async def is_lost(shop):
+    await asyncio.sleep(20)
+    return any(problem.startswith("lost: ") for problem in (await shop.ask("cluster")).problems)
+
+
+@simulated(nodes=7, encrypt=False)
+async def test_a_disk_is_whole_no_longer_once_its_replacement_has_taken_a_write(shop):
+    await shop.store(record("early", "word"))
+    *others, swapped = map(shop.world.machines.get, shop.shards[0].members)
+    swapped.kill(power=True)
+    right = swapped.disk, swapped.databases
+    delay(shop.clients, NEVER_S, lambda _, to, call: to.node == swapped.name and is_a(call, "Fingerprints"))
+    start_on(swapped, None, 0, LEAP + 100)
+    await reach("the empty disk to be noted", lambda: shop.shards[0].suspect)
+    await shop.store(record("late", "word"))
+    need(shop.shards[0].suspect == (swapped.name,), "a write while the disk is being filled")
+    for machine in *others, swapped:
+        machine.kill(power=True)
+    shop.world.wires.taps.clear()
+    for machine in others:
+        start_on(machine, None, 0, LEAP + 100)
+    start_on(swapped, right, LEAP + 101, 2 * LEAP + 200)
+    assert await is_lost(shop)
+    await shop.give_up_first_shard()
+    assert await within(60, lambda: shop.has_text("early", "word"))
+
+
+@pytest.mark.parametrize("is_heard", [True, False])
+@simulated(nodes=7, encrypt=False)
+async def test_a_disk_that_was_put_back_is_known_when_it_is_put_back_again(shop, is_heard):
+    """If its new stamp was never heard, the disk that had made way for it must not be taken for it."""
+    await shop.store(record("early", "word"))
+    first, second, third = machines = list(map(shop.world.machines.get, shop.shards[0].members))
+    old = first.disk.image(), first.databases.after_kill()
+    await shop.store(record("late", "word"))
+    for machine in machines:
+        machine.kill(power=True)
+    right = first.disk, first.databases
+    start_on(first, old, LEAP + 99, LEAP + 100)
+    start_on(second, None, 0, LEAP + 100)
+    start_on(third, None, 0, LEAP + 100)
+    need(await is_lost(shop), "the shard to be lost")
+    third.kill(power=True)  # so that no merge ends
+    start_on(first, right, LEAP + 101, 2 * LEAP + 200)
+    await asyncio.sleep(5)
+    heard = 3 * LEAP + 300 if is_heard else 2 * LEAP + 200
+    start_on(first, None, 0, heard)
+    third.start()
+    need(await is_lost(shop), "the shard to be lost again")
+    start_on(first, right if is_heard else old, heard + 1, heard + LEAP + 100)
+    assert await is_lost(shop) != is_heard
+    assert not is_heard or await shop.found("word") == ["early", "late"]
 
 
 def test_a_node_whose_tenants_have_all_been_erased_has_lost_no_replica(tmp_path):

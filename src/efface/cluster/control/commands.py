@@ -518,6 +518,13 @@ class Uncompared(Base):
     peers: tuple[str, ...]
 
 
+class Outdated(Base):
+    """The shard has taken a write since these nodes lost their disks, so those are whole no longer."""
+
+    shard: int
+    nodes: tuple[str, ...]
+
+
 class Salvage(Base):
     """No replica of the shard is trusted. They are merged, and all of them may be old."""
 
@@ -735,6 +742,7 @@ Command = (
     | LogReached
     | LogBystanders
     | Uncompared
+    | Outdated
     | Salvage
     | Merged
     | Restored

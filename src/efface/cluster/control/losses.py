@@ -13,6 +13,7 @@ from efface.cluster.control.commands import Restarted
 from efface.cluster.control.model import Shard, without
 
 SAME_HISTORY = 1 << 31  # a disk's stamp never rises by as much, and a replacement's leaps by more (etcd/stamps.py)
+OUTDATED = -SAME_HISTORY  # in place of a lost disk's stamp, once it lacks later writes: no disk matches it
 
 
 class Losses(Struct):
@@ -24,10 +25,22 @@ class Losses(Struct):
     incomplete: dict[int, tuple[str, ...]] = {}  # the same of those that lack items. No start ends this, but a load
     outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk
     stamps: dict[int, dict[str, int]] = {}  # by shard and holder: the last of the disk that it lost, until it is whole
+    returned: dict[int, dict[str, int]] = {}  # the same of the disk that made way for the lost one, while that is back
 
     def lacking(self, shard: int) -> set[str]:
         """The holders that may lack something which they had synced."""
         return {node for each in (self.emptied, self.incomplete, self.outdated) for node in each.get(shard, ())}
+
+    def may_return(self, shard: int) -> tuple[str, ...]:
+        """The holders whose lost disk or folder would still be taken back as whole."""
+        nodes = self.emptied.get(shard, ()) + self.outdated.get(shard, ())
+        return tuple(node for node in dict.fromkeys(nodes) if self.stamps.get(shard, {}).get(node) != OUTDATED)
+
+    def outdate(self, shard: int, nodes: Iterable[str]) -> None:
+        for node in nodes:
+            self.stamps.setdefault(shard, {})[node] = OUTDATED
+            self.returned.get(shard, {}).pop(node, None)
+            _note(self.outdated, shard, node, True)
 
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
@@ -35,6 +48,7 @@ class Losses(Struct):
             self.reloaded_at[shard] = position
             for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated, self.stamps:
                 by_shard.pop(shard, None)
+            self.returned.pop(shard, None)
 
     def doubt(self, node: str, shards: Sequence[Shard], position: int) -> None:
         """The node's disk may be old. So the other holders are merged when they are back, and never overwritten."""
@@ -52,12 +66,22 @@ class Losses(Struct):
         for number, shard in enumerate(shards):
             is_holder = start.node in shard.holders
             if start.lost_stamp and is_holder:
-                self.stamps.setdefault(number, {}).setdefault(start.node, start.lost_stamp)
+                self._note_lost_stamp(start, number)
             if number not in lacks and self._is_back(start, number):
                 for by_shard in self.emptied, self.outdated:
                     _note(by_shard, number, start.node, False)
+                if start.lost_stamp and is_holder:
+                    self.returned.setdefault(number, {}).setdefault(start.node, start.lost_stamp)
             elif start.is_blank and is_holder:
                 _note(self.emptied if number in lacks else self.outdated, number, start.node, True)
+                self.returned.get(number, {}).pop(start.node, None)
+
+    def _note_lost_stamp(self, start: Restarted, shard: int) -> None:
+        """A disk that is put back leaps too. It is known by its new stamp only if that has been heard."""
+        stamps, returned = self.stamps.setdefault(shard, {}), self.returned.get(shard, {})
+        if start.node in returned and start.lost_stamp >= returned[start.node] + SAME_HISTORY:
+            del stamps[start.node], returned[start.node]
+        stamps.setdefault(start.node, start.lost_stamp)
 
     def _is_back(self, start: Restarted, shard: int) -> bool:
         """Whether these are the files that the node lost. Where only their folder went, its manifest judges them."""
@@ -72,8 +96,9 @@ class Losses(Struct):
         for node in nodes:
             for by_shard in self.emptied, self.incomplete, self.outdated:
                 _note(by_shard, shard, node, False)
-        if left := {node: stamp for node, stamp in self.stamps.pop(shard, {}).items() if node not in nodes}:
-            self.stamps[shard] = left
+        for stamps in self.stamps, self.returned:
+            if left := {node: stamp for node, stamp in stamps.pop(shard, {}).items() if node not in nodes}:
+                stamps[shard] = left
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

@@ -165,6 +165,9 @@ class ClusterState(Keyring, Struct):
                     self.losses.reload(range(len(self.shards)), self.position)
             case c.Uncompared():
                 self.losses.owe_merge(command.shard, self.shards[command.shard], command.peers)
+            case c.Outdated():
+                trusted = self.shards[command.shard].trusted
+                self.losses.outdate(command.shard, (node for node in command.nodes if node not in trusted))
             case c.Salvage():
                 self.losses.latest_at = self.position
             case c.Merged() if command.term == self.shards[command.shard].term:

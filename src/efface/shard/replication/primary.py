@@ -476,6 +476,14 @@ class Primary:
             return self._committed >= ticket and shown >= new
 
         await self._await_commit(is_done)
+        if ticket and self.replica.shard.trusted:
+            await self._outdate_lost_disks()
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)
         await self.mirror.published(self._configured_at)  # or a rebuilt control store might revoke these members
+
+    async def _outdate_lost_disks(self) -> None:
+        """A write has counted on the disks that took their place, so none may come back and pass for whole."""
+        if nodes := self.state.losses.may_return(self.replica.number):
+            await self.mirror.published(await self.mirror.propose(c.Outdated(self.replica.number, nodes)))
+            self.check()
