@@ -61,12 +61,14 @@ async def test_remove_drops_no_replica_while_the_node_that_would_take_it_is_away
     await reach("n1 to be removed", lambda: etcd.state.nodes["n1"].state == "removed")
 
 
-@simulated(shards=2, evict_after_s=120.0)
-async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed(shop):
+@pytest.mark.parametrize("is_off", [False, True])
+@simulated(shards=2)
+async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed(shop, is_off):
+    """A machine that is off may only be cut off. So its key goes as soon, and erasures wait for its lease alone."""
     etcd = shop.world.etcd
     await shop.store(record("r1", "text", who="ada"))
     await shop.spread(2)
-    shop.lose("n3")
+    shop.lose("n3") if is_off else shop.world.machines["n3"].kill()
     (await shop.admit()).start()
     await reach("n4 to start", lambda: etcd.state.size == 4)
     with pytest.raises(Unavailable, match="n3 does not answer"):
@@ -79,7 +81,10 @@ async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_
     await shop.ask("put_settings", {"evict_after_s": 15})
     await asyncio.sleep(30)
     shop.lose("n2")
-    assert (await shop.status_after(180, await shop.erase("ada"))).state == "complete"
+    status = await shop.status_after(180, await shop.erase("ada"))
+    assert ([one.name for one in status.waiting_on] == ["n3"]) if is_off else (status.state == "complete")
+    for node in map(etcd.state.nodes.get, ["n2", "n3"]):
+        assert node.revoked_at and etcd.state.is_destroyed(node.secret)
 
 
 async def signers(shop, erasure):

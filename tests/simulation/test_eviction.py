@@ -1,13 +1,17 @@
 """A node is revoked only once its key has left its memory, and soon after that."""
 
 import asyncio
+import itertools
 from contextlib import nullcontext
 from unittest import mock
 
 import pytest
 
+from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.notices import Knock
+from efface.cluster.control.commands import Lapsed
+from efface.cluster.control.follower import StateFollower
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
 from efface.placement.checkup import Checkups
 from tests.simulation.plain import record
@@ -226,8 +230,15 @@ async def test_sicknesses_do_not_add_up_if_the_node_is_well_between_them(shop):
     assert shop.world.etcd.state.nodes["n3"].incarnation == 1
 
 
+@pytest.mark.parametrize("failures", [0, 2])
 @simulated(nodes=4)
-async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone(shop):
+async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone(shop, failures):
+    async def propose(mirror, *commands):
+        if commands == (Lapsed(node),) and next(tries) < failures:
+            raise Unavailable("the control log cannot be written now")
+        return await really_propose(mirror, *commands)
+
+    really_propose, tries = StateFollower.propose, itertools.count()
     await shop.store(*ADAS)
     node, world = shop.shards[0].members[-1], shop.world
     store, shop = store_of(shop, node), shop.through(shop.shards[0].primary)
@@ -235,5 +246,6 @@ async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_go
     cut_off(shop, node)
     await shop.ask("remove_node", id=node)
     await reach("an early revocation", lambda: world.etcd.state.nodes[node].has_lease, 0.05)
-    world.wires.cuts.clear()
-    assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete" and store.dead
+    with mock.patch.object(StateFollower, "propose", propose):
+        world.wires.cuts.clear()
+        assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete" and store.dead

@@ -17,7 +17,9 @@ from efface.base.config.settings import ConfigError
 from efface.base.items import Kind
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import ranges
+from efface.cluster.control.commands import decode
 from efface.cluster.control.local_log import DATABASE, LocalLog
+from efface.cluster.control.state import ClusterState
 from efface.node import enrolment
 from efface.placement import balance, plan
 from efface.shard.spread import moving
@@ -121,9 +123,19 @@ def leftovers(removed: Machine) -> list[str]:
 
 
 def dismiss_if_it_never_heard(removed: Machine) -> None:
-    """A node that was away until its withdrawal cannot read of it. Its warden, which is not simulated, wipes it."""
-    state, own = removed.world.etcd.state, LocalLog(removed.databases.open(DATABASE))
-    if removed.name in state.admissions.withdrawn and own.tip().position < state.nodes[removed.name].revoked_at:
+    """A node reads no more of the log once it is withdrawn. Its warden, which is not simulated, wipes it.
+
+    That stands in only if the node has not read of its revocation, or of the dealings that replace its shares.
+    """
+    name, known, own = removed.name, ClusterState(), LocalLog(removed.databases.open(DATABASE))
+    while page := own.read(known.position):
+        for entry in map(decode, page):
+            known.position = entry.position
+            for command in entry.commands:
+                known.apply(command)
+    keeps_shares = any(name in dealing.keepers for dealing in known.kept_dealings())
+    has_heard = name in known.nodes and known.nodes[name].revoked_at and not keeps_shares
+    if name in removed.world.etcd.state.admissions.withdrawn and not has_heard:
         removed.kill()
         enrolment.wipe(removed.disk)
 
@@ -178,7 +190,7 @@ def test_tenants_spread_with_every_promise_kept(seed):
     assert outcome.counts["moved"]
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 37])
 def test_nodes_come_and_go_with_every_promise_kept(seed):
     assert changing(seed).failure is None
 

@@ -45,9 +45,7 @@ class DataKeyHolder:
             if node.revoked_at:
                 # Voters that are cut off may log a revocation which a new control store then lacks.
                 await insist(partial(mirror.published, node.revoked_at))
-                if node.has_lease:  # no process of this boot has had the key
-                    await attempt(mirror.propose(c.Lapsed(self._env.node)))
-                await disk.run(partial(remove_replicas, disk, FOLDER))
+                await asyncio.gather(self._end_lease(), disk.run(partial(remove_replicas, disk, FOLDER)))
                 if node.leaving:
                     await mirror.wait_until(
                         lambda: mirror.state.is_destroyed(node.secret) and not disk.listdir(keeper.FOLDER)
@@ -70,6 +68,12 @@ class DataKeyHolder:
             else:
                 await mirror.changed.wait(1.0)
         raise Reboot("this node has been revoked")
+
+    async def _end_lease(self) -> None:
+        """No process of this boot has had the key. Unless the log has that, erasures may wait for `evict_after_s`."""
+        while self._node.has_lease:
+            if not await attempt(self._mirror.propose(c.Lapsed(self._env.node))):
+                await asyncio.sleep(RETRY_S)
 
     async def _rejoin(self) -> None:
         if self._mirror.state.is_destroyed(self._node.secret):
