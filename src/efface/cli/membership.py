@@ -22,6 +22,7 @@ from efface.cli.recover import recover
 from efface.client import Client
 from efface.client.access import read_config
 from efface.cluster.etcd import history
+from efface.placement.plan import COMPARING
 
 POLL_S = 0.5
 START_S = 45.0  # for a second node that was started just before the third is added
@@ -42,7 +43,7 @@ def add(folder: Path, address: str, wait: bool) -> None:
     with _client(folder) as client:
         name = _admit(client, folder, address, replaces="")
     if wait:
-        _follow(folder, lambda nodes: name in nodes and nodes[name].state == "active")
+        _follow(folder, lambda nodes: name in nodes and nodes[name].state == "active", until_even=True)
         say(f"{name} has its share.")
 
 
@@ -255,13 +256,16 @@ def _follow_removal(folder: Path, name: str) -> None:
         say(f"{name} is removed. Its replicas were not encrypted, so destroy its disk.")
 
 
-def _follow(folder: Path, is_done: Callable[[dict[str, s.Node]], bool]) -> None:
-    """Tells each new thing that is waited for. Interrupting it stops nothing in the cluster."""
+def _follow(folder: Path, is_done: Callable[[dict[str, s.Node]], bool], until_even: bool = False) -> None:
+    """Tells each new thing that is waited for. Interrupting it stops nothing in the cluster.
+
+    Evening out the nodes gives way to erasures for many minutes, so only a new node's share waits for it.
+    """
     told = ""
     with _client(folder) as client:
         while True:
             now = client.cluster()
-            waiting = now.changes + now.problems
+            waiting = [change for change in now.changes if until_even or change != COMPARING] + now.problems
             if not waiting and is_done({node.name: node for node in now.nodes}):
                 return _bring_up_to_date(client, folder)
             placed = sum(min(node.replicas, node.wanted) for node in now.nodes)

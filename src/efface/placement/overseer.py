@@ -103,7 +103,7 @@ class Overseer:
         elif not problems and state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s():
             problems.append(f"{self._env.node} has yet to see that no restore has replaced the cluster")
         changes = plan.changes(state, health.away_s)
-        changes = changes or ["the nodes' load is being compared"] * (health.balanced_at < self._stirred_at)
+        changes = changes or [plan.COMPARING] * (health.balanced_at < self._stirred_at)
         return s.Cluster(nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False))
 
     async def left_etcd(self) -> None:

@@ -11,6 +11,7 @@ from efface.cluster.control.state import ClusterState
 from efface.placement.balance import node_loads
 
 LOST = "lost: no replica in sync is up. Bring one back, or see `efface cluster give-up`"
+COMPARING = "the nodes' load is being compared"
 
 
 def staying(state: ClusterState, lost: Collection[str]) -> list[str]:
