@@ -21,9 +21,7 @@ no lower, and has not leapt as a replacement's does.
 **Tests.** `test_only_the_disks_that_were_lost_end_the_loss_whichever_came_between`, and
 `test_an_old_disk_tells_the_stamp_that_it_came_with_and_that_of_the_lost_one`.
 
-**Cost.** Two numbers in each start's entry, and in the node's notes. A right disk that has been started, and is then taken out and put
-back once more before the shard is whole, counts as old. The shard then needs `give-up`, which loses nothing.
+**Cost.** Two numbers in each start's entry, and in the node's notes.
 
 **Left.** A copy that is younger than the last stamp that anyone heard passes for the disk itself, as it does
-[at any start](open/bare_majority_with_old_disk.md). So does the lost disk if its replacement has taken writes while it was being
-filled, and both other replicas are then lost too.
+[at any start](open/bare_majority_with_old_disk.md). Two more cases [are fixed](returning_disk_passes_for_whole.md).

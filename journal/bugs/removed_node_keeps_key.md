@@ -16,14 +16,15 @@ with the key and the index for most of an hour.
 **Fix.** `Revoke` says that it is early. The node then stays a holder of its shards until the leader logs `Lapsed`: once it has been
 silent for `evict_after_s`, or once its machine refuses connections to each kind of process that holds the key. That is asked only
 after the key is destroyed, so no restart can fetch it again. A node that hears of its revocation in time logs `Lapsed` itself, once it
-has started again without the key (`test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone`).
+has started again without the key, and tries until the log has it (`test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone`).
 
 **Tests.** `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, and on real nodes
 `test_erasures_wait_for_a_removed_node_until_its_processes_have_ended`.
-`test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` removes a machine that is off, and so now begins with an
-`evict_after_s` of 120 s, where it had an hour. Its steps and its limit are the same.
-`test_nodes_come_and_go_with_every_promise_kept` cut a removed machine's power in the instant that its node stopped. It now first
-wants the lease to end, within 30 s.
+`test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` has two cases, both with an hour's `evict_after_s`. If the
+removed node's machine is up, the erasure completes. If it is off, the keys go as soon, and the erasure waits for that node alone.
+
+**No bug.** Seed 37 of `test_growth.changing` left key shares on a removed node. The node was withdrawn before it had read of the new
+dealings. A real warden then wipes it, but the simulation's stand-in did so only if the node had missed its revocation.
 
 **Cost.** Removing a machine that is off no longer hastens erasures. They complete when they would have without the removal.
 
