@@ -5,13 +5,14 @@ import hashlib
 import random
 import zlib
 from collections.abc import Callable
-from typing import TYPE_CHECKING, TypeVar
+from contextvars import ContextVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
-from efface.bundle.stores.objects import ArchiveError, Stored
+from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
 from efface.cluster.keys import vault
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
@@ -19,6 +20,7 @@ from efface.snapshots.bundle import HEAD, KeyFile, Turn, View
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site
 from tests.fakes.objects import MemoryStore
+from tests.simulation.loop import current
 from tests.simulation.words import words_in
 
 if TYPE_CHECKING:
@@ -57,6 +59,52 @@ class SlowStore(MemoryStore):
     async def delete(self, names: list[str]) -> None:
         await self._travel()
         await super().delete(names)
+
+
+class Folder(SlowStore):
+    """As in a real folder, no write lands once another writer has claimed the store, or the part that it is for."""
+
+    def __init__(self, place: str, rng: random.Random) -> None:
+        super().__init__(place, rng)
+        self._writers: dict[str, object] = {}  # by part; the whole store's is a process
+
+    async def claim(self) -> None:
+        self._writers[""] = current()
+
+    async def claim_part(self, part: str) -> Any:
+        self._writers[part] = claimed = _Part(self, part)
+        return claimed
+
+    async def swap(self, name: str, data: bytes, tag: str | None) -> str:
+        """It needs no claim."""
+        return await super().replace(name, data, tag)
+
+    async def replace(self, name: str, data: bytes, tag: str | None) -> str:
+        await self.get(name)  # the claim counts at the last moment
+        part, writer = _WRITER.get(("", current()))
+        if self._writers.get(part) is not writer:
+            raise TakenOver(self.place)
+        return await MemoryStore(self.objects, self.place).replace(name, data, tag)
+
+
+_WRITER = ContextVar[tuple[str, object]]("writer")
+
+
+class _Part:
+    def __init__(self, folder: Folder, part: str) -> None:
+        self._folder, self._part = folder, part
+
+    def __getattr__(self, name: str) -> object:
+        found = getattr(self._folder, name)
+
+        async def write(*arguments: object) -> object:
+            before = _WRITER.set((self._part, self))
+            try:
+                return await found(*arguments)
+            finally:
+                _WRITER.reset(before)
+
+        return write if name in ("put", "replace") else found
 
 
 class Mounted:

@@ -3,15 +3,24 @@
 import asyncio
 from functools import partial
 
+import pytest
+
 from efface.api import schemas as s
 from efface.base.tasks import insist
 from tests.fakes.objects import MemoryStore
-from tests.simulation.archive import SlowStore, words_in_snapshots
+from tests.simulation.archive import Folder, SlowStore, words_in_snapshots
 from tests.simulation.faults import Faults
 from tests.simulation.loop import current
 from tests.simulation.scenarios import scenario, write
 from tests.simulation.test_backups import files_of, known, moved, stores_of
 from tests.simulation.test_snapshots import take
+
+KINDS = {"s3://bucket": SlowStore, "/folder": Folder}
+
+
+def add_place(world, place):
+    world.stores[place] = KINDS[place](place, world.random)
+    return world.stores[place]
 
 
 async def start_move(clients, *places):
@@ -20,26 +29,31 @@ async def start_move(clients, *places):
     return (await clients.read("move_snapshots", request=s.Places(*places))).operation
 
 
-@scenario(encrypt=False)
-async def test_a_file_that_is_on_its_way_during_a_move_does_not_stay_in_the_old_place(clients):
-    await write(clients)
-    await take(clients)
-    assert (await moved(clients, await start_move(clients, "s3://old"))).state == "done"
-    await write(clients)
-    world, on_their_way = clients.world, []
-    put = (old := stores_of(world)[0]).put
+@pytest.mark.parametrize("place", KINDS)
+def test_a_file_that_is_on_its_way_during_a_move_does_not_stay_in_the_old_place(place):
+    @scenario(encrypt=False)
+    async def script(clients):
+        await write(clients)
+        await take(clients)
+        add_place(clients.world, place)
+        assert (await moved(clients, await start_move(clients, place))).state == "done"
+        await write(clients)
+        world, on_their_way = clients.world, []
+        put = (old := stores_of(world)[0]).put
 
-    async def put_slowly(name, data):
-        on_their_way.append(name)
-        await asyncio.sleep(20)
-        await put(name, data)
+        async def put_slowly(name, data):
+            on_their_way.append(name)
+            await asyncio.sleep(20)
+            await put(name, data)
 
-    old.put = put_slowly
-    await clients.read("create_snapshot")
-    await world.until(lambda: not on_their_way, 10)
-    assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
-    await asyncio.sleep(30)
-    assert files_of(old) == []
+        old.put = put_slowly
+        await clients.read("create_snapshot")
+        await world.until(lambda: not on_their_way, 10)
+        assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
+        await asyncio.sleep(30)
+        assert files_of(old) == []
+
+    script()
 
 
 @scenario(encrypt=False)
@@ -111,22 +125,26 @@ async def test_a_leader_that_thaws_after_its_move_has_ended_deletes_nothing(clie
     assert record in await words_in_snapshots(world)
 
 
-@scenario(encrypt=False)
-async def test_a_leader_that_thaws_leaves_no_plain_file_in_a_cancelled_target(clients):
-    world = clients.world
-    await write(clients)
-    await take(clients)
-    target = world.stores["s3://new"] = SlowStore("s3://new", world.random)
-    paused = pause_at(world, target, "replace", "content-")
-    operation = await start_move(clients, "s3://new")
-    await world.until(lambda: not paused, 60)
-    other = next(name for name, machine in world.machines.items() if machine is not paused[0])
-    await insist(lambda: world.ask("cancel_operation", id=operation, node=other))
-    await asyncio.sleep(60)
-    paused[0].thaw()
-    assert (await moved(clients, operation)).state == "failed"
-    await asyncio.sleep(3)
-    assert files_of(target) == []
+@pytest.mark.parametrize("place", KINDS)
+def test_a_leader_that_thaws_leaves_no_plain_file_in_a_cancelled_target(place):
+    @scenario(encrypt=False)
+    async def script(clients):
+        world = clients.world
+        await write(clients)
+        await take(clients)
+        target = add_place(world, place)
+        paused = pause_at(world, target, "replace", "content-")
+        operation = await start_move(clients, place)
+        await world.until(lambda: not paused, 60)
+        other = next(name for name, machine in world.machines.items() if machine is not paused[0])
+        await insist(lambda: world.ask("cancel_operation", id=operation, node=other))
+        await asyncio.sleep(60)
+        paused[0].thaw()
+        assert (await moved(clients, operation)).state == "failed"
+        await asyncio.sleep(3)
+        assert files_of(target) == []
+
+    script()
 
 
 @scenario()

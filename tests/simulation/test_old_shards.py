@@ -229,18 +229,18 @@ def test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she
         ada, ticket = world.digests.of(tenant, "subject", "ada"), world.digests.of(tenant, "record", "ticket")
         await world.ask("write_records", "t", s.WriteRecords([s.Record("ticket", ["ada", "bob"], [s.Chunk(SECRET)])]))
 
-        def stored() -> set[bytes]:
+        def stored() -> list[bytes]:
             for machine in world.machines.values():
                 assert not machine.disk.holds(ada) and not machine.disk.holds(ticket)
-            return {inspection.items_on(each, 0, tenant)[ticket].head.subjects for each in world.machines.values()}
+            return [inspection.items_on(each, 0, tenant)[ticket].head.subjects for each in world.machines.values()]
 
         due, NodeCustodian._due = NodeCustodian._due, lambda self: self._env.node != "n3" and due(self)
         erasure = await erase(world, s.Target(subject="ada"))
         await asyncio.sleep(130)
-        assert await state_of(world, erasure) != "complete" and stored() == {b"", ada}  # n3 has yet to purge
+        assert await state_of(world, erasure) != "complete" and stored() == [b"", b"", ada]  # n3 has yet to purge
         NodeCustodian._due = due
         await asyncio.sleep(130)
-        assert await state_of(world, erasure) == "complete" and stored() == {b""}
+        assert await state_of(world, erasure) == "complete" and stored() == 3 * [b""]
         repeat = await world.ask("erase", "t", s.Erase([s.Target(subject="ada"), s.Target(subject="nobody")]))
         assert [each.found for each in repeat.erasures] == [True, False]
         again = s.WriteRecords([s.Record("ticket", ["bob"], [s.Chunk(KEPT)])])

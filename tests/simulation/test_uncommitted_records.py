@@ -10,6 +10,7 @@ from efface.base.tasks import attempt
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
 from tests.set_up import need
+from tests.simulation.inspection import items_on
 from tests.simulation.plain import record
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
@@ -26,6 +27,10 @@ async def leave_uncommitted(shop):
     shop.world.wires.taps.append(lambda _, __, call: 1e6 if carries_items(call) else None)
     writing = shop.world.spawn(shop.through(machines[0].name).is_stored(record("uncommitted", "text")))
     await asyncio.sleep(0.3)
+    tenant = shop.world.digests.tenant(shop.name)
+    key = shop.world.digests.of(tenant, "record", "uncommitted")
+    holding = [machine for machine in machines if key in items_on(machine, 0, tenant)]
+    need(holding == machines[:1] and not writing.done(), "an unanswered write that only the primary has synced")
     writing.cancel()
     return machines
 

@@ -33,6 +33,12 @@ def charge_for_parsing(monkeypatch, loop):
     return letters
 
 
+def failovers(shop):
+    """Attempts count too."""
+    envs = (env for machine in shop.world.machines.values() for env in machine.envs.values())
+    return sum(env.metrics["efface_failovers_total"] for env in envs)
+
+
 @simulated(purge_interval_s=120.0)
 async def test_a_batch_at_the_limits_is_stored_at_the_first_try_and_fails_no_search_of_another_tenant(
     shop, monkeypatch
@@ -47,7 +53,7 @@ async def test_a_batch_at_the_limits_is_stored_at_the_first_try_and_fails_no_sea
         await quiet.try_to_erase(f"p{len(partial)}")
         partial.append((await quiet.once("search", s.Search(text="hello"))).partial)
         await asyncio.sleep(0.05)
-    assert (await writing, quiet.shards[0].term, set(partial)) == (True, term, {False})
+    assert (await writing, failovers(shop), quiet.shards[0].term, set(partial)) == (True, 0, term, {False})
     assert sum(count >= 15 * 64 * 21_000 for count in letters.values()) == 3
 
 
@@ -61,6 +67,8 @@ async def test_a_thousand_updates_of_a_record_with_the_most_subjects_take_the_wo
             *(record("list", f"{count} {n}", who="member0-0@example.com") for n in range(count))
         )
 
-    one, many = [sum(await calls_by_step(shop.world, update(count))) for count in (1, 1000)]
+    term = shop.shards[0].term
+    one, many = [sum(await calls_by_step(shop.world, update(count), take_time=True)) for count in (1, 1000)]
+    assert (failovers(shop), shop.shards[0].term) == (0, term)
     assert many < 5 * one, (one, many)
     assert await shop.text("list") == "1000 999"
