@@ -11,10 +11,10 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Partly fixed | 47 | The test shows a part, and the row says what is left |
 | Corrected | 16 | The code was right, and a page was wrong or said too little. No test applies |
 | Tried and failed | 7 | An attempt did not fix it, or could not make it happen |
-| No fix possible | 32 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
+| No fix possible | 31 | The copy is out of reach, the cluster was never told, more disks are lost than it has copies, or two promises cannot both hold. Hiding people and keeping stored data then win over time |
 | Not a bug | 7 | No promise is broken |
 | Speed or scale | 7 | Left, since this release is about correctness |
-| Not reached | 9 | A fix may exist, however large, and none was built |
+| Not reached | 10 | A fix may exist, however large, and none was built |
 
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
@@ -23,13 +23,13 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N3 | Separate machines run with no bundle by default | Fixed | `test_founders_that_share_no_bundle_take_no_data_until_that_is_cured` |
 | N4 | Old copies of all folders go unnoticed | Partly fixed | As N3. Where the operator does without a bundle, or puts it back too, nothing is left that knows of the present |
 | N5 | `--trust-disk` on an old folder | Partly fixed | `test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it`. With no majority running, it is the operator's word that the newer folders are lost |
-| N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it |
+| N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it. Shown by `test_a_replaced_machine_whose_clocks_stood_still_serves_nobody_erased` |
 | N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`. An older head holds erased keys until the snapshot that is begun at once is whole, since it also holds the only backup. A place that is away cannot be told how far the bundle is. Refusing erasures meanwhile would end that, and was not tried. Shown by `test_a_restore_refuses_an_old_bundle_though_the_snapshots_were_away` |
 | N8 | A fork of etcd, or `recover`, forgets changes | Partly fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`. [An HTTP proxy](bugs/paused_node_forks_log.md) before etcd can still hide a restore |
 | N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/open/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
-| N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md), and a firewall can make a node look stopped |
+| N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md), and a firewall can make a node look stopped. Shown by `test_no_erasure_completes_while_a_removed_node_behind_a_firewall_has_its_key` |
 | N13 | A swapped disk stays readable | No fix possible | The disk is out of reach. With `encrypt=false` it has no key, and a lone voter must keep its whole key on it |
 | N14 | No erasure reaches a drill | No fix possible | It is a copy made with the recovery key, of which the cluster is never told |
 | N15 | Old copies of the bundle or of half the disks | No fix possible | They are out of reach, and hold all that a restore or a restart needed on their day |
@@ -71,7 +71,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N51 | None completes while the snapshots are away | No fix possible | Copies that cannot be reached cannot be verified. The operator can abandon them |
 | N52 | Other waits of erasures have no bound | Partly fixed | Settings are bounded, and restarts put off no eviction: `test_a_cluster_that_has_stored_a_value_outside_the_bounds_works_with_the_nearest`, `test_rolling_restarts_do_not_put_off_the_eviction_of_a_dead_node`. A key still stays until its replicas are copied, since stored data wins |
 | N53 | With no bundle, a bare majority waits | No fix possible | Nothing can tell it that none of its disks is old. Hiding wins, and separate machines now need a bundle by default |
-| N54 | A slow disk or link is not routed around | Partly fixed | [A slow primary](bugs/slow_primary_fails_writes.md) is relieved: `test_a_slow_primary_is_relieved`. Searches still go to a slow node |
+| N54 | A slow disk or link is not routed around | Partly fixed | [A slow primary](bugs/slow_primary_fails_writes.md) is relieved: `test_a_slow_primary_is_relieved`. Searches still go to a slow node. Shown by `test_searches_go_round_a_slow_disk` |
 | N55 | TLS certificates expire | Partly fixed | The cure works: `test_a_rolling_restart_works_once_expired_certificates_are_renewed`. They still end, since no node holds `ca.key` |
 | N56 | An upgrade stops every node | No fix possible | Nodes of earlier releases break the rules that now hide people, so none may serve beside new ones |
 | N57 | 2 billion chunks were never run | Speed or scale | |
@@ -95,7 +95,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | D15 | With no majority, every call but three fails | Corrected | `recover` is a fourth |
 | D16 | Five lost voters take one command | Corrected | While a majority of all nodes is left |
 | D17 | A write is on two disks | Corrected | A lone node has one |
-| D18 | A revoked token works on no node | No fix possible | A node that is cut off holds the same bytes whether or not the token was revoked. So it takes every token that it knew, or none, and with none nobody could ask it what is wrong or run `cluster recover`. It tries a freshness round first, and those calls show no tenant's data. The pages name the exception |
+| D18 | A revoked token works on no node | Not reached | A node that is cut off holds the same bytes whether or not the token was revoked. So it takes every token that it knew, or none, and with none the operator would need another credential to ask it what is wrong or run `cluster recover`. It tries a freshness round first, and those calls show no tenant's data. The pages name the exception. Shown by `test_a_node_that_is_cut_off_takes_no_revoked_token` |
 | D19 | A restore takes back no link | Tried and failed | N9. The bundle's page names it |
 | D20 | Rebuilds are held for two minutes at most | Corrected | Also while a purge runs |
 | D21 | Five nodes run etcd | Corrected | Up to nine |
@@ -110,7 +110,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K4 | A fork's rescue drops a retraction | Fixed | `test_a_fork_of_the_control_store_brings_back_no_subject_that_was_taken_back` |
 | K5 | Two wrong retractions | Fixed | `test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore`, `test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_subjects_were_taken_back` |
 | K6 | Subjects and swapped disks of earlier releases | Partly fixed | `test_an_erasure_reaches_a_record_that_gained_the_person_before_the_upgrade`. With no later snapshot, nothing knows of the subject. The swapped disk's key stays |
-| K7 | Versioning turned on later, and a missing bucket | Partly fixed | `test_a_missing_bucket_does_not_read_as_empty`. No call makes a write depend on versioning, and no receipt is signed while old versions exist. On MinIO a swap can race a deletion |
+| K7 | Versioning turned on later, and a missing bucket | Partly fixed | `test_a_missing_bucket_does_not_read_as_empty`. No call makes a write depend on versioning, and no receipt is signed while old versions exist. On MinIO a swap can race a deletion. Shown by `test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version_of_an_erased_text` |
 | K8 | `give-up` empties living copies | Fixed | `test_of_a_copy_and_the_snapshot_the_newer_version_is_kept` |
 | K9 | A ticket that was first written under the wrong person goes with them | No fix possible | A correction looks like any update that lists fewer people, whose words may remain. Hiding wins |
 | K10 | A new ticket of an erased and a living person is left out | Not a bug | A record goes whole, and the importer counts it as erased |
@@ -135,14 +135,14 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`, `test_no_step_of_an_erasure_grows_with_the_person`. [One native call](bugs/big_person.md) still lists the person's keys |
 | K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed. Shown by `test_no_step_of_a_keyword_search_grows_with_the_query` |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
-| K32 | What a slow node does to the others | Partly fixed | As N54. Searches on a slow disk, and a slow leader of etcd, were not tried |
+| K32 | What a slow node does to the others | Partly fixed | As N54. A slow leader of etcd was not tried |
 | K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |
 | K34 | A replica's copy had not ended after five minutes | Tried and failed | It did not repeat. Silence begins the comparison again, but what was copied stays: `test_a_copy_under_writes_ends_though_it_is_interrupted_again_and_again`. Millions of items were not tried |
 | K35 | Calls were held for 6 to 8 s, and an early 429 | Speed or scale | The cause is still not traced |
 | K36 | A node was revoked twice, and summaries came late | Partly fixed | `test_a_node_that_returns_is_not_revoked_again_for_the_same_absence`. The late summaries were not reached |
 | K37 | A range stays frozen | Partly fixed | Not for a full disk: `test_a_spread_to_a_full_disk_does_not_stop_writes`. It waits for a lost shard, and no longer: `test_a_frozen_range_moves_once_its_lost_shard_is_back_or_given_up` |
 | K38 | After a restart, a ticket waits behind an import | Not reached | The size of each write would have to be stored. Shown by `test_a_small_write_in_the_midst_of_an_import_is_embedded_first_after_a_restart` |
-| K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place |
+| K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place. Shown by `test_a_refused_post_of_artifacts_keeps_its_place_before_those_who_came_later` |
 | K40 | A store ends when its table of heads has no memory | Not reached | [The ending is safe, and stays](bugs/open/memory_runs_out.md). Nothing refuses writes before it. Shown by `test_writes_are_refused_before_a_store_runs_out_of_memory` |
 | K41 | Expired certificates, and a lost admin token or `ca.key` | Partly fixed | As N55. A cure for the other two would be a new command |
 | K42 | Going to etcd 3.6 too early | Fixed | `test_a_node_goes_to_3_6_only_from_a_release_that_mends_the_list_of_members`, with programs that only report a version. 3.6 itself was not to be had |
@@ -151,7 +151,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K45 | Former nodes sign a certificate | Partly fixed | `test_two_nodes_that_have_left_sign_no_certificate`. A `cluster.pub` from before they left cannot know of it |
 | K46 | A removed node keeps its connections to etcd | Partly fixed | `test_a_removal_ends_only_once_the_nodes_open_connections_to_etcd_are_closed`. A node that has not caught up [cannot know of the removal](bugs/removed_node_keeps_etcd_connection.md) |
 | K47 | A local user relays the nodes' handshake | Fixed | `test_whoever_held_a_port_before_its_node_started_cannot_relay_the_handshake`. A client with no TLS still cannot tell who listens |
-| K48 | Nothing bounds a tenant's tokens or tombstones | Partly fixed | `test_a_tenant_at_its_limit_of_tokens_gets_no_more_and_still_erases`. [Tombstones can have no limit](bugs/unbounded_tokens.md), and revoked tokens leave their ids |
+| K48 | Nothing bounds a tenant's tokens or tombstones | Partly fixed | `test_a_tenant_at_its_limit_of_tokens_gets_no_more_and_still_erases`. [Tombstones can have no limit](bugs/unbounded_tokens.md), and revoked tokens leave their ids. Shown by `test_the_ids_of_revoked_tokens_do_not_pile_up_in_every_process` |
 | K49 | The cluster's secret cannot change, and `read` tokens test people unlisted | Not reached | See also N20, N30 and N31 |
 | K50 | An edit deletes an artifact | Fixed | `test_an_edit_is_followed_through_a_parent_that_is_gone` |
 | K51 | A planted status that goes back was missed | Fixed | `test_a_status_that_goes_back_is_caught_on_real_nodes` |
