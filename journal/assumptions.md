@@ -75,7 +75,7 @@ on x86-64. A number such as #14370 is an etcd issue or pull request. **Wrong** r
 | A hole in the arena is aligned for any page size | `engine/native/heap.c` | The code | Holds: 2 MiB |
 | Memory reaches no disk | `node/supervisor.py`, `deploy/efface.service` | The code | Core dumps are off. Swap is off only under the service file; otherwise it is the operator's to turn off |
 | Processes see shared memory change in order | `base/counters.py`, `index/native` | The code | The arena uses acquire, release and fences. The board's plain loads and stores are in order on x86. On Arm they lean on the C code's fences and on the interpreter's lock around each cffi call; never run there |
-| After a failed `fdatasync`, dropping the cache shows what the disk has | `base/disk.py` | Rebello and others, *Can Applications Recover from fsync Failures?* (its abstract) | ext4, XFS and Btrfs all mark the pages clean, which is what lets them be dropped. Not run |
+| After a failed `fdatasync`, dropping the cache shows what the disk has | `base/disk.py` | Rebello and others, *Can Applications Recover from fsync Failures?* (its abstract) | ext4, XFS and Btrfs all mark the pages clean, which is what lets them be dropped. [Run on ext4](failed-syncs.md) |
 | systemd takes the unit, and leaves the stamp in `/dev/shm` alone | `deploy/efface.service` | `systemd-analyze verify` of systemd 252; logind.conf(5) | Holds: it misses only the program, and `RemoveIPC` spares system users. Never run as a service |
 | Prometheus takes the alert rules, and each can fire | `deploy/alerts.yml` | `promtool` 2.42 on `deploy/alerts.test.yml` | **Wrong** for the first finding of `EffaceLeftovers` |
 

@@ -116,7 +116,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K10 | A new ticket of an erased and a living person is left out | Not a bug | A record goes whole, and the importer counts it as erased |
 | K11 | Verification cannot see a skipped `fsync` | No fix possible | A file reads the same either way, and a deleted one cannot be read |
 | K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7, N12 and N25 gained a fix |
-| K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | |
+| K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | [A failed `fdatasync`](failed-syncs.md) was run, and lost nothing on three nodes. The rest were not |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
 | K15 | A person whose record went with another's is "not found" | Partly fixed | `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown`. [Not if all replicas crash](bugs/shared_record_not_found.md) during the other's purge. Shown by `test_a_person_is_listed_though_all_replicas_crash_just_after_the_record_is_purged` |
 | K16 | An emptied cell, and a rounded id | Partly fixed | `test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import`. In one column, an emptied cell is the same bytes as a blank line, so nothing can tell them apart |
