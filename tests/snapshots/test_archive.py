@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from efface.base.items import Head, Item, Kind
 from efface.bundle.stores.objects import ArchiveError
@@ -135,6 +135,18 @@ async def test_every_key_and_subject_is_found_in_many_files_of_any_age(plain, mo
     for number in (1, 2, 4):
         assert (await world.texts(number)).keys() == world.live.keys() - gone
     assert set(world.site.content.objects) == set((await world.key_file()).objects)
+
+
+@both_modes
+async def test_no_file_of_an_earlier_release_outlasts_that_releases_snapshots(plain):
+    world = await filled(plain)
+    async with world.task() as section:
+        keys, ref = await section.key_file(SLICE.tenant), section.slices[SLICE.tenant]
+        del world.site.bundle.objects[ref.name]
+        await write(world.site.bundle, ref, ([astuple(file)[:10] for file in keys.files], keys.views))
+    await world.take(2)
+    await world.retain(2)
+    assert not world.site.content.objects.keys() & set(keys.objects) and len(await world.texts(2)) == 42
 
 
 @both_modes

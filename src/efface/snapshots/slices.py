@@ -213,7 +213,7 @@ async def _reuse(
     rows = {}
     for file in files:
         worn = len(file.tree.nodes) > 32 + file.tree.rows * TREE_NODES_A_ROW_MAX
-        if worn or file.name in merged or file.plain != site.plain:
+        if worn or file.name in merged or file.plain != site.plain or not file.is_reusable:
             continue
         try:
             found = await inspect(section, tenant, keys, file)

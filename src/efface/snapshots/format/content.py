@@ -54,6 +54,7 @@ class ContentFile(Struct, array_like=True, frozen=True):
     index_key: bytes
     tree: KeyTree
     has_spare: bool = False
+    is_reusable: bool = False  # not those of earlier releases, whose erasures may have missed a row
 
     @property
     def copies(self) -> tuple[int, ...]:
@@ -135,7 +136,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     size = len(data) - len(sealed_heads) - len(sealed_index)
     index_at, bodies = size - len(sealed_index), sum(item.body is not None for item in items)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
-    return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True), data
+    return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True, True), data
 
 
 async def read(store: ObjectStore, file: ContentFile) -> bytes:
