@@ -9,4 +9,8 @@ its first snapshot. No node finds the archive, the snapshot fails, and with none
 
 **Why it was taken back.** A tester (a model) showed with `early_bundle_certifies_keys_that_stay` that the bundle which had gone
 could hold keys, and come back with them, with no certificate saying so. The cluster cannot tell that from a bundle that was
-deleted, so `abandoned` is the true word. The checker does not allow for it yet.
+deleted, so `abandoned` is the true word.
+
+**Fix.** The fault notes whether the bundle that it took away had the archive's marker and the copy had none. Only after that
+may a certificate list the snapshots as `abandoned` (`snapshots_are_abandoned_though_the_old_bundle_has_them` in
+`tests/chaos/test_checkers.py`).

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from efface.chaos import canaries, probes, requests
 from efface.chaos.checks import proof
+from efface.chaos.history import BEFORE_SNAPSHOTS
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
 from efface.proof.completion import Entry
 from tests.chaos.story import A1, A2, ADA, BEN, R1, R2, Story, T, certificate, chunk, custodian, erasure_id, signed
@@ -750,6 +751,13 @@ def lost_node_is_left_out(story, bad):
 def living_node_is_abandoned(story, bad):
     story.erase(ADA)
     story.certify(ADA, certificate(ADA, custodian("n1"), *abandoned("n2") * bad))
+
+
+@breaks("lost_nodes_are_abandoned")
+def snapshots_are_abandoned_though_the_old_bundle_has_them(story, bad):
+    story.event("fault", "old_bundle", detail="" if bad else BEFORE_SNAPSHOTS)
+    story.erase(ADA)
+    story.certify(ADA, certificate(ADA, custodian("n1"), *abandoned("snapshots")))
 
 
 @breaks("a_majority_serves")

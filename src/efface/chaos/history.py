@@ -19,6 +19,7 @@ SETUP, EVENTS, CALLS, BULK = range(4)
 BULK_OPS = frozenset({"search_words", "search_vector", "search_both", "suggest", "lineage"})
 NO_REPLY = 0
 UNDECIDED = frozenset({NO_REPLY, 429, 503})
+BEFORE_SNAPSHOTS = "from before the first snapshot"  # in the detail of a fault that put such a bundle in place
 
 _HEAD = struct.Struct("<BI")
 _CALLS_PER_BLOCK = 2000

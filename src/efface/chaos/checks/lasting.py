@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from efface.chaos import probes
 from efface.chaos.facts import NEVER, Facts
-from efface.chaos.history import UNDECIDED, Call
+from efface.chaos.history import BEFORE_SNAPSHOTS, UNDECIDED, Call
 
 
 def _revocations(facts: Facts) -> tuple[dict[str, float], dict[str, float]]:
@@ -64,10 +64,13 @@ def certificates_since_the_restore(facts: Facts) -> Iterator[Call]:
 
 
 def lost_nodes_are_abandoned(facts: Facts) -> Iterator[str]:
-    """All of them, and no others."""
+    """All of them, and no others. So are the snapshots, if their bundle was replaced by one that lacks them."""
+    unseen_s = min((one.start for one in facts.faults("old_bundle") if BEFORE_SNAPSHOTS in one.detail), default=NEVER)
     lost = {f"n{node + 1}" for node in facts.restore.nodes} if facts.restore else set()
     for call in facts.answered("certificate"):
         abandoned = {c["name"] for c in call.json()["custodians"] if c["outcome"] == "abandoned"}
+        if call.end > unseen_s:
+            abandoned.discard("snapshots")
         if wrong := abandoned - (set() if facts.is_lost(call) else lost):
             yield f"{sorted(wrong)} were not lost: {call}"
     for call in certificates_since_the_restore(facts):

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from efface.chaos import probes, requests
 from efface.chaos.facts import UNHEALTHY_S
 from efface.chaos.faults.scene import Scene
-from efface.chaos.history import Event
+from efface.chaos.history import BEFORE_SNAPSHOTS, Event
 from efface.chaos.sandbox import run
 from efface.chaos.wire import PATIENCE_S
 
@@ -71,9 +71,11 @@ async def old_bundle(scene: Scene) -> None:
     run("cp", "-a", bundle, copy)
     scene.signal(scene.up, signal.SIGCONT)
     await asyncio.sleep(scene.rng.uniform(1, 5))
-    with scene.recorded([]):
+    with scene.recorded([]) as event:
         bundle.rename(newer)
         copy.rename(bundle)
+        if any(newer.glob("markers/*")) and not any(bundle.glob("markers/*")):
+            event.detail += BEFORE_SNAPSHOTS
         shutil.rmtree(newer, ignore_errors=True)
         await scene.until_served(scene.up)
 
