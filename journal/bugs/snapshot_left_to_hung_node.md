@@ -7,8 +7,8 @@
 **Cause.** The leader asked a replica's node whether it sees the places, and not whether it can write to them. A task is
 never given up while it runs.
 
-**Fix.** The leader does that node's part itself. A node tries a write only after trouble, so a hang that nothing has shown
-yet can still hold a snapshot.
+**Fix.** The leader does that node's part itself. [A later fix](snapshot_waits_for_hung_writes.md) covers a hang that
+nothing has shown yet.
 
 **Test.** `test_no_part_of_a_snapshot_is_left_to_a_node_whose_writes_are_known_to_hang`.
 

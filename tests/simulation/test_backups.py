@@ -421,3 +421,19 @@ def test_no_part_of_a_snapshot_is_left_to_a_node_whose_writes_are_known_to_hang(
                 await asyncio.sleep(0.7)
 
     script()
+
+
+@pytest.mark.parametrize("node", ["n1", "n2", "n3"])
+def test_a_snapshot_does_not_wait_for_a_node_whose_writes_have_just_begun_to_hang(node):
+    @scenario(shards=3)
+    async def script(clients):
+        world = clients.world
+        await write(clients)
+        await take(clients)
+        with impaired(world.machines[node], places_of(world)[0], True):
+            for _ in range(6):  # the replicas take turns
+                await write(clients)
+                await take(clients)
+                await asyncio.sleep(0.7)
+
+    script()

@@ -138,6 +138,7 @@ class LoadMoved(SnapshotTask[Answer]):
 
 class IsRunning(Call[bool]):
     turn: Turn
+    must_write: bool = False  # the node then tries writes, and says no while they fail
 
 
 class AwaitTasks(ToShard[None]):

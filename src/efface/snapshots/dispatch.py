@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, together
+from efface.base.tasks import attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.commands import Loss
 from efface.cluster.control.follower import StateFollower
@@ -25,6 +25,7 @@ A = TypeVar("A", bound=calls.Answer)
 WAITING = "waiting"  # the code by which a worker passes `Waiting` on
 ASK_S = 2.0
 UNANSWERED_MAX = 3
+DOUBT_S = 10.0  # a task that takes longer may be waiting for a write that hangs
 AWAIT_S = 10.0
 
 
@@ -72,15 +73,20 @@ class Dispatcher:
         return await self._run(me, call())
 
     async def _run(self, worker: str, call: calls.SnapshotTask[A]) -> A:
-        """A large slice is one step, however long it takes. So a task is given up only when its worker has."""
+        """A large slice is one step, however long it takes. So a task is given up only when its worker has.
+
+        Or when another node than the leader cannot write any more, since the leader can do its part.
+        """
         net, address, ticket = self._env.net, Address(worker, "steward"), call.brief.ticket
         answer, unanswered = asyncio.ensure_future(net.call(address, call, math.inf)), 0
+        doubted_s = math.inf if worker == self._env.node else now_s() + DOUBT_S
         try:
             while not answer.done():
                 if unanswered == UNANSWERED_MAX:
                     raise Unavailable(f"{worker} has stopped working on shard {ticket.shard}")
                 await asyncio.wait([answer], timeout=ASK_S / 2)
-                running = answer.done() or await attempt(net.call(address, calls.IsRunning(ticket.turn), ASK_S))
+                question = calls.IsRunning(ticket.turn, must_write=now_s() > doubted_s)
+                running = answer.done() or await attempt(net.call(address, question, ASK_S))
                 unanswered = 0 if running else unanswered + 1
             return answer.result()
         except Refused as refusal:

@@ -32,6 +32,7 @@ class Election:
         self._env, self._state, self._sites = mirror.env, mirror.state, sites
         self._seen, self._seen_s = ("", "", ""), 0.0
         self._lapsed_s = float("-inf")
+        self._is_doubted = False
         self.leads = False
         self.unseen = False  # none of those that answer sees the archive
         self.lost = False  # and all answer
@@ -46,6 +47,10 @@ class Election:
     def lapse(self) -> None:
         """Passes the role on, unless no other node is fitter."""
         self._lapsed_s = now_s()
+
+    def doubt(self) -> None:
+        """Has the next probe try a write."""
+        self._is_doubted = True
 
     async def hold(self) -> None:
         marker = self._state.snapshots.marker
@@ -62,7 +67,8 @@ class Election:
         """Tries a write while there is a reason to doubt that this node can."""
         snapshots, site = self._state.snapshots, self._sites.at()
         problem, name = "", f"{pulse.name_of(site.cluster)}-{self._env.node}"
-        if snapshots.marker and (self.has_lapsed or self.unwritable or snapshots.trouble):
+        is_doubted, self._is_doubted = self._is_doubted, False
+        if snapshots.marker and (is_doubted or self.has_lapsed or self.unwritable or snapshots.trouble):
             for store in site.stores:
                 try:
                     async with asyncio.timeout(PROBE_S):

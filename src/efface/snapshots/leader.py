@@ -60,7 +60,7 @@ class SnapshotLeader:
         self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._sites)
         self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
         self._disowning = Disowning(self._snapshots, self._sites)
-        SnapshotWorker(mirror, self._sites)
+        SnapshotWorker(mirror, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
         self._progress_s = now_s()

@@ -23,6 +23,7 @@ from efface.shard.spread.taking import TakeMoved
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
 from efface.snapshots.dispatch import WAITING, Waiting
+from efface.snapshots.election import Election
 from efface.snapshots.purge import purge
 from efface.snapshots.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
@@ -41,10 +42,10 @@ EXPORT_KEYS = 512
 
 
 class SnapshotWorker:
-    def __init__(self, mirror: StateFollower, sites: Sites) -> None:
+    def __init__(self, mirror: StateFollower, sites: Sites, election: Election) -> None:
         self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, sites.at
         self._running: dict[Turn, int] = {}  # with the shard
-        self._ended, self._reach = Signal(), Reach(mirror)
+        self._ended, self._reach, self._election = Signal(), Reach(mirror), election
         self._take(calls.SaveSlices, self._save)
         self._take(calls.PurgeSlices, self._purge)
         self._take(calls.VerifySlices, self._verify)
@@ -52,7 +53,7 @@ class SnapshotWorker:
         self._take(calls.ScrubSlices, self._scrub)
         self._take(calls.LoadSlices, self._load)
         self._take(calls.LoadMoved, self._load_moved)
-        self._env.net.handle(calls.IsRunning, lambda call: call.turn in self._running)
+        self._env.net.handle(calls.IsRunning, self._is_running)
         self._env.net.handle(calls.AwaitTasks, self._await_tasks)
 
     def _take(self, kind: type[E], run: Callable[[E], Awaitable[object]]) -> None:
@@ -76,6 +77,11 @@ class SnapshotWorker:
                 self._ended.notify()
 
         self._env.net.handle(kind, handle)
+
+    def _is_running(self, call: calls.IsRunning) -> bool:
+        if call.must_write:
+            self._election.doubt()
+        return call.turn in self._running and not (call.must_write and self._election.unwritable)
 
     async def _require_pulse(self, brief: calls.Brief) -> None:
         site = self._site()
