@@ -1,7 +1,7 @@
 # A move waited for a dead node, and held up every erasure
 
 **Found by** a tester (a model), with the script `move_beside_dead_node_holds_all_erasures`. It came with [a
-fix](move_during_snapshot_leaves_text.md).
+fix](move_during_snapshot_leaves_text.md). Another found the same with `move_waits_for_node_without_data`, which now holds too.
 
 **How it showed.** With `encrypt=false` and one of five nodes dead, a move between folders stayed at `clearing`. No erasure
 completed, and nothing named the node.

@@ -9,7 +9,7 @@ fix](paused_leader_deletes_moved_keys.md) had left it.
 an instant, but one deletion of many files is long.
 
 **Fix.** A move to a place that an earlier one has cleared first has every node that is not revoked confirm that it is
-clearing nothing. A node that stays paused until it is revoked is not waited for.
+clearing nothing. A node that stays paused until it is revoked is not waited for, and [a folder shuts it out](revoked_mover_deletes.md).
 
 The first form knew such a place by its name, and the next tester came back through a link (`paused_clearing_other_name`). It is
 now known by the marker that every move leaves.
