@@ -133,7 +133,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K27 | A chain or roll-up does not return between erasures | Speed or scale | [Each link is built once, with no wait between](bugs/chain_trickle.md): `tests/simulation/test_returning_chains.py`. What is left is the time of the builds |
 | K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/test_heavy_writes.py`, `tests/simulation/test_writes_at_the_limits.py`. A neighbour's write can still wait 8 s |
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`, `test_no_step_of_an_erasure_grows_with_the_person`. [One native call](bugs/big_person.md) still lists the person's keys |
-| K30 | Long keyword queries, and a wide lease | Partly fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`. The 150 ms of a long query is speed. Shown by `test_no_step_of_a_keyword_search_grows_with_the_query` |
+| K30 | Long keyword queries, and a wide lease | Fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`, and [tests/simulation/test_long_searches.py](bugs/alike_vectors_stall.md) |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
 | K32 | What a slow node does to the others | Partly fixed | As N54. A slow leader of etcd was not tried |
 | K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |

@@ -2,9 +2,6 @@
 
 import contextlib
 import resource
-import sys
-import time
-from collections import Counter
 from pathlib import Path
 
 from efface import Client
@@ -27,29 +24,6 @@ async def test_a_small_write_in_the_midst_of_an_import_is_embedded_first_after_a
     shop.world.machines["n1"].kill()
     shop.world.machines["n1"].start()
     assert "new" in await embed_slowly(shop, 20)
-
-
-@known_bug("long_keyword_queries", strict=False)
-@simulated(nodes=1)
-async def test_no_step_of_a_keyword_search_grows_with_the_query(shop):
-    async def longest_step_s(text):
-        spent, last_s = Counter(), [time.thread_time()]
-
-        def note(*_):
-            spent[shop.world.loop.steps] += time.thread_time() - last_s[0]
-            last_s[0] = time.thread_time()
-
-        sys.setprofile(note)
-        try:
-            await shop.ask("search", s.Search(text=text))
-        finally:
-            sys.setprofile(None)
-        return max(spent.values())
-
-    words = [f"w{number}" for number in range(1400)]
-    await shop.store(*(record(f"r{n}", " ".join(words[n % 2 :: 2])) for n in range(6000)))
-    await shop.found("anything")
-    assert await longest_step_s(" ".join(words)) < 4 * await longest_step_s(words[0])
 
 
 @known_bug("memory_runs_out", strict=False)

@@ -214,7 +214,7 @@ class Machine:
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher)
             case "serve":
-                await roles.run_serve(env, lambda chunks: IndexReader(arena, slot, chunks), listen)
+                await roles.run_serve(env, lambda *given: IndexReader(arena, slot, *given), listen)
 
     def _watched_cipher(self, key: bytes | None) -> Cipher:
         """GCM keeps each byte in its place, so the checks can look for a word inside the encryption."""

@@ -9,6 +9,10 @@ Ranking = list[tuple[int, int, bytes]]
 TIE = 0xFFFFFFFF
 
 
+class TooLong(Exception):
+    """The search would hold its thread for long, and was asked to be brief."""
+
+
 class Statistics(Struct, array_like=True):
     """What BM25 needs to know of all the rows that are searched."""
 

@@ -1,12 +1,15 @@
 """A serving process's way to its node's replicas: it searches them in shared memory, and only through a view.
 
 The gate is asked before the index is read, and again after, since the store process may close a replica at any moment.
+On the event loop a search is brief, or raises `TooLong`. A long one runs in a thread, with a reader of its own.
 """
 
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec import Struct
 
+from efface.base.disk import Disk
 from efface.base.read_index import ReadIndex
 from efface.cluster.control.model import Tenant
 from efface.engine.index import filters
@@ -16,7 +19,7 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.query import Gathered, Guests, Query
 from efface.gate.gate import Gate
 
-__all__ = ["LocalIndex", "SearchView", "merged", "passes", "squared_length", "statistics_wanted"]
+__all__ = ["Finished", "LocalIndex", "SearchView", "merged", "passes", "squared_length", "statistics_wanted"]
 
 squared_length = lib.squared_length  # of packed float32s; a quarter of what numpy takes to get started
 passes = filters.passes
@@ -36,9 +39,15 @@ class SearchView(Struct, gc=False):
         return self.guests if query.text else None
 
 
+class Finished(Struct):
+    hits: bytes  # the JSON array
+    is_cut: bool  # as in `Gathered`
+
+
 class LocalIndex:
-    def __init__(self, gate: Gate, reader: IndexReader) -> None:
-        self.gate, self._reader = gate, reader
+    def __init__(self, gate: Gate, reader: IndexReader, long_reader: IndexReader, disk: Disk) -> None:
+        self.gate, self._reader, self._long_reader, self._disk = gate, reader, long_reader, disk
+        self._has_searched_long = False  # and is not doing so now
 
     def view(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
         opened = self.gate.opened(at, tenant, shards)
@@ -60,24 +69,46 @@ class LocalIndex:
     def search(self, view: SearchView, query: Query) -> bytes:
         """The JSON array of hits. Empty if a shard has closed meanwhile, or a row was not read."""
         hits, is_partial = self._reader.search(
-            [(shard, view.key) for shard in view.shards], query, view.left_out(query)
+            [(shard, view.key) for shard in view.shards], query, view.left_out(query), True
         )
         return hits if not is_partial and self.gate.stayed(view.shards, view.opened) else b""
 
     def gather(self, view: SearchView, query: Query) -> Gathered | None:
         """This node's part of a search of several. None if a shard has closed, or a row could not be read."""
-        found = self._reader.gather([(shard, view.key) for shard in view.shards], query, view.left_out(query))
+        found = self._reader.gather([(shard, view.key) for shard in view.shards], query, view.left_out(query), True)
         return found if not found.partial and self.gate.stayed(view.shards, view.opened) else None
+
+    async def search_long(self, view: SearchView, query: Query, is_whole: bool) -> Finished | Gathered | None:
+        """One at a time, with a view of this moment. It is finished only if the view has all of the tenant."""
+        since, self._has_searched_long = self.gate.position, False
+        try:
+            found = await self._disk.run(partial(self._search_in_thread, view, query, is_whole))
+        finally:
+            self._has_searched_long = True
+        return found if self.gate.stayed(view.shards, view.opened, since) else None
+
+    def _search_in_thread(self, view: SearchView, query: Query, is_whole: bool) -> Finished | Gathered | None:
+        reader, asked = self._long_reader, ([(shard, view.key) for shard in view.shards], query, view.left_out(query))
+        try:
+            if is_whole:
+                hits, is_partial = reader.search(*asked)
+                if not is_partial or reader.was_only_cut:
+                    return Finished(hits, is_partial)
+            found = reader.gather(*asked)
+            return None if found.partial else found
+        finally:
+            reader.wipe()
 
     def writes(self, view: SearchView) -> int:
         """A number that changes with any write to these slices."""
         return sum([self._reader.generation(shard, view.key) for shard in view.shards])
 
     def wipe(self) -> None:
+        """A long search does so itself."""
         self._reader.wipe()
 
     def unwiped_buffers(self) -> int:
-        return self._reader.unwiped_buffers()
+        return self._reader.unwiped_buffers() + (self._has_searched_long and self._long_reader.unwiped_buffers())
 
 
 def merged(parts: Sequence[Gathered], query: Query) -> bytes:

@@ -59,10 +59,17 @@ class Gate:
                 return 0
         return seen
 
-    def stayed(self, shards: Sequence[int], opened: int) -> bool:
-        """Whether what was read from the index since `opened` gave this number may be shown, and is whole."""
+    @property
+    def position(self) -> int:
+        return self._state.position
+
+    def stayed(self, shards: Sequence[int], opened: int, since: int = 0) -> bool:
+        """Whether what was read from the index since `opened` gave this number may be shown, and is whole.
+
+        A reader that has let its process follow the log meanwhile gives the position that it began at.
+        """
         for shard in shards:
-            if self._board.flipped(shard) > self._state.position:  # records have left it, or come to it as guests
+            if self._board.flipped(shard) > (since or self._state.position):  # records have left, or come as guests
                 return False
             opened -= self._board.serving(shard)
         return not opened

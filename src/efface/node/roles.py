@@ -186,13 +186,13 @@ class _ChunksOnceKeyed:
 
 async def run_serve(
     env: Environment,
-    open_index: Callable[[Chunks], IndexReader],
+    open_index: Callable[[Chunks, int], IndexReader],
     listen: Callable[[NodeService], AbstractAsyncContextManager[Callable[[], dict[str, float]]]],
 ) -> None:
-    """`listen` offers the service to clients while it is entered, and gives its own metrics."""
+    """`open_index` is told which thread reads. `listen` serves clients while it is entered, and gives its metrics."""
     serve_witness(env)
     mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed(env)
-    service = NodeService(mirror, LocalIndex(Gate(mirror), open_index(chunks)))
+    service = NodeService(mirror, LocalIndex(Gate(mirror), open_index(chunks, 0), open_index(chunks, 1), env.disk))
     service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
     probing = [keep_up(env, probing=Probe(service).run)] if env.me.slot == 0 else []

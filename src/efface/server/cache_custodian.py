@@ -1,6 +1,7 @@
 """A serving process as a custodian: of its result cache, and of the buffers in which its searches wrote their hits.
 
-No step waits, so no search runs between the purge and the verification, and the verifier can ask for nothing at all.
+The purge first waits for a long search of the tenant that is under way. No later step waits, so no other search runs
+between the purge and the verification, and the verifier can ask for nothing at all.
 """
 
 from efface.cluster.control.follower import StateFollower
@@ -9,11 +10,13 @@ from efface.erasure.calls import DischargeCache
 from efface.erasure.driver import Discharged, Removed, discharge
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.server.cache import ResultCache
+from efface.server.long_searches import LongSearches
+from efface.server.scatter import Share
 
 
 class CacheCustodian:
-    def __init__(self, mirror: StateFollower, cache: ResultCache, index: LocalIndex) -> None:
-        self._mirror, self._cache, self._index = mirror, cache, index
+    def __init__(self, mirror: StateFollower, cache: ResultCache, index: LocalIndex, long: LongSearches[Share]) -> None:
+        self._mirror, self._cache, self._index, self._long = mirror, cache, index, long
         mirror.env.net.handle(DischargeCache, self._discharge)
 
     async def _discharge(self, call: DischargeCache) -> Discharged:
@@ -28,6 +31,7 @@ class CacheCustodian:
 
     async def purge(self, debt: Debt) -> Removed:
         """The tombstone dropped these tenants' entries, but a write that came after it may have taken more."""
+        await self._long.outlast(lambda tenant: self._owes(debt, tenant))
         for tenant in self._cache.tenants():
             if self._owes(debt, tenant):
                 self._cache.drop(tenant)

@@ -8,6 +8,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Generic, NoReturn, TypeVar
 
 from efface.base.errors import Overloaded
@@ -16,16 +17,17 @@ from efface.server.http.batches import TURNS_BETWEEN_SLICES
 from efface.server.http.capacity import Capacity
 
 T = TypeVar("T")
+Search = Callable[[], T | asyncio.Future[T]]  # a long one goes on elsewhere
 
 
 class GatherQueue(Generic[T]):
     def __init__(self, cpu_s: Callable[[], float]) -> None:
         self._cpu_s, self._capacity, self._loop = cpu_s, Capacity(), asyncio.get_running_loop()
-        self._waiting: dict[bytes, deque[tuple[float, Callable[[], T], asyncio.Future[T]]]] = {}  # the next first
+        self._waiting: dict[bytes, deque[tuple[float, Search[T], asyncio.Future[T]]]] = {}  # the next first
         self._slice_ends_s: float | None = None  # in CPU time; None while nothing has run in this turn of the loop
         self._late_s = self._standing_s = -math.inf  # when a search was last late, and since when they have been
 
-    def run(self, tenant: bytes, search: Callable[[], T]) -> T | asyncio.Future[T]:
+    def run(self, tenant: bytes, search: Search[T]) -> T | asyncio.Future[T]:
         if self._slice_ends_s is None:
             self._slice_ends_s = self._cpu_s() + self._capacity.slice_s
             self._loop.call_soon(self._serve, 0)
@@ -69,9 +71,17 @@ def _refuse() -> NoReturn:
     raise Overloaded("too many searches wait for this tenant's replicas")
 
 
-def _settle(reply: asyncio.Future[T], search: Callable[[], T]) -> None:
+def _settle(reply: asyncio.Future[T], search: Search[T]) -> None:
     if not reply.done():
         try:
-            reply.set_result(search())
+            if isinstance(found := search(), asyncio.Future):
+                found.add_done_callback(partial(_pass_on, reply))
+            else:
+                reply.set_result(found)
         except Exception as error:
             reply.set_exception(error)
+
+
+def _pass_on(reply: asyncio.Future[T], found: asyncio.Future[T]) -> None:
+    found.exception()  # or it is logged, if nobody waits for the reply any more
+    _settle(reply, found.result)

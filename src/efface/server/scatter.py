@@ -29,6 +29,7 @@ class Share(Struct, array_like=True):
     found: Gathered | None = None
     hits: bytes = b""  # in place of `found`, if these are all of the tenant's shards: the finished JSON array
     flipped_at: int = 0  # in place of all else: records moved at this position, which the caller had not reached
+    is_cut: bool = False  # of `hits`, as in `Gathered`
 
     def size(self) -> int:
         if self.found is None:

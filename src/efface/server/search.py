@@ -1,6 +1,7 @@
 """Search. Shards that are here and open are searched in shared memory, and the rest on other nodes.
 
 A batch passes the gate once for each tenant, and enters the index in one call. What it leaves is searched singly.
+One that proves long waits its turn for a thread, and passes the gate again then.
 """
 
 import asyncio
@@ -16,8 +17,8 @@ from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
-from efface.engine.query import Gathered, Query, Statistics
-from efface.engine.search import LocalIndex, SearchView, merged, statistics_wanted
+from efface.engine.query import Gathered, Query, Statistics, TooLong
+from efface.engine.search import Finished, LocalIndex, SearchView, merged, statistics_wanted
 from efface.gate.gate import Verdict, carried
 from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import ResultCache
@@ -25,13 +26,15 @@ from efface.server.cache_custodian import CacheCustodian
 from efface.server.front import Front
 from efface.server.gathering import GatherQueue
 from efface.server.hit_meta import search_with_meta
-from efface.server.scatter import NO_ROOM, Gather, Holding, Scatter, Share
+from efface.server.long_searches import LongSearches
+from efface.server.scatter import GATHER_S, NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import unit
 
 LAG_POLL_S = 0.001
 LAG_POLLS = 25  # then another replica is asked
 GATHER_LAG_POLLS = 1200  # longer than a store's longest step, in which all replicas may be at once
 MOVE_POLLS = 4000
+LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
 OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
 TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the HTTP layer has sent or refused these
 
@@ -69,13 +72,14 @@ class Searcher:
         self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
         self._lagging: list[_Search] = []
         self._holding, self._gathers = Holding(), GatherQueue[Share](front.env.cpu_s)
+        self._long = LongSearches[Share]()
         self._omitting: asyncio.TimerHandle | None = None
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
         self.cache = ResultCache(index.writes, self._loop.time)
         front.mirror.on_command.append(self._on_command)
         self._env.detours.handle(Gather, self._gather)
         self._env.net.handle(CountSearches, self._count_searches)
-        CacheCustodian(front.mirror, self.cache, index)
+        CacheCustodian(front.mirror, self.cache, index, self._long)
 
     def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
         front, passed = self._front, {}
@@ -154,6 +158,14 @@ class Searcher:
 
     def _begin(self, search: _Search) -> bytes | None:
         """The reply, if it is known at once."""
+        try:
+            return self._begin_briefly(search)
+        except TooLong:
+            own = self._long.run(search.key, partial(self._search_long, search), LONG_PATIENCE_S)
+            own.add_done_callback(partial(_settle, search, self._after_long))
+            return None
+
+    def _begin_briefly(self, search: _Search) -> bytes | None:
         tenant = search.tenant
         if tenant.gone:
             return _NOTHING
@@ -202,6 +214,9 @@ class Searcher:
         if self._holding.is_full():
             raise Overloaded(NO_ROOM)
         own = self._share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
+        self._scatter(search, own)
+
+    def _scatter(self, search: _Search, own: Share) -> None:
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
         Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, done)
@@ -223,7 +238,7 @@ class Searcher:
             search.statistics = statistics
             return self._begin(search)
         hits = shares[-1].hits or merged(found, query)
-        return (_PARTIAL if omitted or any(part.is_cut for part in found) else _REPLY) % hits
+        return (_PARTIAL if omitted or shares[-1].is_cut or any(part.is_cut for part in found) else _REPLY) % hits
 
     def _report_omission(self) -> None:
         notices = self._env.notices
@@ -235,14 +250,18 @@ class Searcher:
     def _share(
         self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
     ) -> Share:
-        here = [shard for shard in shards if self._gate.check(at, tenant, shard) is Verdict.OPEN]
-        if not (view := self._index.view(at, key, tenant, here)):
+        if not (view := self._view_of_open(at, key, tenant, shards)):
             return Share([])
-        for shard in here:
-            self._searches[shard, key] += 1
+        here = list(view.shards)
         if whole and len(here) == len(shards) and (hits := self._index.search(view, query)):
             return Share(here, hits=hits)
         return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
+
+    def _view_of_open(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
+        here = [shard for shard in shards if self._gate.check(at, tenant, shard) is Verdict.OPEN]
+        for shard in here:
+            self._searches[shard, key] += 1
+        return self._index.view(at, key, tenant, here)
 
     def _gather(self, call: Gather) -> Share | Awaitable[Share]:
         needed = max(call.position, *map(self._env.board.flipped, call.shards))
@@ -254,29 +273,76 @@ class Searcher:
 
     async def _gather_later(self, call: Gather, position: int) -> Share:
         await self._front.mirror.reach(position)
-        for polls in range(GATHER_LAG_POLLS):
-            if not self._lags(carried(call.position), self._state.tenants[call.tenant], call.shards):
-                break
-            self._metrics["efface_gate_waits_total"] += not polls
-            await asyncio.sleep(LAG_POLL_S)
+        await self._outwait_lag(carried(call.position), self._state.tenants[call.tenant], call.shards, GATHER_LAG_POLLS)
         share = self._gathers.run(call.tenant, partial(self._gather_now, call))
         return share if isinstance(share, Share) else await share
 
-    def _gather_now(self, call: Gather) -> Share:
-        tenant = self._state.tenants[call.tenant]
-        if tenant.gone:
-            return Share(call.shards, Gathered([], [], False))
-        if tenant.flipped_at > call.position:
-            return Share([], flipped_at=tenant.flipped_at)
-        share = self._share(carried(call.position), call.tenant, tenant, call.shards, call.query, call.whole)
+    async def _outwait_lag(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], most_polls: int) -> None:
+        for polls in range(most_polls):
+            if not self._lags(at, tenant, shards):
+                break
+            self._metrics["efface_gate_waits_total"] += not polls
+            await asyncio.sleep(LAG_POLL_S)
+
+    def _gather_now(self, call: Gather) -> Share | asyncio.Future[Share]:
+        at, tenant = carried(call.position), self._state.tenants[call.tenant]
+        try:
+            return _overtaken(call, tenant) or self._to_send(
+                self._share(at, call.tenant, tenant, call.shards, call.query, call.whole)
+            )
+        except TooLong:
+            return self._long.run(call.tenant, partial(self._gather_long, call), GATHER_S / 2)
+
+    def _to_send(self, share: Share) -> Share:
         if not share.shards:
             raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
         share.require_sendable()
         return share
 
+    # Long searches, each in its turn
+
+    async def _search_long(self, search: _Search) -> Share:
+        await self._outwait_lag(search.at, search.tenant, search.shards, LAG_POLLS)
+        if search.tenant.gone or search.tenant.flipped_at > search.flipped_at:
+            return Share([])
+        query, whole = search.wide_query, not search.statistics
+        return await self._long_share(search.at, search.key, search.tenant, search.shards, query, whole)
+
+    def _after_long(self, search: _Search, own: asyncio.Future[Share]) -> bytes | None:
+        share = own.result()
+        if search.tenant.gone or search.tenant.flipped_at > search.flipped_at:
+            return self._begin(search)
+        self._scatter(search, share)
+        return None
+
+    async def _gather_long(self, call: Gather) -> Share:
+        at, tenant = carried(call.position), self._state.tenants[call.tenant]
+        await self._outwait_lag(at, tenant, call.shards, LAG_POLLS)
+        if overtaken := _overtaken(call, tenant):
+            return overtaken
+        share = await self._long_share(at, call.tenant, tenant, call.shards, call.query, call.whole)
+        return _overtaken(call, tenant) or self._to_send(share)
+
+    async def _long_share(
+        self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
+    ) -> Share:
+        if not (view := self._view_of_open(at, key, tenant, shards)):
+            return Share([])
+        found = await self._index.search_long(view, query, whole and len(view.shards) == len(shards))
+        if isinstance(found, Finished):
+            return Share(list(view.shards), hits=found.hits, is_cut=found.is_cut)
+        return Share(list(view.shards), found) if found else Share([])
+
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
             self.cache.drop(command.tenant)
+
+
+def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
+    """The reply, if the tenant has gone or its records have moved since the call was made."""
+    if tenant.gone:
+        return Share(call.shards, Gathered([], [], False))
+    return Share([], flipped_at=tenant.flipped_at) if tenant.flipped_at > call.position else None
 
 
 def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> int:

@@ -26,6 +26,7 @@ _MOST_BYTES = 1 << 42
 _FORMAT = b"effeidx3"
 _HEADER = struct.Struct("8s5Q")  # the format, a region's bytes, the budget, the seed, writers, readers
 _MOST_WRITERS, _MOST_READERS = 64, 1024
+_THREADS_A_READER = 2  # each has a pin
 _CELL = LINE // 8  # words; each of these has its own line
 _CHANGES, _USED, _PINS = _CELL, 2 * _CELL, (2 + _MOST_WRITERS) * _CELL
 _SCOPE_BITS = 16  # A pin is a count, which is odd while it is held, above the tenants that it is held for.
@@ -81,7 +82,7 @@ class Arena:
         self.words = self.bytes.cast("Q")
         self.lines = np.frombuffer(self.bytes, f"V{LINE}")
         self.word_pointer = ffi.cast("uint64_t *", self.base)
-        self._pins = self.words[_PINS : _PINS + self.readers * _CELL : _CELL]
+        self._pins = self.words[_PINS : _PINS + _THREADS_A_READER * self.readers * _CELL : _CELL]
         self._used = self.words[_USED : _USED + self.writers * _CELL : _CELL]
 
     def array(self, offset: int, count: int, dtype: Any) -> Array:
@@ -148,10 +149,10 @@ class Arena:
 
     # Pins
 
-    def pin_word(self, slot: int) -> int:
+    def pin_word(self, slot: int, thread: int = 0) -> int:
         if not 0 <= slot < self.readers:
             raise ValueError(f"the index has no place for serving process {slot}")
-        return _PINS + slot * _CELL
+        return int(_PINS + (thread * self.readers + slot) * _CELL)
 
     def pin(self, word: int, scope: int) -> int:
         """Takes it even from a predecessor that was killed in a search."""

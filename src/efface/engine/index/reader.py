@@ -1,7 +1,8 @@
 """A serving process's side of the index: searches run straight from shared memory, with no lock and no hop.
 
 A search sees every add and hide that returned before it began. It reads the disk only for rows that did not fit in the
-memory budget. One reader serves one thread.
+memory budget. One reader serves one thread. A search that is asked to be brief raises `TooLong` if it has many words
+and many rows to look for them in, or many rows to read from the disk.
 """
 
 import math
@@ -9,7 +10,7 @@ import os
 import struct
 from array import array
 from bisect import insort
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple, Protocol
@@ -26,7 +27,7 @@ from efface.engine.index.merging import PRECISE, final_reply, merge
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.runs import RUN_FORMAT
 from efface.engine.index.terms import query_words
-from efface.engine.query import TIE, Gathered, Guests, Matches, Query, Ranking, Statistics
+from efface.engine.query import TIE, Gathered, Guests, Matches, Query, Ranking, Statistics, TooLong
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
@@ -39,6 +40,9 @@ _USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more
 _ROWS_A_HIT = 16
 _LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
 _SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
+_BRIEF_READS = 512  # of rows on disk, beyond those that the answer takes
+_FEW_TERMS = 32
+_BRIEF_PAIRS = 2_000_000  # of a term and a row, or of two terms, if there are more than a few
 
 _REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("6Q2I")  # as in native/api.h
 _SKIPPED = bytes(_REQUEST.size)
@@ -99,9 +103,9 @@ class _Found(NamedTuple):
 
 
 class IndexReader:
-    def __init__(self, arena_fd: int, slot: int, chunks: Chunks) -> None:
+    def __init__(self, arena_fd: int, slot: int, chunks: Chunks, thread: int = 0) -> None:
         self._arena = arena = Arena(arena_fd)
-        self._pin = arena.pin_word(slot)
+        self._pin = arena.pin_word(slot, thread)
         self._work, self._replies = ffi.new("Work *"), ffi.new("char[]", _REPLY_BYTES)
         self._written = ffi.buffer(self._replies)
         shared = {"arena": arena.base, "signs": SIGNS, "pin": arena.word_pointer + self._pin, "seed": arena.seed}
@@ -111,13 +115,13 @@ class IndexReader:
         self._entries: dict[Name, list[int]] = {}
         self._sources: dict[Name, bytes] = {}  # the same, as the kernel takes them
         self._on_disk: set[bytes] = set()  # tenants whose last search read the disk
-        self._missed = self._is_cut = False
+        self._missed = self._is_cut = self._is_brief = False
         self._leave(self._enter(ANY_TENANT))  # the slot's last reader may have been killed in a search
 
     def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
         """The hits of many (shards, tenant, query) in one call. Empty for each that needs `search` after all.
 
-        Those are the ones that filter by more than whether a hit is a record's, or whose rows are on disk.
+        Those are long, or filter by more than whether a hit is a record's, or have their rows on disk.
         """
         packed: list[bytes] = []
         pin = self._enter(ANY_TENANT)
@@ -131,6 +135,9 @@ class IndexReader:
                 sources = known.get((shards[0], tenant)) if len(shards) == 1 else None
                 sources = sources or b"".join([self._sources_of((shard, tenant)) for shard in shards])
                 vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+                if text and self._is_long(text, (at for shard in shards for at in self._entries_of((shard, tenant)))):
+                    packed.append(_SKIPPED)
+                    continue
                 packed += (
                     _head(len(sources), len(vector), len(text), 0, query.k, query.candidates, 0, kinds),
                     sources,
@@ -146,10 +153,14 @@ class IndexReader:
         written = self._written
         return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
 
-    def search(self, slices: Sequence[Name], query: Query, guests: Guests | None = None) -> tuple[bytes, bool]:
+    def search(
+        self, slices: Sequence[Name], query: Query, guests: Guests | None = None, is_brief: bool = False
+    ) -> tuple[bytes, bool]:
         """The JSON array of hits, and whether any may be missing, as when a row could not be read."""
+        self._is_brief, self._is_cut = is_brief, False
         for _ in range(_TRIES):
             if (found := self._pinned(slices, query, 0, guests)) is None:
+                self._missed = True
                 return b"[]", True
             if isinstance(found, bytes):
                 self._on_disk.discard(slices[0][1] if slices else b"")
@@ -163,8 +174,16 @@ class IndexReader:
                 break
         return final_reply(nearest, matches, self._work.word_scale, query), self._missed or self._is_cut
 
-    def gather(self, slices: Sequence[Name], query: Query, guests: Guests | None = None) -> Gathered:
+    @property
+    def was_only_cut(self) -> bool:
+        """Whether the last `search` had more rows on disk to read than it may, and lacked nothing else."""
+        return self._is_cut and not self._missed
+
+    def gather(
+        self, slices: Sequence[Name], query: Query, guests: Guests | None = None, is_brief: bool = False
+    ) -> Gathered:
         """This node's contribution to `merge`."""
+        self._is_brief = is_brief
         for _ in range(_TRIES):
             if not isinstance(found := self._pinned(slices, query, lib.FOR_MERGE, guests), _Found):
                 return Gathered([], [], found is None)
@@ -312,13 +331,15 @@ class IndexReader:
     def _search(self, entries: list[int], lives: list[_Live] | None, query: Query, flags: int) -> bytes | _Found:
         if not entries:
             return b"[]"
+        vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+        if self._is_brief and self._is_long(text, entries):
+            raise TooLong
         kinds, kept = plain_kinds(query), list[Pointer]()
         filter_ = None if kinds else Filter(query)
         if lives is None:
             sources = list(map(_shared_source, entries))
         else:
             sources = [self._source(*each, kinds, filter_, kept) for each in zip(entries, lives, strict=True)]
-        vector, text = query.vector or b"", query_words(query.text) if query.text else b""
         given = query.statistics
         statistics = array("Q", [given.rows, given.words, *given.rows_by_term]).tobytes() if given else b""
         asked = query.k, query.candidates, flags | lib.DESPITE_SWAPS, kinds or ANY_KIND
@@ -336,6 +357,12 @@ class IndexReader:
         folders = [self._arena.folder(entry) for entry in entries] if len(estimates) else []
         nearest, matches = (self._rows(best, entries) for best in (work.nearest, work.matches))
         return _Found(nearest, estimates, folders, matches, counts.tobytes())
+
+    def _is_long(self, words: bytes, entries: Iterable[int]) -> bool:
+        if len(words) <= 2 * _FEW_TERMS or (terms := len({*words.split(b"\0")} - {b""})) <= _FEW_TERMS:
+            return False
+        rows: int = sum(self._arena.words[entry // 8 + LIVE] for entry in entries)
+        return terms * (terms + rows) > _BRIEF_PAIRS
 
     def _source(self, entry: int, live: _Live, kinds: int, filter_: Filter | None, kept: list[Pointer]) -> bytes:
         """`kept` keeps the arrays that the source points to."""
@@ -375,12 +402,14 @@ class IndexReader:
         """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
         nearest, work = self._read_hits(found.nearest), self._work
         wanted, self._is_cut = work.nearest.room, len(found.estimates) == lib.MAX_ON_DISK
-        for rank, source, place, _, id_ in (estimate.item() for estimate in found.estimates):
+        for reads, (rank, source, place, _, id_) in enumerate(estimate.item() for estimate in found.estimates):
             row = _Row(rank, id_, b"", found.folders[source >> 48], place - ON_DISK)
             last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
             if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
                 self._is_cut = False
                 break
+            if self._is_brief and reads > wanted + _BRIEF_READS:
+                raise TooLong
             chunk = self._read(row)
             if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):
                 score = lib.score_vector(self._reader, chunk.vector, len(chunk.vector) // 4)

@@ -1,0 +1,60 @@
+"""The queue of the searches that would hold the event loop for long. One runs at a time, and tenants take turns."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import Generic, TypeVar
+
+from efface.base.errors import Overloaded
+from efface.base.tasks import now_s
+
+T = TypeVar("T")
+
+WAITING_A_TENANT = 256
+_CROWDED = "too many long searches wait for this tenant's replicas"
+
+
+class LongSearches(Generic[T]):
+    def __init__(self) -> None:
+        self._waiting: dict[bytes, deque[tuple[float, Callable[[], Awaitable[T]], asyncio.Future[T]]]] = {}
+        self._server: asyncio.Task[None] | None = None
+        self._running: tuple[bytes, asyncio.Event] | None = None
+
+    def run(self, tenant: bytes, search: Callable[[], Awaitable[T]], patience_s: float) -> asyncio.Future[T]:
+        """It is refused if its turn comes later than that."""
+        if len(waiting := self._waiting.setdefault(tenant, deque())) >= WAITING_A_TENANT:
+            raise Overloaded(_CROWDED)
+        reply: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        waiting.append((now_s() + patience_s, search, reply))
+        self._server = self._server or asyncio.create_task(self._serve())
+        return reply
+
+    async def outlast(self, is_meant: Callable[[bytes], bool]) -> None:
+        """Waits for the search that runs now, if it is of such a tenant."""
+        if self._running and is_meant(self._running[0]):
+            await self._running[1].wait()
+
+    async def _serve(self) -> None:
+        while self._waiting:
+            waiting = self._waiting[tenant := next(iter(self._waiting))]
+            self._running = tenant, (ended := asyncio.Event())
+            await _settle(*waiting.popleft())
+            ended.set()
+            if self._waiting.pop(tenant):
+                self._waiting[tenant] = waiting
+        self._server = self._running = None
+
+
+async def _settle(until_s: float, search: Callable[[], Awaitable[T]], reply: asyncio.Future[T]) -> None:
+    if reply.done():
+        return
+    try:
+        if now_s() > until_s:
+            raise Overloaded(_CROWDED)
+        found = await search()
+    except Exception as error:
+        if not reply.done():
+            reply.set_exception(error)
+    else:
+        if not reply.done():
+            reply.set_result(found)
