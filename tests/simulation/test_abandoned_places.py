@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
+from efface.api import schemas as s
 from tests.set_up import need
-from tests.simulation.archive import places_of
-from tests.simulation.archive_faults import adopt_places, move, unmounted
+from tests.simulation.archive import SlowStore, places_of
+from tests.simulation.archive_faults import adopt_places, impaired, move, unmounted
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 
 
 async def abandon_both_and_erase(shop):
@@ -57,3 +58,16 @@ async def test_they_restore_nothing_if_their_snapshots_were_deleted_before_they_
         await shop.certificate(await shop.erase("ada"))
     await asyncio.sleep(30)
     assert not await shop.try_to_restore(taken)
+
+
+@simulated()
+async def test_a_bundle_whose_writes_hang_is_abandoned_within_seconds(shop):
+    world = shop.world
+    await shop.store(record("a", "secret", who="ada"))
+    await shop.snapshot()
+    n1, n2, n3 = world.machines.values()
+    world.stores["/new"], old = SlowStore("/new", world.random), shop.bundle.place
+    with impaired(n1, old, True), impaired(n2, old, True), impaired(n3, old, True):
+        await shop.ask("move_snapshots", s.Places(None, "/new", abandon=True))
+        assert await within(30, lambda: not world.etcd.state.snapshots.moving)
+        await shop.certificate(await shop.erase("ada"))

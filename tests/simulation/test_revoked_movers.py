@@ -6,8 +6,10 @@ from efface.api import schemas as s
 from efface.base.tasks import insist
 from tests.fakes.objects import MemoryStore
 from tests.simulation.archive import words_in_snapshots
+from tests.simulation.plain import record
 from tests.simulation.scenarios import scenario, write
-from tests.simulation.test_backups import known, moved
+from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_backups import files_of, known, moved
 from tests.simulation.test_left_places import pause_at, start_move
 from tests.simulation.test_snapshots import take
 
@@ -18,7 +20,7 @@ def is_clearing(snapshots):
 
 @scenario(nodes=5, evict_after_s=5.0)
 async def test_a_leader_that_was_revoked_while_it_cleared_leaves_a_bundle_that_has_come_back(clients):
-    world, record = clients.world, await write(clients)
+    world, word = clients.world, await write(clients)
     await take(clients)
     first = world.stores["/first"] = MemoryStore(place="/first")  # which takes no time
     assert (await moved(clients, await start_move(clients, "/content", "/first"))).state == "done"
@@ -32,4 +34,26 @@ async def test_a_leader_that_was_revoked_while_it_cleared_leaves_a_bundle_that_h
     assert not known(world).moves[back.operation].failure
     paused[0].thaw()
     await asyncio.sleep(10)
-    assert record in await words_in_snapshots(world)
+    assert word in await words_in_snapshots(world)
+
+
+@simulated(nodes=5, evict_after_s=5.0)
+async def test_no_move_goes_back_to_a_bucket_that_a_revoked_node_may_be_clearing(shop):
+    async def move(tenant, place):
+        world.stores.setdefault(place, MemoryStore(place=place))
+        await tenant.ask("move_snapshots", s.Places(place))
+        await reach("the move to end", lambda: not known(world).moving)
+
+    world = shop.world
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    await move(shop, "s3://first")
+    paused = pause_at(world, bucket := world.stores["s3://first"], "delete", "content-")
+    await move(shop, "/second")
+    await reach("the revocation", lambda: world.etcd.state.nodes[paused[0].name].revoked_at)
+    await move(shop.through(next(name for name in world.machines if name != paused[0].name)), "s3://first")
+    assert "give another prefix" in [*known(world).moves.values()][-1].failure
+    paused[0].thaw()
+    await shop.settle()
+    await move(shop, "s3://first")
+    assert files_of(bucket)

@@ -93,7 +93,9 @@ class ArchiveMover:
         for store in (store for store in target.stores if store not in source.stores):
             await self._require_unused(store)
         for store in (store for store in target.stores if archive and store not in source.stores):
-            if set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
+            if earlier := set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
+                if _takes_any_writer(store):
+                    self._require_none_revoked(store, earlier)
                 await self._copies.await_all()  # as the files come back under the same names
                 await store.claim()  # which also stops a node that was revoked while it cleared a folder
         if archive and target.content is not source.content:
@@ -112,6 +114,16 @@ class ArchiveMover:
             if target.content is not source.content and sealed:
                 await target.content.claim()
                 self._copied.update(await self._copies.copy(source.content, target.content, sorted(sealed)))
+
+    def _require_none_revoked(self, bucket: ObjectStore, markers: set[str]) -> None:
+        """Since the moves of these markers began. Nobody waits for such a node, and nothing stops its deletions."""
+        began = {f"moves/{name}": move.position for name, move in self._snapshots.moves.items()}
+        since = min(began.get(marker, 0) for marker in markers)
+        if revoked := [name for name, node in self._state.nodes.items() if node.revoked_at > since]:
+            raise ArchiveError(
+                f"{revoked[0]} was revoked after an earlier move used {bucket.place}, and could still be clearing it;"
+                " give another prefix"
+            )
 
     async def _require_unclaimed(self, store: ObjectStore) -> None:
         await succession.require_unclaimed(store, [self._snapshots.marker, *self._snapshots.abandoned])
@@ -223,7 +235,7 @@ class ArchiveMover:
             is_kept = store is source.content and "snapshot_dir" not in move.target
             async with contextlib.nullcontext() if is_kept else _if_it_answers():
                 await disown(store, marker)
-        with contextlib.suppress(ArchiveError):
+        async with _if_it_answers():
             await self._move_tail(target, succession.move)
         bundle = Bundle.of(self._env.config, target.bundle)
         if (tail := await bundle.read()) is None or tail.moved_to:

@@ -50,6 +50,7 @@ class ArchiveMove(Struct):
     at_ms: int
     stage: c.MoveStage = "copying"
     failure: str = ""
+    position: int = 0  # at which it began
 
     @property
     def left(self) -> dict[str, str]:
@@ -174,7 +175,7 @@ class Snapshots(Struct):
             self.trouble = ""
 
     def steer_move(
-        self, command: c.MoveArchive | c.AdvanceArchiveMove, settings: Mapping[str, object]
+        self, command: c.MoveArchive | c.AdvanceArchiveMove, settings: Mapping[str, object], position: int
     ) -> dict[str, str] | None:
         """Returns the new places, if this command puts them in force."""
         move = self.moves[name] if (name := self.moving) else None
@@ -190,7 +191,9 @@ class Snapshots(Struct):
                 move.failure, move = "it was abandoned", None
         if not move:
             source = {setting: str(settings.get(setting, "")) for setting in command.places}
-            self.moves[command.id] = ArchiveMove(source, command.places, command.abandon, command.at_ms)
+            self.moves[command.id] = ArchiveMove(
+                source, command.places, command.abandon, command.at_ms, position=position
+            )
         self.moves = dict(list(self.moves.items())[-MOVES_KEPT:])
         return None
 
