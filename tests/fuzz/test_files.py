@@ -93,7 +93,7 @@ def test_a_key_share(raw):
     disk, handlers = MemoryDisk(0), {}
     disk.write_file(f"{keeper.FOLDER}/{SHARE.hash.hex()}", raw)
     env = SimpleNamespace(node="n1", disk=disk, net=SimpleNamespace(handle=handlers.__setitem__))
-    keeper.Keeper(SimpleNamespace(env=env, state=SimpleNamespace(dealings={})))
+    keeper.Keeper(SimpleNamespace(env=env, state=SimpleNamespace(dealings={}), booted=True))
     try:
         assert handlers[keeper.GetShare](keeper.GetShare(SHARE.hash)) == SHARE
     except Unavailable:

@@ -4,8 +4,13 @@ import asyncio
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt
 from efface.cluster.control.doorkeeper import GRACE_S
 from efface.cluster.etcd.calls import Bar
+from efface.cluster.keys.keeper import FOLDER, GetShare
+from tests.set_up import need
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_lost_shards import bare
 
 
@@ -47,3 +52,23 @@ async def test_the_voters_start_etcd_again_in_turn_and_a_dead_one_holds_up_no_re
     assert world.etcd.state.admissions.lingering == {"n6": ("n2",)}
     world.machines["n2"].start()
     await world.until(lambda: world.etcd.state.admissions.lingering, 60)
+
+
+@simulated(nodes=6)
+async def test_a_node_that_has_missed_a_removal_gives_the_removed_node_no_key_share(shop):
+    world, lagging = shop.world, shop.world.machines["n5"]
+    await shop.settle()
+
+    async def gets_a_share():
+        removed = world.machines["n6"].ends[Address("n6", "supervisor")]
+        calls = (GetShare(bytes.fromhex(name)) for name in lagging.disk.listdir(FOLDER))
+        return any([await attempt(removed.call(Address("n5", "steward"), call, 1.0)) for call in calls])
+
+    need(await gets_a_share(), "a member to get a share")
+    await shop.ask("remove_node", id="n6")
+    await reach("n6 to be removed", lambda: world.etcd.state.nodes["n6"].state == "removed", 0.1)
+    lagging.kill()
+    await reach("n6 to be withdrawn", lambda: "n6" in world.etcd.state.admissions.withdrawn)
+    shop.lose("n1", "n2", "n3", "n4")
+    lagging.start()
+    assert not await within(30, gets_a_share)

@@ -88,6 +88,8 @@ class Keeper:
         self._env.disk.write_file(f"{FOLDER}/{share.hash.hex()}", msgspec.msgpack.encode(share))
 
     def _give(self, call: GetShare) -> Share:
+        if not self._mirror.booted:  # until then the caller may be a node that has been withdrawn
+            raise Unavailable(f"{self._env.node} is starting")
         share = self._read(call.hash.hex())
         if share is None or (share.secret in self._state.dealings and not self._state.living(share.secret)):
             raise Unavailable(f"{self._env.node} does not hold that share")
