@@ -1,5 +1,6 @@
 """A cluster on an etcd that it does not run."""
 
+import asyncio
 import contextlib
 import subprocess
 
@@ -10,6 +11,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import now_s
 from efface.cluster.control.store import Tip
 from efface.cluster.etcd.binary import find_etcd, plain_environment
+from efface.cluster.etcd.gateway import DECISION_S
 from efface.node.local import LocalCluster
 from efface.node.ports import reserve_block
 from tests.etcd.rig import eventually
@@ -60,6 +62,23 @@ async def test_an_append_that_was_decided_before_etcd_started_again_does_not_lan
                     await is_appended(first, second, decided_s)
             assert await holds_one_entry()
             await eventually(lambda: is_appended(first, second))
+
+
+async def test_an_append_that_was_decided_before_a_pause_is_not_sent_on_a_connection_that_stayed_open(
+    etcd_url, make_rig
+):
+    """A proxy's does, whatever becomes of etcd."""
+    store, first = make_rig(1, etcd_endpoints=etcd_url).store, Tip(1, b"1" * 32)
+
+    async def is_appended(after, tip, since_s=None):
+        return await store.append(after, b"entry", tip.link, since_s=since_s or now_s()) == tip
+
+    await eventually(lambda: is_appended(Tip(0, b""), first))
+    decided_s = now_s()
+    await asyncio.sleep(DECISION_S + 0.01)
+    with pytest.raises(Unavailable):
+        await is_appended(first, Tip(2, b"2" * 32), decided_s)
+    assert len(await store.read(0)) == 1
 
 
 def test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_log(tmp_path, etcd_url):

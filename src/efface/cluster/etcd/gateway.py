@@ -22,6 +22,7 @@ T = TypeVar("T")
 
 CONNECTIONS_PER_MEMBER = 32
 DIAL_S = 5.0
+DECISION_S = 2.0  # after this, etcd may have started again behind a proxy that keeps the connection open
 
 _open_since_s = ContextVar("open_since_s", default=math.inf)  # what this task asks of its connection
 
@@ -54,7 +55,8 @@ class _Dialler(aiohttp.TCPConnector):
         self, req: aiohttp.ClientRequest, traces: list[Any], timeout: aiohttp.ClientTimeout
     ) -> aiohttp.connector.Connection:
         connection = await self._dial(req, traces)
-        if self._opened_s.setdefault(connection.protocol, asyncio.get_running_loop().time()) >= _open_since_s.get():
+        now_s, since_s = asyncio.get_running_loop().time(), _open_since_s.get()
+        if self._opened_s.setdefault(connection.protocol, now_s) >= since_s or now_s >= since_s + DECISION_S:
             connection.release()  # it serves the next try
             raise aiohttp.ClientConnectionError("it may have started again since this was decided")
         return connection
@@ -88,7 +90,7 @@ class Gateway:
     async def post(
         self, url: str, path: str, request: dict[str, Any], kind: type[T], timeout_s: float, since_s: float = math.inf
     ) -> T:
-        """Asks one member, on a connection that has been open since that time. Every failure is Unavailable."""
+        """Asks one member, on a connection that has been open since that recent time. Every failure is Unavailable."""
         before = _open_since_s.set(since_s)
         try:
             return await self._ask("POST", url, f"v3/{path}", msgspec.json.encode(request), kind, timeout_s)
