@@ -53,15 +53,3 @@ async def test_six_of_eleven_nodes_go_on_without_five_voters(shop):
     await shop.store(record("a", "canary", who="ada"), record("b", "text"))
     shop.lose(*shop.world.etcd.state.control[-5:])
     assert await within(60, lambda: shop.try_to_erase("ada"))
-
-
-@known_bug("full_disk_with_no_room_elsewhere")
-@simulated(nodes=4)
-async def test_one_nearly_full_disk_stops_no_writes_though_another_could_not_take_its_replicas(shop):
-    await shop.store(*(record(f"r{number}", "text " * 10_000) for number in range(20)))
-    [outsider] = set(shop.world.machines) - set(shop.shards[0].members)
-    (disk := shop.world.machines[outsider].disk).write_file("ballast", bytes(8 << 20))
-    disk.fill(disk.used_bytes // 2 + 600_000)
-    shop.nearly_fill(shop.shards[0].members[-1])
-    await asyncio.sleep(2)
-    assert await within(120, lambda: shop.is_stored(record("c", "text")))

@@ -84,3 +84,11 @@ def test_a_stopping_node_leaves_its_shards_unless_one_copy_would_be_left():
     apply(state, c.Stopping("n0", 7), c.Stopping("n1", 0))
     assert all(set(shard.trusted) == {"n1", "n2"} and shard.primary != "n0" for shard in state.shards)
     assert plan.problems(state, ())
+
+
+def test_a_vote_goes_to_a_nearly_full_disk_only_if_its_voter_is_gone_and_no_other_has_room():
+    state = founded(4, 1)
+    [outsider], away = set(state.nodes) - set(state.control), {state.control[0]: voters.AWAY_S}
+    assert voters.next_change(state, away, (), away, {outsider: 1 << 20}) is None
+    assert outsider in voters.next_change(state, away, (), away, {outsider: 1 << 30}).after
+    assert outsider in voters.next_change(state, away, (), (), {outsider: 1 << 20}).after

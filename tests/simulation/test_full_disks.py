@@ -143,3 +143,67 @@ async def test_a_nearly_full_node_whose_replicas_would_fill_another_disk_stays_i
     assert await other.is_stored(record("b", "text"))
     for tenant in shop, other:
         assert (await tenant.status_after(30, await tenant.erase("ada"))).state == "complete"
+
+
+def leave_room(shop, node, spare_bytes):
+    (disk := shop.world.machines[node].disk).write_file("ballast", bytes(8 << 20))
+    disk.fill(disk.used_bytes // 2 + spare_bytes * 3 // 2)  # a third of so small a disk is its reserve
+
+
+async def store_a_megabyte(shop):
+    await shop.store(*(record(f"r{number}", "text " * 10_000) for number in range(20)))
+
+
+@simulated(nodes=4)
+async def test_one_nearly_full_disk_stops_no_writes_though_another_could_not_take_its_replicas(shop):
+    await store_a_megabyte(shop)
+    [outsider] = set(shop.world.machines) - set(shop.shards[0].members)
+    leave_room(shop, outsider, 400_000)
+    shop.nearly_fill(shop.shards[0].members[-1])
+    await asyncio.sleep(2)
+    assert await within(120, lambda: shop.is_stored(record("c", "text")))
+
+
+@pytest.mark.parametrize("roomy", range(2))
+@pytest.mark.parametrize("fault", ["lost", "removed", "full"])
+@simulated(nodes=5, evict_after_s=20.0)
+async def test_a_replica_goes_to_the_node_that_has_room_for_it(shop, fault, roomy):
+    await store_a_megabyte(shop)
+    *staying, going = shop.shards[0].members
+    outsiders = sorted(set(shop.world.machines) - {going, *staying})
+    taker, [small] = outsiders.pop(roomy), outsiders
+    leave_room(shop, small, 400_000)
+    if fault == "removed":
+        await shop.ask("remove_node", id=going)
+    else:
+        (shop.lose if fault == "lost" else shop.nearly_fill)(going)
+    assert await within(120, lambda: set(shop.shards[0].wanted) == set(shop.shards[0].trusted) == {taker, *staying})
+    assert small not in shop.shards[0].holders and await within(10, lambda: shop.is_stored(record("c", "text")))
+
+
+@simulated(shards=2, stores=2)
+async def test_copies_that_begin_together_leave_a_disk_above_its_reserve(shop):
+    for tenant in shop, shop.other("other"):
+        await store_a_megabyte(tenant)
+    new = await shop.admit(replaces="n3")
+    leave_room(shop, new.name, 1_600_000)
+    new.start()
+    await asyncio.sleep(60)
+    assert sum(new.name in shard.holders for shard in shop.world.etcd.state.shards) == 1
+    assert f"{new.name}: its disk has no room for a replica that it should hold" in (await shop.ask("cluster")).warnings
+    for tenant in shop, shop.other("other"):
+        assert await tenant.is_stored(record("c", "text"))
+    new.disk.remove("ballast")
+    assert await within(60, lambda: shop.world.etcd.state.nodes["n3"].state == "removed")
+
+
+@simulated(shards=4)
+async def test_evening_out_sends_no_replica_to_a_node_with_little_room(shop):
+    for name in "abcd":
+        await store_a_megabyte(shop.other(name))
+    new = await shop.admit()
+    leave_room(shop, new.name, 400_000)
+    new.start()
+    await asyncio.sleep(30)
+    assert not (await shop.ask("cluster")).changes
+    assert not any(new.name in shard.holders for shard in shop.world.etcd.state.shards)

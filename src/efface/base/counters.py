@@ -17,6 +17,7 @@ _APPLIED = 1024  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
 _HIDING = 4096  # one for each shard
+_INCOMING = slice(7168, 8192)  # one for each shard
 _SEVERAL = -1
 
 _BEATS_BUSY = 0.15  # what a serving process spends on its wake-ups and rounds, once it has searches
@@ -131,3 +132,10 @@ class SharedCounters:
     def set_serving(self, shard: int, serving: bool) -> None:
         if self._cells[_SERVING + shard] % 2 != serving:
             self._cells[_SERVING + shard] += 1
+
+    def incoming_bytes(self) -> int:
+        """What the replicas that are being copied to this node have yet to take of its disk."""
+        return sum(self._cells[_INCOMING])
+
+    def set_incoming_bytes(self, shard: int, nbytes: int) -> None:
+        self._cells[_INCOMING.start + shard] = nbytes

@@ -6,12 +6,12 @@ the two nodes. Each move thus lowers the zones' overlap or the sum of the square
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from efface.base.config.settings import Settings
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Shard
-from efface.cluster.control.placement import REPLICAS, Pool
+from efface.cluster.control.model import Shard, without
+from efface.cluster.control.placement import REPLICAS, Pool, ranked
 from efface.cluster.control.state import ClusterState
 from efface.placement.load import Survey
 
@@ -21,6 +21,7 @@ FEW_SEARCHES_PER_S = 100.0
 EMPTY_WEIGHT = 0.25  # of a shard with nothing in it; size and searches each add 1 to the average shard
 TOLERANCE = 0.1  # of the average node's load
 NOISE = 0.25  # of a shard's weight
+ROOM_TO_MOVE = 2  # times the replica's size, so that evening out brings no disk near its reserve
 COPIES_A_NODE = 2  # at once, in or out
 NODES_A_COPY = 8
 HANDOVERS_A_STEP = 8
@@ -58,8 +59,25 @@ def is_repairing(state: ClusterState, present: Collection[str]) -> bool:
     )
 
 
+def pass_over_full(state: ClusterState, present: Sequence[str], survey: Survey) -> list[c.Want]:
+    """A replica that waits for a node with no room for it goes to another, and first to one that has it already."""
+    load, wants = node_loads(state, weights(survey)), []
+    for number, shard in enumerate(state.shards):
+        takers = (name for name in shard.wanted if name not in shard.holders and name in present)
+        if full := next((name for name in takers if not survey.has_room(name, number)), None):
+            rest = without(shard.wanted, full)
+            able = (state.nodes[n].member for n in present if n in shard.members or survey.has_room(n, number))
+            beside, order = [state.nodes[name].member for name in rest], load | dict.fromkeys(shard.members, -1.0)
+            wants += [c.Want(number, (*rest, best.name)) for best in ranked(able, beside, order)[:1]]
+    return wants
+
+
 def move_replicas(
-    state: ClusterState, present: Sequence[str], weight: Sequence[float], spared: Collection[int] = ()
+    state: ClusterState,
+    present: Sequence[str],
+    weight: Sequence[float],
+    spared: Collection[int] = (),
+    has_room: Callable[[str, int, int], bool] = lambda *_: True,
 ) -> list[c.Want]:
     """`present` are the nodes that are up and staying. The shards in `spared` stay where they are."""
     members = {name: state.nodes[name].member for name in present}
@@ -82,7 +100,9 @@ def move_replicas(
         """The shards of a zone that the move would part, and what it would take off the sum of squares."""
         shard, its_weight = state.shards[number], weight[number]
         beside = [members[name] for name in shard.wanted if name != donor]
-        if number in wants or copies[shard.primary] >= COPIES_A_NODE or (taker := pool.best(beside)) is None:
+        if number in wants or copies[shard.primary] >= COPIES_A_NODE:
+            return None
+        if (taker := pool.best(beside, lambda name: name == donor or has_room(name, number, ROOM_TO_MOVE))) is None:
             return None
         zones = [member.zone for member in beside]
         parted = zones.count(members[donor].zone) - zones.count(taker.zone)

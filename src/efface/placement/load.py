@@ -3,14 +3,16 @@
 A search costs one increment in the serving process that runs it. All else happens once in several seconds.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from msgspec import Struct
 
 from efface.base.net.rpc import Address, Call
+from efface.base.room import room_on
 from efface.base.tasks import attempt_all, every, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.placement.health import Health, slowdown
@@ -29,6 +31,7 @@ SliceId = tuple[int, bytes]  # the shard and the tenant
 class Load(Struct, array_like=True):
     chunks: int = 0
     searches_per_s: float = 0.0
+    nbytes: int = 0
 
 
 class CountSearches(Call[list[tuple[SliceId, int]]]):
@@ -40,6 +43,7 @@ class Report(Call[None]):
     position: int
     shards: dict[int, Load]
     large: list[tuple[SliceId, Load]]
+    spare_bytes: int
 
     def may_come_from(self, node: str) -> bool:
         return node == self.node
@@ -51,6 +55,10 @@ class Survey:
 
     shards: list[Load]
     large: dict[SliceId, Load]
+    spare_bytes: dict[str, int] = field(default_factory=dict)  # by node
+
+    def has_room(self, node: str, shard: int, times: int = 1) -> bool:
+        return self.spare_bytes.get(node, math.inf) > times * self.shards[shard].nbytes
 
 
 class Meter:
@@ -76,9 +84,14 @@ class Meter:
         chunks = {shard: count for size in sizes for shard, count in size.shards.items()}
         large = {(shard, tenant): count for size in sizes for shard, tenant, count in size.large}
         await self._update_rates(large)
-        shards = {n: Load(chunks.get(n, 0), self._shard_rates.get(n, 0)) for n in sorted({*chunks, *self._shard_rates})}
+        nbytes = {shard: count for size in sizes for shard, count in size.nbytes.items()}
+        shards = {
+            n: Load(chunks.get(n, 0), self._shard_rates.get(n, 0), nbytes.get(n, 0))
+            for n in sorted({*chunks, *self._shard_rates})
+        }
         named = [(name, Load(count, self._slice_rates.get(name, 0))) for name, count in large.items()]
-        await env.net.call(Address(leader, "steward"), Report(env.node, position, shards, named), CALL_S)
+        report = Report(env.node, position, shards, named, room_on(env.disk).spare_bytes)
+        await env.net.call(Address(leader, "steward"), report, CALL_S)
 
     async def _update_rates(self, large: Collection[SliceId]) -> None:
         env = self._env
@@ -95,6 +108,11 @@ class Meter:
     def _hear(self, report: Report) -> None:
         self._reports[report.node] = now_s(), report
 
+    @property
+    def spare_bytes(self) -> dict[str, int]:
+        """By node, as it last reported."""
+        return {node: report.spare_bytes for node, (_, report) in self._reports.items()}
+
     def survey(self) -> Survey | None:
         """None until every shard has been weighed lately, as just after a change of leader."""
         state, oldest_s = self._state, now_s() - 4 * self._interval_s()
@@ -108,13 +126,13 @@ class Meter:
             _add(large, (each for each in known if report.position >= state.tenants[each[0][1]].shaped_at))
         if len(shards) < len(state.shards):
             return None
-        return Survey([shards[number] for number in range(len(shards))], large)
+        return Survey([shards[number] for number in range(len(shards))], large, self.spare_bytes)
 
 
 def _add(totals: dict[K, Load], loads: Iterable[tuple[K, Load]]) -> None:
     for name, load in loads:
         total = totals.setdefault(name, Load())
-        total.chunks = max(total.chunks, load.chunks)
+        total.chunks, total.nbytes = max(total.chunks, load.chunks), max(total.nbytes, load.nbytes)
         total.searches_per_s += load.searches_per_s
 
 

@@ -22,7 +22,7 @@ from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
 from efface.placement.health import Health
 from efface.placement.leases import Leases
-from efface.placement.load import Meter
+from efface.placement.load import Meter, Survey
 
 log = logging.getLogger(__name__)
 
@@ -140,7 +140,7 @@ class Overseer:
             changed_at = state.control_changed_at
             await self._announcer.announce(changed_at)
             commands.append(c.SettleControl(changed_at))
-        elif change := voters.next_change(state, away, lost):
+        elif change := voters.next_change(state, away, lost, self._health.sick_s, self._meter.spare_bytes):
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)
@@ -157,9 +157,13 @@ class Overseer:
             return
         self._weights = weights = balance.weights(survey)
         present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
-        wants = self._moves(present, ())
+        wants = self._moves(present, survey, ())
         spreads = balance.spread_tenants(state, survey, self._env.settings)
-        commands: list[c.Command] = [*self._giving_way(wants, present), *next(in_parts(spreads, SPREADS_BYTES), ())]
+        commands: list[c.Command] = [
+            *self._giving_way(wants, present, survey),
+            *next(in_parts(spreads, SPREADS_BYTES), ()),
+        ]
+        commands += balance.pass_over_full(state, present, survey)
         # A node that has just started may still count as away, and is then yet to be given its share.
         if not wants and not spreads and len(present) == len(plan.staying(state, ())):
             health.balanced_at = position
@@ -171,11 +175,11 @@ class Overseer:
         if commands:
             await self._mirror.propose(*commands)
 
-    def _moves(self, present: list[str], spared: Collection[int]) -> list[c.Want]:
-        moves = balance.move_replicas(self._state, present, self._weights, spared)
+    def _moves(self, present: list[str], survey: Survey, spared: Collection[int]) -> list[c.Want]:
+        moves = balance.move_replicas(self._state, present, self._weights, spared, survey.has_room)
         return moves or balance.even_primaries(self._state, set(present), spared)
 
-    def _giving_way(self, wants: list[c.Want], present: list[str]) -> list[c.Want]:
+    def _giving_way(self, wants: list[c.Want], present: list[str], survey: Survey) -> list[c.Want]:
         """Repairs come first. A new holder must sign for its shard's open erasures, so such shards wait too.
 
         They do not wait for ever, but no erasure sees moves begin on its shards more than once.
@@ -190,7 +194,7 @@ class Overseer:
             oldest = {shard: position for shard, position in oldest.items() if position <= self._moved_at}
         if any(want.shard in oldest for want in wants):
             self._yielded_s += BALANCE_S
-            return self._moves(present, oldest)
+            return self._moves(present, survey, oldest)
         return wants
 
     def _oldest_open(self) -> dict[int, int]:

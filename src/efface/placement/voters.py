@@ -7,18 +7,31 @@ from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import ranked
 from efface.cluster.control.state import ClusterState
+from efface.cluster.etcd.process import ROOM_BYTES
 
 # Longer than a restart takes. Passing a vote on copies next to nothing, so it does not wait for `evict_after_s`.
 AWAY_S = 20.0
 
 
-def next_change(state: ClusterState, away_s: Mapping[str, float], lost: Collection[str]) -> c.ChangeControl | None:
-    """One step towards the right number of voters, all of them staying, and evenly over the zones."""
+def next_change(
+    state: ClusterState,
+    away_s: Mapping[str, float],
+    lost: Collection[str],
+    sick: Collection[str] = (),
+    spare_bytes: Mapping[str, int] | None = None,
+) -> c.ChangeControl | None:
+    """One step towards the right number of voters, all of them staying, and evenly over the zones.
+
+    A node whose disk etcd would fill is the last choice, and does not relieve a voter that is only sick.
+    """
     count, control = voter_count(state.size), state.control
     stay = [name for name in state.members if state.usable(name) and name not in lost and away_s.get(name, 0) < AWAY_S]
     going = [name for name in control if name not in stay]
     beside = [state.nodes[name].member for name in control if name in stay]
     others = [state.nodes[name].member for name in stay if name not in (*control, *away_s, *state.awaited)]
+    full = {name for name, spare in (spare_bytes or {}).items() if spare < ROOM_BYTES}
+    is_needed = len(control) < count or any(name in lost or name not in sick for name in going)
+    others = [member for member in others if member.name not in full] or others * is_needed
     best = tuple(member.name for member in ranked(others, beside, {})[:1])
     zones = Counter(member.zone for member in beside)
     crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]

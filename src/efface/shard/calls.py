@@ -77,10 +77,13 @@ class Level(FromPrimary[None]):
 class Probe(ToShard[None]):
     """Could this node join the shard now?"""
 
+    nbytes: int = 0  # that it would have to copy
+
 
 class Weights(Struct, array_like=True):
     shards: dict[int, int]
     large: list[tuple[int, bytes, int]]  # the shard, the tenant and its chunks there
+    nbytes: dict[int, int]  # by shard
 
 
 class Weigh(Call[Weights]):

@@ -12,7 +12,7 @@ from typing import Any
 from efface.base.errors import Unavailable
 from efface.base.items import Item
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import Signal, attempt, insist
+from efface.base.tasks import Signal, attempt, insist, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard, without
@@ -62,6 +62,7 @@ class Replica:
         self._unreadable: set[bytes] = set()  # tenants whose last load failed
         self._seen = (0, 0, 0)
         self._stored = (0, 0, 0, 0)  # the last step of a batch that was applied
+        self._nbytes, self._remeasure_s = 0, 0.0
         self._gate = Gate(mirror)
 
     @property
@@ -71,6 +72,13 @@ class Replica:
     @property
     def is_vouched(self) -> bool:
         return not self.uncompared
+
+    @property
+    def nbytes(self) -> int:
+        """The size of its files, as it was within the last second."""
+        if now_s() >= self._remeasure_s:
+            self._nbytes, self._remeasure_s = sum(slice_.nbytes for slice_ in self._slices.values()), now_s() + 1.0
+        return self._nbytes
 
     @property
     def needs_reload(self) -> bool:

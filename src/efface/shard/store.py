@@ -9,7 +9,7 @@ from typing import Any, NoReturn, TypeVar
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
-from efface.base.room import Room, room_on
+from efface.base.room import Room
 from efface.base.tasks import Signal, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
@@ -26,6 +26,7 @@ from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads, refilling
 from efface.shard.hiding import Hiding
+from efface.shard.intake import Intake
 from efface.shard.replica import Replica
 from efface.shard.replication import mending, succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -59,6 +60,7 @@ class Store:
         self.index_due: dict[Slice, None] = {}
         self.index_stirred = Signal()
         self._hiding = Hiding(env, numbers)
+        self._intake = Intake(mirror, self.replicas)
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
         self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
@@ -82,7 +84,7 @@ class Store:
         net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
         net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
         net.handle(mending.Lend, lambda call: mending.lend(self.replicas[call.shard], call))
-        net.handle(calls.Probe, self._probe)
+        net.handle(calls.Probe, self._intake.probe)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
@@ -102,7 +104,9 @@ class Store:
         self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
-        await together(self._hiding.run(), *map(self._live, replicas), *map(vouching.vouch_if_alone, replicas))
+        await together(
+            self._hiding.run(), self._intake.run(), *map(self._live, replicas), *map(vouching.vouch_if_alone, replicas)
+        )
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
@@ -186,26 +190,16 @@ class Store:
 
     async def _replicate(self, call: calls.Replicate) -> Room:
         await self.replicas[call.shard].replicate(call)
-        return self._room()
-
-    def _room(self) -> Room:
-        return room_on(self.env.disk, self.env.node in self.env.notices.unfit)
-
-    async def _probe(self, call: calls.Probe) -> None:
-        await self.mirror.reach(call.position)
-        self.replicas[call.shard].require_open()
-        room = self._room()
-        # A holder may use its reserve to catch up, since erasures wait for it.
-        if room.is_exhausted or (room.spare_bytes <= 0 and self.env.node not in self.state.shards[call.shard].holders):
-            raise Unavailable(f"the disk of {self.env.node} has no room for shard {call.shard}")
+        return self._intake.room()
 
     async def _weigh(self, call: calls.Weigh) -> calls.Weights:
         await self.mirror.reach(call.position)
-        weights = calls.Weights({}, [])
+        weights = calls.Weights({}, [], {})
         for number, replica in self.replicas.items():
             if replica.open and self.env.node in replica.shard.trusted:
                 sizes = [(number, slice_.tenant, slice_.catalog.chunks) for slice_ in replica.slices()]
                 weights.shards[number] = sum(chunks for _, _, chunks in sizes)
+                weights.nbytes[number] = replica.nbytes
                 weights.large += [size for size in sizes if size[2] >= call.large_chunks]
         return weights
 

@@ -3,7 +3,7 @@
 import hashlib
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from efface.base.config.settings import Member
 
@@ -20,13 +20,13 @@ class Pool:
         for place in sorted(self._places.values()):
             self._zones.setdefault(place[2].zone, []).append(place)
 
-    def best(self, beside: Sequence[Member]) -> Member | None:
+    def best(self, beside: Sequence[Member], is_fit: Callable[[str], bool] = lambda _: True) -> Member | None:
         """The node for one more replica beside these: a zone of its own, then the least load."""
         names, zones = [member.name for member in beside], [member.zone for member in beside]
         firsts = []
         for zone, places in self._zones.items():
             for place in places:
-                if place[2].name not in names:
+                if place[2].name not in names and is_fit(place[2].name):
                     firsts.append((zones.count(zone), place))
                     break
         return min(firsts)[1][2] if firsts else None

@@ -22,7 +22,7 @@ async def available(
     candidates = [name for name in needed if name in outside]
     if answering < state.min_disks:
         candidates += _spares(replica, [name for name in outside if name not in candidates])
-    found = await probed(replica, candidates)
+    found = await probed(replica, candidates, replica.nbytes) if candidates else []
     for node in probations.keys() & candidates:
         probations[node].note(node in found)
     # Those that keep dropping out are left out, unless the shard cannot do without them.
@@ -31,11 +31,11 @@ async def available(
     return steady + held_back if len(steady) < state.min_disks - answering or not replica.shard.trusted else steady
 
 
-async def probed(replica: Replica, nodes: list[str]) -> list[str]:
-    """Those that could join at once."""
+async def probed(replica: Replica, nodes: list[str], nbytes: int = 0) -> list[str]:
+    """Those that could join at once, and take a copy of this size."""
 
     async def probe(node: str) -> str:
-        call = calls.Probe(replica.number, replica.state.position)
+        call = calls.Probe(replica.number, replica.state.position, nbytes)
         await replica.env.net.call(replica.env.store_of(node, replica.number), call, PROBE_S)
         return node
 

@@ -1,0 +1,62 @@
+"""Whether this node has room for one more replica. A copy into the reserve would stop all its shards' writes."""
+
+from collections.abc import Mapping
+
+from efface.base.errors import Unavailable
+from efface.base.room import Room, room_on
+from efface.base.tasks import every, now_s
+from efface.cluster.control.follower import StateFollower
+from efface.shard import calls
+from efface.shard.replica import Replica
+
+LOOK_S = 1.0
+OFFER_S = 3.0  # in which a primary takes up an offer, or asks again
+NO_ROOM = "no_room"
+
+
+class Intake:
+    """The room for each copy is set aside on the board, since all store processes share the disk."""
+
+    def __init__(self, mirror: StateFollower, replicas: Mapping[int, Replica]) -> None:
+        self._mirror, self._env, self._replicas = mirror, mirror.env, replicas
+        self._offers: dict[int, tuple[int, float]] = {}  # by shard: its size, and when the offer ends
+        self._refused_until_s = 0.0
+
+    async def run(self) -> None:
+        await every(LOOK_S, self._look)
+
+    def room(self) -> Room:
+        return room_on(self._env.disk, self._env.node in self._env.notices.unfit)
+
+    async def probe(self, call: calls.Probe) -> None:
+        await self._mirror.reach(call.position)
+        (replica := self._replicas[call.shard]).require_open()
+        me, room = self._env.node, self.room()
+        # A holder may use its reserve to catch up, since erasures wait for it.
+        if room.is_exhausted or not (me in replica.shard.holders or self._offer(call.shard, call.nbytes, room)):
+            if me in replica.shard.wanted and room.spare_bytes > 0:
+                self._refused_until_s = now_s() + OFFER_S
+                self._env.notices.warning(NO_ROOM, "its disk has no room for a replica that it should hold")
+            raise Unavailable(f"the disk of {me} has no room for shard {call.shard}")
+
+    def _offer(self, shard: int, nbytes: int, room: Room) -> bool:
+        if not nbytes:
+            return room.spare_bytes > 0
+        board = self._env.board
+        board.set_incoming_bytes(shard, nbytes)  # first, so that of two processes at least one sees the other
+        if room.spare_bytes > board.incoming_bytes():
+            self._offers[shard] = nbytes, now_s() + OFFER_S
+            return True
+        board.set_incoming_bytes(shard, self._offers[shard][0] if shard in self._offers else 0)
+        return False
+
+    async def _look(self) -> None:
+        for number, (nbytes, ends_s) in list(self._offers.items()):
+            replica = self._replicas[number]
+            if self._env.node in replica.shard.joining:
+                self._env.board.set_incoming_bytes(number, max(0, nbytes - replica.nbytes))
+            elif now_s() >= ends_s:
+                del self._offers[number]
+                self._env.board.set_incoming_bytes(number, 0)
+        if now_s() >= self._refused_until_s:
+            self._env.notices.clear(NO_ROOM)
