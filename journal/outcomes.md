@@ -25,7 +25,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N5 | `--trust-disk` on an old folder | Partly fixed | `test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it`. With no majority running, it is the operator's word that the newer folders are lost |
 | N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it. Shown by `test_a_replaced_machine_whose_clocks_stood_still_serves_nobody_erased` |
 | N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`. An older head holds erased keys until the snapshot that is begun at once is whole, since it also holds the only backup. A place that is away cannot be told how far the bundle is. [Refusing erasures meanwhile](bugs/open/old_bundle_while_snapshots_away.md) ends that, and cost too much. Shown by `test_a_restore_refuses_an_old_bundle_though_the_snapshots_were_away` |
-| N8 | A fork of etcd, or `recover`, forgets changes | Partly fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`. [An HTTP proxy](bugs/paused_node_forks_log.md) before etcd can still hide a restore |
+| N8 | A fork of etcd, or `recover`, forgets changes | Partly fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`. [An HTTP proxy](bugs/paused_node_forks_log.md) before etcd can still hide a restore by holding a request |
 | N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/open/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
@@ -61,7 +61,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N41 | A chunk has no vector until a worker has run | No fix possible | The model is the user's. The chunk is found by its words at once |
 | N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb`, a search among over 32,768 alike vectors is `partial` |
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |
-| N44 | One nearly full disk stops its shards' writes | Partly fixed | [It counts as a lost node after a minute](bugs/one_full_disk_stops_writes.md), if every other node has room for its replicas: `test_one_nearly_full_disk_stops_no_writes_for_long`. A shard with one replica still takes no write until it is copied, or one more loss would lose it |
+| N44 | One nearly full disk stops its shards' writes | Partly fixed | [It counts as a lost node after a minute](bugs/one_full_disk_stops_writes.md), unless from five nodes up [a replica fits nowhere else](bugs/copies_fill_disks.md): `test_one_nearly_full_disk_stops_no_writes_for_long`. A shard with one replica still takes no write until it is copied, or one more loss would lose it |
 | N45 | Bystanders lose shared records, and wait for summaries | No fix possible | The cluster was never told which words are whose, and the old summary holds the erased person. Hiding wins. How long a rebuild takes is speed |
 | N46 | Five lost voters stop a large cluster | Tried and failed | [A recovery with no operator](bugs/open/five_voters_of_eleven.md) made some faults worse, and was undone. Shown by `test_six_of_eleven_nodes_go_on_without_five_voters` |
 | N47 | A node with no data counts as lost | No fix possible | It cannot vouch for what it has forgotten, nor give shares that it lacks. A dead node cannot be told from one that is cut off |
@@ -78,7 +78,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N58 | One core builds a tenant's summaries | Speed or scale | |
 | N59 | Targets of latency are missed | Speed or scale | |
 | N60 | The fault runs are short, and missed a planted bug | Partly fixed | `test_a_status_that_goes_back_is_caught_on_real_nodes`. They still have at most nine nodes |
-| D1 | A full disk needs no operator | Partly fixed | As N44. The rest is shown by `test_one_nearly_full_disk_stops_no_writes_though_another_could_not_take_its_replicas` |
+| D1 | A full disk needs no operator | Partly fixed | As N44 |
 | D2 | A cut-off node never gives a wrong answer | Partly fixed | After `recover`, as N2. After a restore, as N1 |
 | D3 | After a restore the old nodes answer nothing | Partly fixed | As N1 and N6. The promise stays, and names the gaps |
 | D4 | No clock takes part | Corrected | None does in the gate. The guarantees now name the two rules that time a wait. See N6 |

@@ -25,8 +25,4 @@ and on real nodes `test_writes_go_on_without_one_nearly_full_disk_and_its_node_c
 then revoked and wipes its replicas, as any lost node is. A cluster of three has two replicas meanwhile.
 
 **What the first fix broke.** A tester (a model) gave six disks little room, in the script `one_full_disk_fills_the_others`. From five nodes up
-a spare joins at once, and its copy could fill a disk whose shards had been sound. From four nodes up, a node now leaves only if every
-other has room for all its replicas, and for etcd if its vote would pass on (`placement/full_disk.py`). Test:
-`test_a_nearly_full_node_whose_replicas_would_fill_another_disk_stays_in_its_shards`.
-
-**What is left.** One other node with little room keeps the old behaviour. Placement that knows sizes and free space would need less.
+a spare joins at once, and its copy could fill a disk whose shards had been sound. [Copies now heed the free space](copies_fill_disks.md).
