@@ -22,16 +22,15 @@ import shutil
 import stat
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from efface.base.config.files import sync_folder
 from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, TakenOver
+from efface.bundle.stores.threads import Threads
 
 T = TypeVar("T")
 
-THREADS = 16
 TIMEOUT_S = 120.0
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
@@ -41,10 +40,10 @@ _DRAFT = re.compile(r"([0-9a-f]{16}-)?[0-9a-f]{16}|taken-[0-9]+")
 
 
 class FolderStore:
-    def __init__(self, root: Path, drafts: Path | None = None, threads: ThreadPoolExecutor | None = None) -> None:
+    def __init__(self, root: Path, drafts: Path | None = None, threads: Threads | None = None) -> None:
         self.place = str(root)
         self._root, self._drafts = root, drafts
-        self._threads = threads or ThreadPoolExecutor(THREADS)  # its own, so that a mount that hangs holds up no other
+        self._threads = threads or Threads()
 
     async def claim(self) -> None:
         self._drafts = await self._run(lambda: self._claim(self._root / "drafts"))
@@ -212,7 +211,7 @@ class FolderStore:
     async def _run(self, action: Callable[[], T]) -> T:
         try:
             async with asyncio.timeout(TIMEOUT_S):
-                return await asyncio.get_running_loop().run_in_executor(self._threads, action)
+                return await self._threads.run(action)
         except OSError as error:
             cause = error.strerror or "it does not answer"
             if isinstance(error, PermissionError):

@@ -1,0 +1,70 @@
+"""The threads of one folder. They are its own, so that a mount that hangs holds up no other.
+
+A call in a dead mount never returns, and nothing ends its thread. Once all are held so, new ones take over: when the
+machine's mounts have changed, or else after a pause that doubles, so that a long outage leaves few threads behind.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+T = TypeVar("T")
+
+THREADS = 16
+STUCK_S = 10.0
+LOOK_S = 1.0
+
+
+def mounts() -> bytes:
+    """Reading this touches no file system, so it cannot hang."""
+    return Path("/proc/self/mountinfo").read_bytes()
+
+
+class _Pool(ThreadPoolExecutor):
+    def __init__(self) -> None:
+        super().__init__(THREADS)
+        self.mounts = mounts()
+        self.begun_s: list[float] = []  # of the calls that run
+
+    def timed(self, action: Callable[[], T]) -> T:
+        self.begun_s.append(begun_s := time.monotonic())
+        try:
+            return action()
+        finally:
+            self.begun_s.remove(begun_s)
+
+    @property
+    def stuck_s(self) -> float:
+        begun_s = self.begun_s.copy()
+        return time.monotonic() - max(begun_s) if len(begun_s) == THREADS else 0
+
+
+class Threads:
+    def __init__(self) -> None:
+        self._pool = _Pool()
+        self._stuck: list[_Pool] = []
+
+    async def run(self, action: Callable[[], T]) -> T:
+        while True:
+            pool = self._current()
+            call = pool.submit(pool.timed, action)
+            ending = asyncio.wrap_future(call)
+            try:
+                while pool is self._current() or not call.cancel():  # only one that has not begun goes to a new pool
+                    await asyncio.wait([ending], timeout=LOOK_S)
+                    if ending.done():
+                        return ending.result()
+            finally:
+                call.cancel()
+                ending.cancel()
+
+    def _current(self) -> _Pool:
+        if (stuck_s := self._pool.stuck_s) > STUCK_S:
+            self._stuck = [pool for pool in self._stuck if pool.begun_s]
+            if stuck_s > STUCK_S * 2 ** len(self._stuck) or mounts() != self._pool.mounts:
+                self._stuck.append(self._pool)
+                self._pool = _Pool()
+        return self._pool

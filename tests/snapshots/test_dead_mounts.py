@@ -1,0 +1,65 @@
+"""A folder whose calls never return, until it is mounted again. A silent pipe stands for the dead mount."""
+
+import asyncio
+import os
+import threading
+
+import pytest
+
+from efface.bundle.stores import folder, threads
+from efface.bundle.stores.objects import ArchiveError
+
+
+@pytest.fixture
+def dead(tmp_path, monkeypatch):
+    monkeypatch.setattr(threads, "STUCK_S", 0.1)
+    monkeypatch.setattr(threads, "LOOK_S", 0.02)
+    (tmp_path / "dead").mkdir()
+    os.mkfifo(pipe := tmp_path / "dead/tail")
+    (tmp_path / "place").symlink_to("dead")
+    writer = os.open(pipe, os.O_RDWR)
+    yield folder.FolderStore(tmp_path / "place")
+    pipe.unlink()
+    os.close(writer)
+
+
+async def hang(store, calls):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(folder, "TIMEOUT_S", 1.0)
+        for failure in await asyncio.gather(*(store.get("tail") for _ in range(calls)), return_exceptions=True):
+            assert isinstance(failure, ArchiveError)
+
+
+async def test_a_place_is_used_again_once_it_is_mounted_again(dead, tmp_path):
+    await hang(dead, 400)
+    (tmp_path / "sound").mkdir()
+    (tmp_path / "sound/tail").write_bytes(b"log")
+    (tmp_path / "place").unlink()
+    (tmp_path / "place").symlink_to("sound")
+    async with asyncio.timeout(60):
+        assert (await dead.get("tail")).data == b"log"
+
+
+async def test_a_place_that_stays_dead_takes_few_threads(dead):
+    before = threading.active_count()
+    await hang(dead, 400)
+    assert threading.active_count() - before <= 6 * threads.THREADS
+
+
+async def test_a_change_of_mounts_ends_a_long_pause(monkeypatch):
+    monkeypatch.setattr(threads, "STUCK_S", 0.001)
+    monkeypatch.setattr(threads, "mounts", lambda: b"old")
+    pool, ended, begun = threads.Threads(), threading.Event(), threading.Barrier(threads.THREADS + 1)
+    earlier = threads._Pool()
+    earlier.begun_s.append(0)
+    pool._stuck = [earlier] * 30  # as after days
+    hung = [asyncio.create_task(pool.run(lambda: (begun.wait(), ended.wait()))) for _ in range(threads.THREADS)]
+    try:
+        await asyncio.to_thread(begun.wait)
+        waiting = asyncio.create_task(pool.run(lambda: "answered"))
+        assert not (await asyncio.wait([waiting], timeout=0.1))[0]
+        monkeypatch.setattr(threads, "mounts", lambda: b"new")
+        assert await asyncio.wait_for(waiting, 60) == "answered"
+    finally:
+        ended.set()
+        await asyncio.gather(*hung)
