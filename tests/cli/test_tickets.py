@@ -54,6 +54,13 @@ def test_a_row_of_totals_is_no_ticket(row):
     assert all(isinstance(record, Record) for _, record in read(read_csv, text, literal_ids=True))
 
 
+def test_a_second_table_is_seen_by_its_one_heading_in_common():
+    text = "id,subjects,text\nT-1,ada,id\n"
+    assert [record.id for _, record in read(read_csv, text)] == ["T-1"]
+    with pytest.raises(BadFile, match="line 3: it looks like a second header"):
+        read(read_csv, f"{text}requester,ID,body\nben,T-2,help\n")
+
+
 def test_a_tickets_subject_line_is_never_taken_for_a_person():
     with pytest.raises(BadFile, match=r"no heading 'subjects'.*--subject-column"):
         read(read_csv, "id,Subject,text\n1,Printer on fire,help\n")

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from efface.api import limits
 from efface.base import spellings
 from efface.importing import ids
-from efface.importing.sheet import BadFile, MissingHeading, Row, Sheet
+from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Row, Sheet
 
 PROBLEMS_SHOWN = 20
 _ODD = re.compile(r"""[\s"]|^['=]""")  # a sentence, or a formula
@@ -37,19 +37,24 @@ class ErasureList:
     entries: list[Entry] = field(default_factory=list)
     repeats: list[Entry] = field(default_factory=list)  # of ids that an earlier line has
     doubts: list[Doubt] = field(default_factory=list)
+    like_headers: list[Entry] = field(default_factory=list)  # rows that are a header, unless their id is known
     title_lines: list[int] = field(default_factory=list)
 
     def settle(self, known: Callable[[Sequence[str]], Sequence[bool]]) -> None:
         """`known` tells, for each id, whether the cluster holds or has erased something under it."""
-        odd = [entry for entry in self.entries if _is_odd(entry.id)]
+        odd = {
+            entry: f"{entry.id!r} matches nothing and does not look like one id; correct or delete the row"
+            for entry in self.entries
+            if _is_odd(entry.id)
+        } | dict.fromkeys(self.like_headers, SECOND_HEADER)
         doubts = [doubt for doubt in self.doubts if 0 < len(doubt.id.encode()) <= limits.ID_BYTES]
         problems = [
             (doubt.line, doubt.reason)
             for doubt, found in zip(doubts, known([doubt.id for doubt in doubts]), strict=True)
             if found
         ] + [
-            (line or 0, f"{name!r} matches nothing and does not look like one id; correct or delete the row")
-            for (line, name), found in zip(odd, known([entry.id for entry in odd]), strict=True)
+            (entry.line or 0, odd[entry])
+            for entry, found in zip(odd, known([entry.id for entry in odd]), strict=True)
             if not found
         ]
         _refuse(sorted(problems))
@@ -81,6 +86,8 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureL
         name = row.cells[index].strip()
         if entries.setdefault(name, entry := Entry(row.line, name)) is not entry:
             found.repeats.append(entry)
+        if sheet.may_be_header(row):
+            found.like_headers.append(entry)
         found.doubts += _doubts(sheet, row, index)
     _refuse(problems)
     for row in sheet.repeats:

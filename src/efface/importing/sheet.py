@@ -16,6 +16,7 @@ from efface.base.spellings import address_of
 
 SEPARATORS = ",;\t|"
 HEADER_WITHIN_LINES = 100
+SECOND_HEADER = "it looks like a second header, unlike the first; keep one table, and no title that holds a heading"
 _LINE_END = re.compile(r"\r\n?|\n")
 _REST_OF_AMOUNT = re.compile(r"\d{3}(?:\.\d| \S)")
 _NEAR_IDS = 100
@@ -88,9 +89,18 @@ class Sheet:
                 yield row._replace(problem=self._swallowing(row, people) or self._misfit(row.cells, last_column))
             elif _trimmed(list(map(heading, row.cells))) != _trimmed(self._headings):
                 # Its table may have the columns in another order, so no later row can be read for sure.
-                raise BadFile(f"line {row.line}: it looks like a second header, unlike the first; keep one table")
+                raise BadFile(f"line {row.line}: {SECOND_HEADER}")
             else:
                 self.repeats.append(row)
+
+    def may_be_header(self, row: Row, people: Sequence[int] = ()) -> bool:
+        """Whether it has the key's heading in another column, and only words where ids should be.
+
+        The first header is then a title such as `Matched on,Email`, or that of another table.
+        """
+        ids = [cell for at, cell in enumerate(row.cells) if at == self._key or at in people]
+        has_key = self._headings[self._key] in self._names_in(row.cells)
+        return bool(self._named) and has_key and all(_kind(cell) == "name" for cell in ids)
 
     def inner_rows(self, row: Row) -> Iterator[list[str]]:
         """What the lines of a row's cells hold if the quotes around them are only text, but for the row's own cells."""
@@ -103,11 +113,14 @@ class Sheet:
     def _is_header(self, cells: list[str]) -> bool:
         if len(cells) == 1:  # another table may have another separator
             cells = re.split(f"[{SEPARATORS}]", cells[0]) if len(self._headings) > 1 else cells
-        names = [heading(cell) if len(cell) <= self._heading_chars else None for cell in cells]
+        names = self._names_in(cells)
         key, shared = self._headings[self._key], self._named.intersection(names)
         if key in shared and names.index(key) == self._key:
             return True
         return len(shared) > 1 and 2 * len(shared) + (key in shared) > len(cells) - names.count("")
+
+    def _names_in(self, cells: list[str]) -> list[str | None]:
+        return [heading(cell) if len(cell) <= self._heading_chars else None for cell in cells]
 
     def _misfit(self, cells: list[str], last_column: int) -> str | None:
         """Says why a row's cells may not be under their headings."""

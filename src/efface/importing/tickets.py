@@ -18,7 +18,7 @@ from efface.base import spellings
 from efface.base.mentions import count_marks
 from efface.base.strict_json import repeated_key
 from efface.importing import ids
-from efface.importing.sheet import BadFile, MissingHeading, Sheet
+from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Sheet
 
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
@@ -100,6 +100,8 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
         if _may_be_a_ticket(row.cells, parts):
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
     for row in sheet.rows(last, people=parts[1]):
+        if sheet.may_be_header(row, parts[1]) and not layout.literal_ids:
+            raise BadFile(f"line {row.line}: {SECOND_HEADER}")
         yield row.line, row.problem or _attempt(parse, row.cells)
 
 
