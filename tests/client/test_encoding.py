@@ -1,6 +1,7 @@
 """Only a vector travels as base64."""
 
 import json
+from decimal import Decimal
 
 import numpy as np
 import pytest
@@ -43,11 +44,18 @@ def test_an_array_is_a_list_everywhere_but_in_a_vector():
     assert sent["meta"] == {"tags": [3, 7], "vector": [1.0], "rank": 2}
 
 
-@pytest.mark.parametrize("number", [float("nan"), float("inf"), np.float32("-inf"), np.longdouble("nan")])
+@pytest.mark.parametrize(
+    "number", [float("nan"), float("inf"), np.float32("-inf"), np.longdouble("nan"), Decimal("NaN")]
+)
 @pytest.mark.parametrize("field", ["if_version", "vector", "kinds", "meta"])
 def test_a_number_that_would_become_null_is_refused(field, number):
     with pytest.raises(ValueError, match="JSON cannot carry"):
         encode({field: {"limit": [number]} if field == "meta" else number})
+
+
+def test_a_decimal_is_a_number():
+    meta = {"price": {"$gte": Decimal("9.99")}, "order": [Decimal(2**60 + 1), Decimal("120.00")]}
+    assert encode({"meta": meta}) == encode({"meta": {"price": {"$gte": 9.99}, "order": [2**60 + 1, 120]}})
 
 
 def test_a_buffer_of_doubles_is_not_taken_for_twice_as_many_floats():

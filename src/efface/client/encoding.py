@@ -4,6 +4,7 @@ import functools
 import math
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from decimal import Decimal
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -43,7 +44,7 @@ def _convert_other(value: Any) -> Any:
 
 
 def _to_builtins(value: Any) -> Any:
-    return msgspec.to_builtins(value, builtin_types=(*_BINARY, _Array), enc_hook=_convert_other)
+    return msgspec.to_builtins(value, builtin_types=(*_BINARY, _Array, Decimal), enc_hook=_convert_other)
 
 
 def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> Any:
@@ -53,6 +54,8 @@ def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> An
     """
     if type(value) is str:
         return value
+    if isinstance(value, Decimal):  # msgspec would send text, which filters compare by its letters
+        value = int(value) if value.is_finite() and value == value.to_integral_value() else float(value)
     if isinstance(value, float) and not math.isfinite(value):
         raise ValueError(f"`{field}` holds {value}, which JSON cannot carry; give a number, or None")
     if field == "vector" and not in_meta:
