@@ -29,7 +29,8 @@ dealings. A real warden then wipes it, but the simulation's stand-in did so only
 **Cost.** Removing a machine that is off no longer hastens erasures. They complete when they would have without the removal.
 
 **What is left.** A firewall that rejects looks like a machine with closed ports. Without that sign, each removal of a stopped node
-would hold erasures for an hour.
+would hold erasures for an hour. The end of a connection is no better sign, since a killed process may reset it as a firewall does.
+Nor can the node go by refusals of its own calls: behind a rule for incoming packets, those only time out.
 
 **A frozen disk.** A process that waits for one outlives SIGKILL. The supervisor waited for its end before it ended the others, so
 they kept the key too. It now ends them at once, and empties the index's shared memory. That process's own memory is beyond any

@@ -21,7 +21,8 @@ it had a vote, when the node that saw it had left or there were snapshots.
 defaults are shared when DIR is a network folder, as in `efface chaos`, and an absolute path may be local to each machine.
 
 **The scripts** stand for other machines by other folders on loopback, which counts as one machine.
-`grown_cluster_hangs_on_first_machine` now ends in its set-up: the new nodes stay out and name the cure.
+`grown_cluster_hangs_on_first_machine` now ends in its set-up: the new nodes stay out and name the cure. A copy that follows it, with
+`snapshot move` and the second `add` again, holds on real nodes: with n1 dead, erasures are acknowledged.
 
 **What no fix can reach,** where the operator does without. If every folder is put back, nothing is left that knows of the
 present (N4), and the same holds for a backup that includes the bundle. After a power cut a bare majority cannot tell that from

@@ -24,5 +24,10 @@ The second option was checked by the rank of the shares' equations, for three no
 swept, no two nodes open the key. But if n2 dies before its sweep, n2 and n5 open it, though each dealing has too few shares left.
 So today's count would give a false certificate, and the option needs its own. That was not built.
 
+Any fix must use the absent node's old share. Without it, two of the other four would have to open the key, in case the rest are lost,
+and must not, in case they are away. A way round the combining is to share out the key sealed under a hash of that share, two of four,
+beside the usual three of four. The count would still have to know that the absent node has not swept. It was not built: it changes the
+shares' format and the rule that certificates rest on, and a second loss in the seconds before the dealing would stick as it does now.
+
 **Tests.** `test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` passes.
 `test_nodes_that_first_start_while_one_is_dead_can_destroy_keys` in `tests/known_bugs/test_stuck_membership.py` shows the rest.

@@ -10,11 +10,15 @@ The manual's section on swapping named this very node, and said to destroy the d
 **Mended in part.** The manual now says not to swap that disk, and what to do instead. The cluster behaves as before.
 On real nodes it came back whole once the disk was put back.
 
-**A likely fix,** which was not tried, has two parts.
+**Tried in the simulation, and not kept.**
 
-| Part | Its price |
+| Option | What happened |
 | --- | --- |
-| Each of two nodes holds every key whole | The second node's swapped disk could then no longer be revoked. Today it is. |
-| `cluster recover` counts a node that says that its disk is empty | Its earlier disk is a whole majority of the voters, and may run elsewhere. Only the bundle would shut it out. |
+| `cluster recover` counts a node that says that its disk is empty | n2 became the voter. n1 never came back, since its key was gone and it cannot be revoked. n2 kept its own key only by dealing it again from memory, which takes an etcd that has survived. |
+| That, and each of two nodes holds every key whole | The cluster came back healthy. But an erasure then completed while a disk that was taken out of n2 could still be read, with its key. `test_the_second_of_two_nodes_gets_a_new_key` shows it. |
+
+With two disks, one alone either opens the key or does not. If it does, its loss leaves a copy that no erasure reaches. If it does not,
+the loss of the other loses the key. What is left is a rescue while n2 still runs: it would write its key down before it enters a new
+era, and certificates would list n1's disk as `abandoned`. The snapshots' key would be lost. That is a new protocol, and was not built.
 
 **Test.** `test_the_first_node_of_two_comes_back_on_an_empty_disk` in `tests/known_bugs/test_stuck_membership.py`.

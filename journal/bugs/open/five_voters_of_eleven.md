@@ -23,7 +23,9 @@ partition that would have healed by itself became an outage that needed an opera
 model in `models/restart.py` would first have to show that one always ends.
 
 **A case beside it.** As a cluster grows to three, etcd has two voters for a second or two, and the loss of either stops it. etcd
-adds one voter at a time, so that moment cannot be avoided. Only a recovery mends it.
+adds one voter at a time, so that moment cannot be avoided. Only a recovery mends it. The survivor has every committed entry,
+but etcd's `--force-new-cluster` drops those that it does not know to be committed. One may be the third voter's promotion, and there
+would then be two etcds. So that was not tried.
 
 **Tests.** `test_six_of_eleven_nodes_go_on_without_five_voters` and `test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_votes`,
 in `tests/known_bugs/test_stuck_membership.py`.
