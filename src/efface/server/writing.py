@@ -209,9 +209,11 @@ class Writing(Erasing):
             reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
             earlier.own = reply.own
-            earlier.fenced += [keys[at] for at, its in zip(places, reply.outcomes, strict=False) if its == calls.FENCED]
+            answers = list(zip(places, reply.outcomes, strict=False))
+            earlier.fenced += [keys[at] for at, answer in answers if answer == calls.FENCED]
+            earlier.unanswered += [keys[at] for at, answer in answers if answer == UNANSWERED]
             replaced = set(reply.replaced)
-            for at, answer in zip(places, reply.outcomes, strict=False):
+            for at, answer in answers:
                 given = REPLACED if keys[at] in replaced and answer == calls.FENCED else answer
                 may_be_own_doing = retried and (given is None or given[0] in ("replaced", "conflict"))
                 outcome = unsettled.get(keys[at], UNANSWERED if may_be_own_doing else given)

@@ -125,6 +125,7 @@ class Earlier(Struct, array_like=True):
 
     own: list[int] = []
     fenced: list[bytes] = []
+    unanswered: list[bytes] = []
 
 
 class WriteRecords(ToPrimary[Written]):

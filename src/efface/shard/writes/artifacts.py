@@ -64,7 +64,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     )
     await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
-    unpaused, fenced = 0, set(call.earlier.fenced)
+    unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     stint = Stint(primary, call.tenant)
     for draft in call.drafts:
         inheritance = Inheritance(draft.artifacts)
@@ -75,11 +75,16 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
             fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, inheritance, remote)
         )
-        if is_late or any(key in fenced for key, _ in draft.artifacts):
-            fenced.add(draft.key)  # its children in this call must be judged after it
+        # An artifact must be judged after its parents in this call, so it goes again if one of them does.
+        if any(key in unanswered for key, _ in draft.artifacts):
+            outcomes.append(("unavailable", None))
+        elif is_late or any(key in fenced for key, _ in draft.artifacts):
+            fenced.add(draft.key)
             outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.mark))
         else:
             outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence))
+        if outcomes[-1][0] == "unavailable":
+            unanswered.add(draft.key)
         stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
         if draft.artifacts:
             stint.spend(max(inheritance.effort_us, _count_sources(slice_, draft.key) // SOURCES_A_US))
