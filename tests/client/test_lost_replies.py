@@ -11,6 +11,7 @@ from efface import Client
 from efface.client import Artifact, Chunk, Parent, Record, Refused, Unavailable
 from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
+from tests.set_up import need
 
 
 @pytest.fixture(scope="module")
@@ -27,9 +28,11 @@ def direct(real):
 
 @pytest.fixture
 def lossy(real, node, connect):
+    losses = []
+
     def start(loses, meanwhile=lambda: None, arrives=True, token=real.token):
         """A client that gets no reply to the first request of which `loses(request, reply)` holds."""
-        lost = []
+        losses.append(lost := [])
 
         def forward(request):
             with closing(http.client.HTTPConnection(real.urls[0].removeprefix("http://"))) as connection:
@@ -49,7 +52,8 @@ def lossy(real, node, connect):
         client.whoami()  # so that the connection which breaks is a kept one
         return client
 
-    return start
+    yield start
+    need(all(losses), "each client to lose a reply")
 
 
 def is_stored(_, reply):

@@ -1,14 +1,16 @@
 """The first node of a cluster that has grown: it never founds again, and it finds today's voters."""
 
+import asyncio
 import shutil
 import signal
-import time
+from functools import partial
 
 import pytest
 
 from efface import Client
 from efface.api import schemas as s
-from efface.cluster.control.log import CHECKPOINT_S
+from efface.base.tasks import insist
+from efface.cluster.etcd.client import EtcdStore
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster
 from tests.cluster.test_membership import SMALL, admit, settled
@@ -31,6 +33,15 @@ def forget_own_notes(cluster: LocalCluster) -> None:
 
 def has_logged(cluster: LocalCluster, since: int, *texts: str) -> bool:
     return any(text in cluster.log_path(0).read_text()[since:] for text in texts)
+
+
+async def positions_in_etcd(cluster: LocalCluster) -> list[int]:
+    store, positions = EtcdStore(cluster.configs[1]), []
+    async with asyncio.timeout(60):
+        while page := await insist(partial(store.read, max(positions, default=0))):
+            positions += (position for position, _ in page)
+    await store.close()
+    return positions
 
 
 def check_is_back(cluster: LocalCluster) -> None:
@@ -70,10 +81,11 @@ def test_it_comes_back_though_it_has_lost_its_vote_and_etcd_has_been_trimmed(tmp
         with Client(cluster.client_toml, urls=cluster.urls[1:]) as client:
             client.put_records("acme", [s.Record("ticket", ["ada"])])
             cluster.kill(0)
-            trimmed_s = time.monotonic() + 2.5 * CHECKPOINT_S
+            lacking = asyncio.run(positions_in_etcd(cluster))[-1] + 1
             for number in range(100):
                 client.put_tenant(f"t{number}")
-            wait_for(lambda: not client.cluster().nodes[0].control and time.monotonic() > trimmed_s, "the vote to pass")
+            wait_for(lambda: not client.cluster().nodes[0].control, "the vote to pass")
+            wait_for(lambda: asyncio.run(positions_in_etcd(cluster))[0] > lacking, "etcd to drop what n1 lacks")
         if lost == "disk":
             lose_machine(cluster)
         else:

@@ -2,15 +2,21 @@
 
 from tests.cluster.live import once, own_cluster, ticket
 
-DECIDED = (200, 400, 413)  # a clear refusal will do for input that no real user has
+DECIDED = ("stored", "text_grows", "too_large")  # a refusal by a limit will do for input that no real user has
 RECORDS = "/v1/tenants/shop/records"
 SIX_LETTERS = "\N{SQUARE KIROMEETORU}"  # once it is normalised
 
 
+def outcome(status, reply):
+    """The code of the error, or the statuses that the items have."""
+    if status == 200:
+        return " and ".join({result["status"] for result in reply["results"]})
+    return reply["error"]["code"] if status else "no reply"
+
+
 def write(nodes, records):
-    """The status of one try, and 503 if an item is `unavailable`."""
-    status, reply = once(nodes, "POST", RECORDS, {"records": records}, limit_s=20)
-    return 503 if any(result["status"] == "unavailable" for result in reply.get("results", ())) else status
+    """At one try."""
+    return outcome(*once(nodes, "POST", RECORDS, {"records": records}, limit_s=20))
 
 
 def test_a_write_of_many_long_ids_is_stored_or_refused(tmp_path):
@@ -36,5 +42,4 @@ def test_a_write_whose_numbers_grow_when_written_out_is_stored_or_refused(tmp_pa
         b'{"id":"r%d","subjects":["ada"],"meta":%b}' % (n, meta) for n in range(1000)
     )
     with own_cluster(tmp_path, shards=1) as (nodes, _):
-        status, reply = once(nodes, "POST", RECORDS, body)
-        assert status in DECIDED, reply
+        assert outcome(*once(nodes, "POST", RECORDS, body)) in DECIDED

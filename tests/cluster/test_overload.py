@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import resource
+from collections import Counter
 
-from tests.cluster.live import once, own_cluster, ticket
+from tests.cluster.live import once, own_cluster, ticket, within
+from tests.set_up import need
 
 WORDS = [f"w{n}" for n in range(300)]
 
@@ -17,7 +20,7 @@ def load(client):
     client.put_records("quiet", [ticket("r", "ann")])
 
 
-async def keep_searching(nodes, node):
+async def keep_searching(nodes, node, replies):
     """It waits for each reply, and backs off after a refusal."""
     await asyncio.sleep(2 * random.random())
     reader, writer = await asyncio.open_connection(nodes.configs[node].me.host, nodes.configs[node].me.port)
@@ -28,19 +31,24 @@ async def keep_searching(nodes, node):
             writer.write(f"POST /v1/tenants/busy/search HTTP/1.1\r\n{fields}\r\n\r\n{body}".encode())
             head = (await reader.readuntil(b"\r\n\r\n")).lower()
             await reader.readexactly(int(head.partition(b"content-length: ")[2].split()[0]))
-            await asyncio.sleep(0 if head.split()[1] == b"200" else random.uniform(0.1, 0.3))
+            replies[status := int(head.split()[1])] += 1
+            await asyncio.sleep(0 if status == 200 else random.uniform(0.1, 0.3))
 
 
 async def statuses_under_load(nodes, entrances, connections, call, bodies):
     """Of the quiet tenant's calls, which go through every node in turn."""
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    flood = [asyncio.create_task(keep_searching(nodes, entrances[n % len(entrances)])) for n in range(connections)]
+    replies, through = Counter(), itertools.cycle(entrances)
+    flood = [asyncio.create_task(keep_searching(nodes, next(through), replies)) for _ in range(connections)]
     try:
-        await asyncio.sleep(5)
+        await asyncio.sleep(5)  # the flood's queues build up
+        need(await asyncio.to_thread(within, 60, lambda: replies[429]), "the flood to be refused")
         path, count = f"/v1/tenants/quiet/{call}", len(nodes.configs)
-        return [
+        statuses = [
             (await asyncio.to_thread(once, nodes, "POST", path, body, n % count, 5))[0] for n, body in enumerate(bodies)
         ]
+        need(sum(task.done() for task in flood) < connections / 10, "the flood to last")
+        return statuses
     finally:
         for task in flood:
             task.cancel()

@@ -15,5 +15,6 @@ def test_a_node_that_notes_its_peers_takes_no_draft_from_a_command(tmp_path, mon
 
     monkeypatch.setattr(os, "fsync", note_meanwhile)
     history.introduce(config, config.founders[::-1], has_run=False)
+    assert os.fsync is not note_meanwhile, "the node has not written meanwhile"
     (written,) = config.folder.glob("*.peers")
     assert all(member.name in written.read_text() for member in config.founders)

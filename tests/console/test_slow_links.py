@@ -3,8 +3,10 @@
 import pytest
 from playwright.sync_api import expect
 
+from tests.cluster.live import within
 from tests.console.test_console import path, sign_in
 from tests.console.test_truth import INES, load, preview
+from tests.set_up import need
 
 UNAVAILABLE = {"status": 503, "json": {"error": {"code": "unavailable", "message": "no majority"}}}
 
@@ -20,9 +22,7 @@ def hold(page, pattern):
     page.route(pattern, lambda route: held.append(route), times=1)
 
     def wait():
-        while not held:
-            page.wait_for_timeout(10)
-        return held[0]
+        return need(within(60, lambda: held or page.wait_for_timeout(10), 0), f"a request for {pattern}")[0]
 
     return wait
 
