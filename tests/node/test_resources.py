@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from efface.base import memory, resources
+from efface.base import headroom, memory, resources
 from efface.base.config import layout
 from efface.node import swap
 
@@ -21,6 +21,8 @@ SWAPS = "Filename Type Size Used Priority\n"
 def system(tmp_path, monkeypatch):
     for name, path in ("_CGROUPS", tmp_path), ("_OWN_CGROUPS", tmp_path / "own"), ("_SWAPS", tmp_path / "swaps"):
         monkeypatch.setattr(resources, name, path)
+    monkeypatch.setattr(resources, "_MEMINFO", tmp_path / "meminfo")
+    monkeypatch.setattr(resources, "_ZFS_CACHE", tmp_path / "arcstats")
 
     def write(files: dict[str, str]) -> None:
         for name, text in files.items():
@@ -51,6 +53,58 @@ def system(tmp_path, monkeypatch):
 def test_either_version_of_control_groups_limits_memory_and_cores(system, files):
     system(files)
     assert (resources.memory_bytes(), resources.cores()) == (1 << 20, 0.5)
+
+
+GIB = 1 << 30
+
+
+def machine(available_mb, swap_mb=0):
+    rows = f"MemTotal: {16 << 20} kB", f"MemAvailable: {available_mb << 10} kB", f"SwapFree:{swap_mb << 10} kB"
+    return {"meminfo": "\n".join([*rows, "HugePages_Total: 0"])}
+
+
+def group_v2(cached_mb, swap_mb=0, **more):
+    stat = f"file {GIB}\nactive_file {cached_mb << 19}\ninactive_file {cached_mb << 19}\nslab_reclaimable 0"
+    files = {"max": str(8 * GIB), "current": str(8 * GIB), "stat": stat} | more
+    own = {f"system/memory.{name.replace('_', '.')}": text for name, text in files.items()}
+    return machine(8000, swap_mb) | {"own": "0::/system/efface", "system/efface/memory.max": "max"} | own
+
+
+def group_v1(used_mb):
+    stat = f"total_active_anon {used_mb << 20}\ntotal_inactive_anon 0\ntotal_unevictable 0"
+    own = {"own": "4:memory:/docker/1f", "memory/memory.limit_in_bytes": str(8 * GIB), "memory/memory.stat": stat}
+    return machine(8000) | own
+
+
+MEMORY = {
+    "the machine has room": (machine(900), 15, False),
+    "the node fills the machine": (machine(700), 15, True),
+    "one of three nodes that fill it": (machine(700), 5, True),
+    "another program fills it": (machine(100), 3, False),
+    "it has swap": (machine(100, 4000), 15, False),
+    "ZFS has its cache": (machine(100) | {"arcstats": f"name type data\nc_min 4 0\nsize 4 {GIB}"}, 8, False),
+    "a group is full of caches": (group_v2(3000), 5, False),
+    "the node fills a group": (group_v2(100), 7, True),
+    "the group may swap": (group_v2(100, 4000, swap_max="max"), 7, False),
+    "the group may not swap": (group_v2(100, 4000, swap_max="0"), 7, True),
+    "an old group has room": (group_v1(7000), 7, False),
+    "the node fills an old group": (group_v1(8000), 7, True),
+    "the kernel does not say": ({"meminfo": "MemTotal: 1000 kB"}, 15, False),
+    "there is no such file": ({}, 15, False),
+}
+
+
+@pytest.mark.parametrize("case", MEMORY)
+def test_a_node_is_short_of_memory_only_if_little_is_left_and_much_is_its_own(system, monkeypatch, case):
+    files, own_gib, is_short = MEMORY[case]
+    system(files)
+    monkeypatch.setattr(headroom, "_node_bytes", lambda: own_gib * GIB)
+    assert headroom.Headroom().is_short() == is_short
+
+
+def test_this_machines_memory_can_be_measured():
+    assert all(left > 0 and limit > 0 for left, limit in [next(resources.memory_left()), *resources.memory_left()])
+    assert headroom._node_bytes() > 1 << 20
 
 
 @pytest.mark.parametrize(

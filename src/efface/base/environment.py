@@ -39,6 +39,7 @@ class Environment:
     era: Era = field(default_factory=Era)  # a node that enters another starts again
     introduced: tuple[str, ...] = ()  # the voters as the warden knows them, for a log that may be of any age
     keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
+    is_short_of_memory: Callable[[], bool] = lambda: False
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

@@ -12,9 +12,10 @@ MOST_RESERVE_BYTES = 2 << 30
 class Room(Struct, array_like=True, frozen=True):
     spare_bytes: int  # above the reserve; negative within it
     is_exhausted: bool  # most of the reserve has gone too, or the node has given up waiting for room. It is failing
+    is_short_of_memory: bool = False
 
 
-def room_on(disk: Disk, is_unfit: bool = False) -> Room:
+def room_on(disk: Disk, is_unfit: bool = False, is_short_of_memory: bool = False) -> Room:
     free, total = disk.space()
     reserve = min(max(int(total * RESERVE_SHARE), LEAST_RESERVE_BYTES), MOST_RESERVE_BYTES, total // 3)
-    return Room(free - reserve, free < reserve // 8 or (is_unfit and free <= reserve))
+    return Room(free - reserve, free < reserve // 8 or (is_unfit and free <= reserve), is_short_of_memory)

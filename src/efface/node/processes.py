@@ -13,6 +13,7 @@ from efface.base.config.pki import expiry, public_context
 from efface.base.counters import SharedCounters
 from efface.base.disk import RealDisk
 from efface.base.environment import Environment, Reboot
+from efface.base.headroom import Headroom
 from efface.base.net.tcp import open_network
 from efface.base.tasks import together
 from efface.cluster.control import local_log
@@ -56,6 +57,7 @@ async def run(context: Context) -> None:
         partial(time.clock_gettime, time.CLOCK_BOOTTIME),
         era=era,
         keeps_ending=context.keeps_ending,
+        is_short_of_memory=Headroom().is_short,
     )
     swap.keep_out(env.notices)
     # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.

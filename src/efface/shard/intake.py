@@ -26,7 +26,7 @@ class Intake:
         await every(LOOK_S, self._look)
 
     def room(self) -> Room:
-        return room_on(self._env.disk, self._env.node in self._env.notices.unfit)
+        return room_on(self._env.disk, self._env.node in self._env.notices.unfit, self._env.is_short_of_memory())
 
     async def probe(self, call: calls.Probe) -> None:
         await self._mirror.reach(call.position)

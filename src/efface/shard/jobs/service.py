@@ -96,7 +96,7 @@ class JobService:
 
     async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
         await self._store.mirror.reach(call.position)
-        everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable and not primary.nearly_full()]
+        everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable and primary.may_grow]
         everyone = self._rota.order((call.tenant, *call.recipes), everyone)
         # A suspect is found among the usual jobs, and then waits for a worker that has no other.
         return (
@@ -142,7 +142,7 @@ class JobService:
     async def _work_batch(self, jobs: Jobs) -> int:
         """Some jobs of one tenant, whose results share one sync. The batch before is committed meanwhile."""
         await jobs.primary.writable()
-        if jobs.primary.nearly_full():
+        if not jobs.primary.may_grow:
             return 0
         tickets: list[calls.Ticket] = []
         outputs = []

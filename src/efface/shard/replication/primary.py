@@ -309,7 +309,7 @@ class Primary:
 
     def _rooms(self) -> dict[str, Room]:
         rooms = {node: link.room for node, (link, _) in self._links.items() if link.room}
-        return {self.env.node: room_on(self.env.disk)} | rooms
+        return {self.env.node: room_on(self.env.disk, is_short_of_memory=self.env.is_short_of_memory())} | rooms
 
     # Writing
 
@@ -351,6 +351,16 @@ class Primary:
         """The members on whose disks a write would come out of the reserve."""
         return sorted(node for node, room in self._rooms().items() if room.spare_bytes <= self._uncommitted_bytes)
 
+    def short_of_memory(self) -> list[str]:
+        """The members that are, if they are half or more. The shard can go on without fewer, should they end."""
+        rooms = self._rooms()
+        short = sorted(node for node, room in rooms.items() if room.is_short_of_memory)
+        return short if 2 * len(short) >= len(rooms) else []
+
+    @property
+    def may_grow(self) -> bool:
+        return not self.nearly_full() and not self.short_of_memory()
+
     @property
     def is_full(self) -> bool:
         """Whether a member's reserve has gone too."""
@@ -361,6 +371,9 @@ class Primary:
         if full := self.nearly_full():
             problem = f"the disk of {', '.join(full)} is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
+        if short := self.short_of_memory():
+            problem = f"the memory of {', '.join(short)} is nearly full, so shard {self.replica.number} takes no writes"
+            raise Refused(503, "memory_full", f"{problem} until there is room; searches and erasures go on")
 
     def slice(self, tenant: bytes) -> Slice:
         self.check()

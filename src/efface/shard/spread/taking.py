@@ -29,7 +29,7 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
     """Room is asked for before the range is frozen. Afterwards it may use the reserve, since its writers wait."""
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
-    if primary.nearly_full() and (tenant.move is None or primary.is_full):
+    if not primary.may_grow and (tenant.move is None or primary.is_full):
         raise Unavailable(f"shard {call.shard} has no room for more records")
     await _take(primary, call, lambda: tenant.move == call.move and not tenant.has_flipped)
 

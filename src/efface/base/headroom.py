@@ -1,0 +1,56 @@
+"""Whether a node is about to run out of memory, by its own doing."""
+
+import contextlib
+import math
+import os
+import resource
+import time
+
+import psutil
+
+from efface.base import resources
+
+RESERVE_SHARE = 0.05
+MOST_RESERVE_BYTES = 4 << 30
+LEAST_OWN_SHARE = 0.25  # a node that has less is not what fills the machine, and refusing writes would free nothing
+ADDRESS_RESERVE_BYTES = 128 << 20
+FRESH_S, STALEST_S = 0.25, 2.0
+PAUSE_A_LOOK = 50  # times what it took: finding the node's processes is slow where there are many others
+
+
+class Headroom:
+    """For a process that the node's supervisor has started."""
+
+    def __init__(self) -> None:
+        self._is_short, self._due_s = False, -math.inf
+
+    def is_short(self) -> bool:
+        """Cheap enough to ask before every write. What cannot be measured is not short."""
+        with contextlib.suppress(OSError, ValueError, LookupError, psutil.Error):
+            if (now_s := time.monotonic()) >= self._due_s:
+                self._is_short, self._due_s = False, now_s + FRESH_S
+                self._is_short = any(_fills(*each) for each in resources.memory_left())
+                self._due_s += min(PAUSE_A_LOOK * (time.monotonic() - now_s), STALEST_S)
+            return self._is_short or _lacks_addresses()
+        return False
+
+
+def _fills(left_bytes: int, limit_bytes: int) -> bool:
+    reserve_bytes = min(RESERVE_SHARE * limit_bytes, MOST_RESERVE_BYTES)
+    return left_bytes < reserve_bytes and _node_bytes() >= LEAST_OWN_SHARE * limit_bytes
+
+
+def _node_bytes() -> int:
+    """Resident. Of shared memory, which is mostly the index, only the most that one process has."""
+    sizes = []
+    for process in psutil.Process(os.getppid()).children():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            sizes.append(process.memory_info())
+    return int(sum(size.rss - size.shared for size in sizes) + max(size.shared for size in sizes))
+
+
+def _lacks_addresses() -> bool:
+    limit_bytes = resource.getrlimit(resource.RLIMIT_AS)[0]
+    if limit_bytes == resource.RLIM_INFINITY:
+        return False
+    return bool(limit_bytes - psutil.Process().memory_info().vms < ADDRESS_RESERVE_BYTES)
