@@ -1,7 +1,7 @@
 # A node that was revoked while it cleared a place destroyed what had come back
 
 **Found by** a developer (a model), who followed up what [an earlier fix](paused_clearing_empties_place_in_force.md) had left.
-It had no script.
+A tester (a model) then found the same with a mount that hangs (`hung_delete_empties_place_in_force`), which now holds.
 
 **How it showed.** In the simulation: a leader is paused as it clears the old bundle, and is revoked. The bundle is moved
 back. The node thaws and overwrites the head, and with it the keys of every snapshot.

@@ -30,6 +30,7 @@ from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
 from efface.snapshots.copying import Copies
 from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
+from efface.snapshots.hanging import Hung, unless_hung
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
@@ -62,19 +63,24 @@ class ArchiveMover:
     async def _advance(self, name: str, archive: Archive | None) -> None:
         move = self._snapshots.moves[name]
         stage, marker, failure = move.stage, f"moves/{name}", ""
+        new = [store for store in self._sites.at(move.target).stores if store not in self._sites.at().stores]
         try:
             if stage == "copying":
                 await self._prepare(move, marker, archive)
             elif stage == "frozen" and archive:
-                await self._copy_the_rest(move, marker, archive)
+                async with unless_hung(new, marker):
+                    await self._copy_the_rest(move, marker, archive)
             elif stage == "switching" and move.abandon:
                 await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
-                await self._move_tail(self._sites.at(move.target), succession.move)
+                async with unless_hung(new, marker):
+                    await self._move_tail(self._sites.at(move.target), succession.move)
             elif stage == "clearing":
                 await self._clear(move, marker, archive)
         except ArchiveError as error:
+            if isinstance(error, Hung):
+                self._election.lapse()
             if isinstance(error, TakenOver) or stage in ("switching", "clearing"):
                 raise
             failure = str(error)
@@ -250,13 +256,16 @@ class ArchiveMover:
                     ours = filter(here.is_own_marker, await store.names(MARKERS))
                     await store.delete([name for name in ours if name not in self._snapshots.abandoned])
         if archive and left.bundle is not here.bundle:
-            await self._clear_bundle(move, left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
+            async with unless_hung([left.bundle], marker):
+                await self._clear_bundle(move, left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
         if archive and left.content is not here.content:
             has_plain = (await self._sealed_files(archive))[1]
             if has_plain and any(map(_takes_any_writer, (left.content, here.content))):
                 await self._copies.await_all()
-            clearing = self._clear_content(move, replace(left, plain=has_plain), marker, archive)
-            await (clearing if has_plain else attempt(clearing))  # an erasure reaches sealed files wherever they are
+            # An erasure reaches sealed files wherever they are.
+            with contextlib.suppress(*() if has_plain else [Unavailable]):
+                async with unless_hung([left.content], marker):
+                    await self._clear_content(move, replace(left, plain=has_plain), marker, archive)
 
     async def _clear_bundle(self, move: ArchiveMove, store: ObjectStore, marker: str, signpost: Head) -> None:
         await _require_marker(store, marker)

@@ -1,0 +1,43 @@
+"""Notices that a place hangs while a move is at work there. The leader's pulse shows that only of those in force."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Sequence
+
+from efface.base.tasks import attempt_all, now_s
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
+
+PROBE_S = 5.0
+HUNG_S = 25.0  # long enough for a small write beside a copy that fills the link
+
+
+class Hung(ArchiveError):
+    """Another node's mount may work."""
+
+
+@contextlib.asynccontextmanager
+async def unless_hung(stores: Sequence[ObjectStore], marker: str) -> AsyncIterator[None]:
+    """The work may take any time, for as long as the marker can be written again, or that fails at once."""
+
+    async def rewrite(store: ObjectStore) -> None:
+        if stored := await store.get(marker):
+            await store.swap(marker, stored.data, stored.tag)
+
+    async def probe() -> None:
+        while not limit.expired():
+            limit.reschedule(now_s() + HUNG_S)
+            await asyncio.sleep(PROBE_S)
+            await attempt_all(map(rewrite, stores))
+
+    try:
+        async with (limit := asyncio.timeout(None)):
+            probing = asyncio.create_task(probe()) if stores else None
+            try:
+                yield
+            finally:
+                if probing:
+                    probing.cancel()
+    except TimeoutError:
+        if not limit.expired():
+            raise
+        raise Hung(f"{' or '.join(store.place for store in stores)} does not answer") from None
