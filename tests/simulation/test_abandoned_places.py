@@ -71,3 +71,24 @@ async def test_a_bundle_whose_writes_hang_is_abandoned_within_seconds(shop):
         await shop.ask("move_snapshots", s.Places(None, "/new", abandon=True))
         assert await within(30, lambda: not world.etcd.state.snapshots.moving)
         await shop.certificate(await shop.erase("ada"))
+
+
+@simulated()
+async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned_before_the_restore(shop):
+    async def abandon_for(bundle):
+        await shop.ask("move_snapshots", s.Places(None, bundle, abandon=True))
+        await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
+
+    world, first = shop.world, shop.bundle.place
+    await shop.store(record("b", "text"))
+    await shop.snapshot()
+    world.stores["/second"] = SlowStore("/second", world.random)
+    await abandon_for("/second")
+    taken = await shop.snapshot()
+    adopt_places(world)
+    await shop.restore(taken)
+    await shop.settle()
+    world.stores["/first"] = world.stores[first]
+    await abandon_for("/first")
+    taken = await shop.ask("create_snapshot")
+    assert await within(30, lambda: world.etcd.state.snapshots.is_ready(taken.id))

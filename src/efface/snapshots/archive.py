@@ -109,11 +109,6 @@ class Archive:
                 return cls(site, secret, head.catalog(key), tag)
         raise ArchiveError(f"{site.bundle.place} is damaged, or a restored cluster has taken it over")
 
-    def opens(self, head: Head) -> bool:
-        with contextlib.suppress(ArchiveError):
-            return bool(head.catalog(self.secret))
-        return False
-
     async def _write_manifests(self) -> None:
         """Format 1 listed every slice in the head. Its key files and content files stay as they are."""
         if not (slices := self.catalog.slices):

@@ -7,6 +7,7 @@ replacing the head commits a change whole, and in the same stroke destroys every
     head -> a manifest for each shard -> a key file for each slice -> the keys of its content files
 """
 
+import contextlib
 import re
 import secrets
 import zlib
@@ -167,6 +168,11 @@ class Head(Struct, array_like=True):
 
     def catalog(self, secret: bytes) -> Catalog:
         return unseal(secret, f"the catalog of {self.cluster}", self.sealed_catalog, Catalog)
+
+    def opens_with(self, secret: bytes) -> bool:
+        with contextlib.suppress(ArchiveError):
+            return bool(self.catalog(secret))
+        return False
 
 
 def content_folder(archive: str, name: SliceName) -> str:

@@ -31,7 +31,7 @@ from efface.snapshots.leadership import Leadership
 from efface.snapshots.moving import ArchiveMover
 from efface.snapshots.outlook import Outlook
 from efface.snapshots.pulse import PULSE_S
-from efface.snapshots.relapse import adopt_earlier_copy
+from efface.snapshots.relapse import adopt_earlier_copy, drop_earlier_head
 from efface.snapshots.sites import MARKERS, Sites
 from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
 from efface.snapshots.worker import SnapshotWorker
@@ -260,7 +260,8 @@ class SnapshotLeader:
             if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
                 raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
             await self._election.prove_shared(marker := site.new_marker())
-            archive = await Archive.claim(site, await self._secret(), None, snapshots.archive, anew=True)
+            await drop_earlier_head(site, self._env.config, self._state, secret := await self._secret())
+            archive = await Archive.claim(site, secret, None, snapshots.archive, anew=True)
             await archive.begin(self._state.position)
             await self._mirror.propose()  # after the takeover, so no earlier leader can register and write unseen
             if not snapshots.marker:

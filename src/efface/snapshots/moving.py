@@ -166,7 +166,7 @@ class ArchiveMover:
         tail = await Bundle.of(self._env.config, target.bundle).read()
         in_use = tail and not tail.moved_to and (tail.origin != known.origin or tail.generation > known.generation)
         if archive and head and not head.moved_to:
-            in_use = in_use or not archive.opens(head)
+            in_use = in_use or not head.opens_with(archive.secret)
         if in_use:
             raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
 
