@@ -56,7 +56,7 @@ async def test_counts_that_went_ahead_of_a_lost_receipt_count_once(clients):
             certificate = await plain.ask("certificate", id=erasure.id)
             assert (certificate["records"], certificate["removed"]["records"]) == (1, 3)
     commands = [each for raw in world.etcd.entries.raw for each in c.decode(raw).commands]
-    assert len(lost) == 3 and len({each.signature for each in commands if isinstance(each, c.Counted)}) == 6
+    assert len(lost) == 3 and max(len(each.counts) for each in commands if isinstance(each, c.Counted)) < 10
 
 
 @scenario()

@@ -10,7 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.base.errors import Unavailable
 from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.state import ClusterState
 from efface.erasure import census
 from efface.erasure.custodian import NodeCustodian
@@ -132,7 +134,47 @@ async def test_a_replica_that_signs_again_counts_no_copy_twice(shop):
     await service.mirror.propose(c.Suspect(0, "n2"))
     shop.world.machines["n3"].start()
     assert await told(shop, erasure) == (True, 40, False)
-    assert 80 <= (await shop.certificate(erasure))["removed"]["records"] <= 120
+    assert (await shop.certificate(erasure))["removed"]["records"] == 120
+
+
+@simulated(nodes=1)
+async def test_a_receipt_that_is_logged_after_its_sender_gave_up_counts_no_copy_twice(shop):
+    await shop.store(*ADAS, record("other", "text", who="ben"))
+    await shop.snapshot()  # whose receipt comes later, and so keeps the erasure open
+    propose, late = StateFollower.propose, []
+
+    async def log_the_first_with_the_next(mirror, *commands):
+        if isinstance(commands[0], c.Receipted) and not late:
+            late.append(commands[0])
+            await shop.erase("ben")
+            raise Unavailable("no reply")
+        return await propose(mirror, *(late if isinstance(commands[0], c.Receipted) else ()), *commands)
+
+    with mock.patch.object(StateFollower, "propose", log_the_first_with_the_next):
+        assert (await shop.certificate(await shop.erase("ada")))["removed"]["records"] == 40
+    assert late
+
+
+@pytest.mark.parametrize("kind", TARGETS)
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_replicas_that_all_restart_between_purge_and_receipt_count_exactly(nodes, kind):
+    @simulated(nodes=nodes)
+    async def script(shop):
+        (target, count), purged = TARGETS[kind], set()
+
+        async def never_sign(custodian, *_):
+            purged.add(custodian)
+            await asyncio.Event().wait()
+
+        await shop.store(*ADAS)
+        with mock.patch.object(NodeCustodian, "_sign", never_sign):
+            erasure = await shop.erase(**target)
+            await reach("every replica to purge", lambda: len(purged) == nodes)
+            restart_all(shop)
+        assert await told(shop, erasure) == (True, count, False)
+        assert (await shop.certificate(erasure))["removed"]["records"] == count * nodes
+
+    script()
 
 
 @simulated()

@@ -231,7 +231,7 @@ async def test_the_counts_of_the_archives_receipt_go_in_parts(clients):
             await lost.outcomes(world, erasure.id)
             assert (await plain.ask("certificate", id=erasure.id))["removed"]["snapshot_items"] == 1
     commands = [each for raw in world.etcd.entries.raw for each in c.decode(raw).commands]
-    assert max(len(each.removed) for each in commands if isinstance(each, c.Receipted)) < 10
+    assert max(len(each.counts) for each in commands if isinstance(each, c.Counted)) < 10
 
 
 @scenario(nodes=1)

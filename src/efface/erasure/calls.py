@@ -4,11 +4,10 @@ from typing import Any, Generic
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Call, Reply
-from efface.erasure.driver import Discharged
-from efface.proof.custody import Debt
+from efface.proof.custody import Clean, Debt
 
 
-class Discharge(Call[Discharged]):
+class Discharge(Call[Clean]):
     """Succeeds only if nothing of the debt is found after the purge."""
 
     position: int  # the callee first applies the log this far

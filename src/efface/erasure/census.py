@@ -21,8 +21,9 @@ from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
 from efface.engine.slice import STEP_HIDDEN, Slice
-from efface.erasure.driver import Records, Removed
+from efface.erasure.driver import Counts, log_counts
 from efface.proof.custody import Asked, Debt
+from efface.shard.calls import REMOVED
 from efface.shard.replica import Replica
 from efface.shard.store import Store
 
@@ -49,7 +50,7 @@ class Census:
         self._uncounted: deque[_Due] = deque()
         self._stirred = Signal()
         self._counted: dict[int, dict[bytes, _Count]] = {number: {} for number in store.replicas}
-        self._records: dict[int, dict[bytes, int]] = {number: {} for number in store.replicas}  # of each last debt
+        self._logged: dict[int, tuple[int, Counts]] = {}  # by shard: the last debt's position and counts
         self._witness_after = dict.fromkeys(store.replicas, self._state.position)  # by shard
         store.mirror.on_command.append(self._on_command)
 
@@ -60,12 +61,25 @@ class Census:
             self._count_some()
             await asyncio.sleep(0)
 
-    async def copies(self, replica: Replica, debt: Debt) -> Removed:
-        """Before the purge. What was counted is kept until a later debt shows that it has been signed for."""
+    async def report(self, replica: Replica, debt: Debt) -> None:
+        """Before the purge, after which no stub says whose it was. So the log has the counts if this process ends."""
+        copies, records = await self._copies(replica, debt), await self._records(replica, debt)
+        (position, logged), counts, fresh = self._logged.get(debt.shard, (0, {})), Counts(), Counts()
+        async for some in paced(copies | records, HEADS_A_STEP):
+            counts |= {one: [records.get(one, 0), *copies.get(one, [0] * len(REMOVED))] for one in some}
+            fresh |= {one: counts[one] for one in some if counts[one] != logged.get(one)}
+        if fresh or position != debt.position:  # a purge that fails is tried again every second
+            first = min((asked[0].position for asked in debt.asked.values()), default=debt.position + 1)
+            exact = max(first - 1, self._witness_after[debt.shard]), debt.position
+            await log_counts(self._store.mirror, self._me, debt.shard, fresh, exact)
+            self._logged[debt.shard] = debt.position, counts
+
+    async def _copies(self, replica: Replica, debt: Debt) -> dict[bytes, list[int]]:
+        """What was counted is kept until a later debt shows that it has been signed for."""
         while self._uncounted and self._uncounted[0].position <= debt.position:
             self._count_some()
             await asyncio.sleep(0)
-        counted, removed, owed = self._counted[debt.shard], Removed(), set[bytes]()
+        counted, removed, owed = self._counted[debt.shard], dict[bytes, list[int]](), set[bytes]()
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
             for tenant, target, asked in some:
                 owed.add(target)
@@ -79,15 +93,9 @@ class Census:
             del counted[target]
         return removed
 
-    def records(self, debt: Debt) -> Records:
-        return Records(self._records[debt.shard], self._witness_after[debt.shard])
-
-    async def count_records(self, replica: Replica, debt: Debt) -> None:
-        """Before the purge. Stubs count too: a write that met the tombstone on its way here left only that.
-
-        If the purge has run before, the stubs no longer say whose they were, and what it found then stands.
-        """
-        found, earlier = dict[bytes, int](), self._records[debt.shard]
+    async def _records(self, replica: Replica, debt: Debt) -> dict[bytes, int]:
+        """Stubs count too: a write that met the tombstone on its way here left only that."""
+        found: dict[bytes, int] = {}
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
             for tenant, target, asked in some:
                 copies, slice_ = self._kept(debt.shard, target, asked), replica.find(tenant)
@@ -96,9 +104,9 @@ class Census:
                     keys = []  # the stub does not say which erasure made it
                 async for part in paced(keys if len(keys) > count else (), HEADS_A_STEP):
                     stubs += sum(ranges.holds(asked.owned, key) for key in part)
-                if most := max(count, stubs, earlier.get(target, 0)):
+                if most := max(count, stubs):
                     found[target] = most
-        self._records[debt.shard] = found
+        return found
 
     def _kept(self, shard: int, target: bytes, asked: Asked) -> list[int] | None:
         """Not the count of a repeat, which went by the ranges of its own time."""
@@ -118,9 +126,6 @@ class Census:
                     while not self._advance(due):
                         pass
         elif isinstance(command, c.Suspect) and command.node == self._me and command.shard in self._counted:
-            # It must sign again, and must not count again what its last receipt did.
-            self._uncounted = deque(due for due in self._uncounted if due.slice.shard != command.shard)
-            self._counted[command.shard].clear()
             self._witness_after[command.shard] = entry.position
 
     def _witness(self, slice_: Slice, command: c.Erase, position: int) -> None:

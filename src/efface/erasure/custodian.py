@@ -8,19 +8,17 @@ import asyncio
 from itertools import chain
 from typing import NoReturn
 
-from efface.base.digests import unpack
 from efface.base.duties import keep_up
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.erasure import calls
-from efface.erasure.driver import Discharged, hand_in, sign, summed
+from efface.erasure.driver import sign
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
-from efface.proof.custody import Debt
+from efface.proof.custody import Clean, Debt
 from efface.proof.receipt import Receipt, Signer
-from efface.shard.calls import REMOVED
 
 QUIET_S = 0.5
 TICK_S = 0.1
@@ -31,8 +29,6 @@ CACHE_S = 3.0
 ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a steward completes them in one step
 RECEIPTS_A_PASS = 20
 LEAST_OVERDUE_S = 120.0  # before a node is revoked for not signing: a pass takes time, however soon absent ones are
-
-Shares = dict[int, list[bytes]]  # by the position of each receipt, in order: the erasures that it adds
 
 
 class NodeCustodian:
@@ -82,13 +78,14 @@ class NodeCustodian:
                 await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._mirror.changed.wait(60))
                 if self._due() and not self._state.nodes[self._env.node].stray_key:
                     self._first_s, self._looked_s = None, now_s()
-                    shares, debts = self._owed()
+                    positions, debts = self._owed()
                     if debts:
                         self._busy.update(debt.shard for debt in debts)
-                        passes.create_task(self._pass(shares, debts))
+                        passes.create_task(self._pass(positions, debts))
         raise AssertionError("unreachable")
 
-    def _owed(self) -> tuple[Shares, list[Debt]]:
+    def _owed(self) -> tuple[list[int], list[Debt]]:
+        """The position of each receipt, in order, and the debts through the last."""
         ledger, me = self._ledger, self._env.node
         due = []
         for tenant, batches in ledger.tally.open.items():
@@ -101,20 +98,19 @@ class NodeCustodian:
                 ):
                     due += [(shard, batch) for batch in batches if batch.position > signed]
         owed: dict[int, list[Batch]] = {}
-        shares: Shares = {}
-        position, share = 0, list[bytes]()
+        positions, position, share = list[int](), 0, 0
         for shard, batch in sorted(due, key=lambda each: (each[1].position, each[0])):
-            if len(share) >= ERASURES_A_RECEIPT and batch.position > position:
-                if len(shares) + 1 == RECEIPTS_A_PASS:
+            if share >= ERASURES_A_RECEIPT and batch.position > position:
+                if len(positions) + 1 == RECEIPTS_A_PASS:
                     break
-                shares[position], share = share, []
+                positions.append(position)
+                share = 0
             position = batch.position
-            share += unpack(batch.digests)
+            share += len(batch.kinds)
             owed.setdefault(shard, []).append(batch)
-        shares[position] = share
-        return shares, [ledger.debt(shard, position, batches) for shard, batches in owed.items()]
+        return [*positions, position], [ledger.debt(shard, position, batches) for shard, batches in owed.items()]
 
-    async def _pass(self, shares: Shares, debts: list[Debt]) -> None:
+    async def _pass(self, positions: list[int], debts: list[Debt]) -> None:
         async with asyncio.TaskGroup() as group:
             cleaning = {
                 group.create_task(attempt(self._discharge(calls.DischargeReplica, debt))): debt.shard for debt in debts
@@ -122,11 +118,11 @@ class NodeCustodian:
             while cleaning:
                 done, _ = await asyncio.wait(cleaning, timeout=STRAGGLER_S)
                 finished = {cleaning.pop(task): task.result() for task in list(cleaning) if task in done}
-                if discharged := [each for some in finished.values() for each in some or ()]:
-                    await attempt(self._sign(shares, discharged))
+                if clean := [each for some in finished.values() for each in some or ()]:
+                    await attempt(self._sign(positions, clean))
                 self._busy -= finished.keys()
 
-    async def _discharge(self, kind: type[calls.Discharge], debt: Debt) -> list[Discharged]:
+    async def _discharge(self, kind: type[calls.Discharge], debt: Debt) -> list[Clean]:
         """A node's receipt covers its replica and its caches. They come last, since the replica can fill them."""
         env = self._env
         results = [await env.net.call(env.store_of(env.node, debt.shard), kind(self._state.position, debt), PASS_S)]
@@ -135,22 +131,13 @@ class NodeCustodian:
             results.append(await env.net.call(Address(env.node, "serve", worker), call, CACHE_S))
         return results
 
-    def _receipt(self, discharged: list[Discharged], through: int | None = None) -> Receipt:
-        return sign(self._mirror, self._signer, self._env.node, [each.clean for each in discharged], through)
+    def _receipt(self, clean: list[Clean], through: int | None = None) -> Receipt:
+        return sign(self._mirror, self._signer, self._env.node, clean, through)
 
-    async def _sign(self, shares: Shares, discharged: list[Discharged]) -> None:
+    async def _sign(self, positions: list[int], clean: list[Clean]) -> None:
         """One verification serves for all the receipts."""
-        removed = summed(each.removed for each in discharged)
-        by_shard = {each.clean.shard: each.records for each in discharged if each.records}
-        exact_after = {shard: found.exact_after for shard, found in by_shard.items()}
-        records: dict[bytes, dict[int, int]] = {}
-        for shard, found in by_shard.items():
-            for erasure, count in found.counts.items():
-                records.setdefault(erasure, {})[shard] = count
-                removed.setdefault(erasure, [0] * len(REMOVED))
-        for position, share in shares.items():
-            counts = {erasure: removed[erasure] for erasure in share if erasure in removed}
-            await hand_in(self._mirror, self._receipt(discharged, position), counts, records, exact_after=exact_after)
+        for position in positions:
+            await self._mirror.propose(c.Receipted(self._receipt(clean, position), self._env.boot))
 
     def _shut_out(self) -> set[int]:
         """The shards of which this node is a holder and no member, with an erasure that all in sync have signed for."""
@@ -179,5 +166,5 @@ class NodeCustodian:
             merged = me not in state.losses.unmerged.get(number, ())
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:
                 await self._mirror.published(state.position)
-                discharged = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
-                await self._mirror.propose(c.Release(number, shard.epoch, self._receipt(discharged)))
+                clean = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
+                await self._mirror.propose(c.Release(number, shard.epoch, self._receipt(clean)))

@@ -13,7 +13,7 @@ from efface.engine.slice import Slice
 from efface.engine.verify import Mark, find_leftovers, find_remains, mark
 from efface.erasure import calls
 from efface.erasure.census import Census
-from efface.erasure.driver import Discharged, Removed, discharge, report
+from efface.erasure.driver import discharge, report
 from efface.erasure.forgetting import forget_erased_people, snapshots_need_stubs
 from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
@@ -56,12 +56,10 @@ class ReplicaCustodian:
         if isinstance(command, c.Progress):
             self._stages[command.stage] = max(self._stages.get(command.stage, 0), command.position)
 
-    async def _discharge(self, call: calls.DischargeReplica) -> Discharged:
+    async def _discharge(self, call: calls.DischargeReplica) -> Clean:
         await self._store.mirror.reach(call.position)
         await self._begin("purging", call.debt.position)
-        done = await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
-        done.records = self._census.records(call.debt)
-        return done
+        return await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
 
     async def _begin(self, stage: Literal["purging", "verifying"], position: int) -> None:
         if position > self._stages.get(stage, 0):
@@ -89,17 +87,15 @@ class ReplicaCustodian:
         slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
         return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
 
-    async def purge(self, debt: Debt) -> Removed:
+    async def purge(self, debt: Debt) -> None:
         replica = self._replica(debt.shard)
-        removed = await self._census.copies(replica, debt)
-        await self._census.count_records(replica, debt)
+        await self._census.report(replica, debt)
         for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
                 forgotten = set(() if snapshots_need_stubs(replica.context) else unpack(erasures))
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
                 slice_.bystanders.settle(debt.position)
             await replica.context.heap.wipe_closed(debt.shard, tenant)
-        return removed
 
     async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
         for tenant in debt.erasures:
@@ -162,7 +158,7 @@ class FormerReplicaCustodian:
         self._store, self._env = store, store.env
         self._env.net.handle(calls.DropReplica, self._discharge)
 
-    async def _discharge(self, call: calls.DropReplica) -> Discharged:
+    async def _discharge(self, call: calls.DropReplica) -> Clean:
         await self._store.mirror.reach(call.position)
         return await discharge(self._env, self, call.debt)
 
@@ -175,9 +171,8 @@ class FormerReplicaCustodian:
     async def mark(self, debt: Debt) -> None:
         """It needs none: nothing at all may be left."""
 
-    async def purge(self, debt: Debt) -> Removed:
+    async def purge(self, debt: Debt) -> None:
         await self._replica(debt).destroy()
-        return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
         return verdict(debt, find_remains(self._replica(debt).context, debt.shard))

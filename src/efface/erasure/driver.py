@@ -5,10 +5,8 @@ does is handed to the verifier, so a purge that skips any step gets no receipt.
 """
 
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol, TypeVar
-
-from msgspec import Struct
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
@@ -24,7 +22,7 @@ log = logging.getLogger(__name__)
 COUNTS_BYTES = 256 << 10  # in one command
 
 Mark = TypeVar("Mark")
-Removed = dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
+Counts = dict[bytes, list[int]]  # as in `Counted`
 
 
 class Custodian(Protocol[Mark]):
@@ -33,39 +31,26 @@ class Custodian(Protocol[Mark]):
     async def mark(self, debt: Debt) -> Mark:
         """The verifier's own note of what is held before the purge, so that later writes are not taken for remains."""
 
-    async def purge(self, debt: Debt) -> Removed:
-        """The counts are for the certificate, and prove nothing."""
+    async def purge(self, debt: Debt) -> None:
+        """What it logs for the certificate to count proves nothing."""
 
     async def verify(self, debt: Debt, mark: Mark) -> Clean | Leftovers:
         """Looks for all of the debt in what is stored, and ends with `verdict`."""
 
 
-class Records(Struct, array_like=True):
-    """How many of its shard's records a replica knows each erasure to have taken, whoever held the copies."""
-
-    counts: dict[bytes, int]
-    exact_after: int  # a position. An erasure up to there may have taken more
-
-
-class Discharged(Struct, array_like=True):
-    clean: Clean
-    removed: Removed
-    records: Records | None = None
-
-
 async def discharge(
     env: Environment, custodian: Custodian[Mark], debt: Debt, purged: Callable[[], Awaitable[object]] | None = None
-) -> Discharged:
+) -> Clean:
     """Raises Unavailable if anything is left. `purged` is awaited between the purge and the verification."""
     mark = await custodian.mark(debt)
-    removed = await custodian.purge(debt)
+    await custodian.purge(debt)
     if purged:
         await purged()
     result = await custodian.verify(debt, mark)
     if isinstance(result, Leftovers):
         report(env, debt.shard, result)
         raise Unavailable(f"verification of shard {debt.shard} found leftovers: {', '.join(sorted(result.found))}")
-    return Discharged(result, removed)
+    return result
 
 
 def report(env: Environment, shard: int, leftovers: Leftovers) -> None:
@@ -84,29 +69,11 @@ def sign(
     return signer.receipt(custodian, kind, incarnation, clean, mirror.env.wall_ms(), through)
 
 
-async def hand_in(
-    mirror: StateFollower,
-    receipt: Receipt,
-    removed: Removed,
-    records: Mapping[bytes, dict[int, int]],
-    *beside: c.Command,
-    exact_after: Mapping[int, int] = {},
+async def log_counts(
+    mirror: StateFollower, custodian: str, shard: int, counts: Counts, exact: tuple[int, int] = (0, 0)
 ) -> None:
-    """Logs a receipt with any number of counts. `records` are by erasure and shard. `beside` share its entry."""
-    rows = ((erasure, counts, records.get(erasure, {})) for erasure, counts in removed.items())
-    parts = [
-        ({erasure: counts for erasure, counts, _ in part}, [by_shard for *_, by_shard in part])
-        for part in in_parts(rows, COUNTS_BYTES)
-    ]
-    *ahead, last = parts or [({}, [])]
+    """Any number of them."""
+    *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
     for part in ahead:
-        await mirror.propose(c.Counted(receipt.signature, receipt.position, *part))
-    await mirror.propose(*beside, c.Receipted(receipt, mirror.env.boot, *last, dict(exact_after)))
-
-
-def summed(parts: Iterable[Removed]) -> Removed:
-    total: Removed = {}
-    for part in parts:
-        for erasure, counts in part.items():
-            total[erasure] = list(map(sum, zip(counts, total[erasure], strict=True))) if erasure in total else counts
-    return total
+        await mirror.propose(c.Counted(custodian, shard, dict(part)))
+    await mirror.propose(c.Counted(custodian, shard, dict(last), exact))

@@ -11,6 +11,7 @@ bundle holds that entry. A restored cluster therefore repeats every step that an
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from operator import add
 from typing import Literal
 
 from msgspec import Struct
@@ -70,8 +71,9 @@ class Tally(Struct):
     """What the ledger must remember of the erasures that are not complete."""
 
     open: dict[bytes, list[Batch]] = {}  # by tenant, oldest first
+    counts: dict[bytes, dict[tuple[str, int], list[int]]] = {}  # by erasure, custodian and shard, until it is proven
     removed: dict[bytes, list[int]] = {}
-    records: dict[bytes, dict[int, int]] = {}  # by erasure and shard: the most that any one replica has removed
+    records: dict[bytes, dict[int, int]] = {}  # by erasure and shard: the most that any one replica has found
     receipts: dict[str, dict[int, Receipt]] = {}  # the latest, by custodian and shard
     revoking: dict[str, Revoking] = {}
     departures: list[Departure] = []
@@ -79,7 +81,6 @@ class Tally(Struct):
     stages: dict[Literal["purging", "verifying"], int] = {}
     abandoned: list[Custodian] = []  # what they held may be anybody's, so every later certificate lists them
     steps: list[tuple[int, Step]] = []  # those that wait for the recovery bundle, each with its position
-    counted: dict[bytes, dict[bytes, c.Counted]] = {}  # ahead of their receipts: by its signature, and first erasure
     ranges: dict[bytes, list[Ranges]] = {}  # by tenant with open erasures, oldest first
     has_witnesses: bool = False  # from the first entry of format 3 on (census.py)
     bystanders: dict[bytes, None] = {}  # erasures that must not say that they found nothing
@@ -158,7 +159,7 @@ class Ledger:
                 self._progress(entry, command)
                 return
             case c.Counted():
-                tally.counted.setdefault(command.signature, {})[next(iter(command.removed), b"")] = command
+                self._counted(command)
                 return
             case c.LogBystanders():
                 tally.bystanders |= dict.fromkeys(unpack(command.erasures))
@@ -213,9 +214,6 @@ class Ledger:
         self._complete(entry, list(tally.open))
         oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
-        for signature, parts in list(tally.counted.items()):
-            if all(part.position < oldest for part in parts.values()):  # its receipt never came, or came first
-                del tally.counted[signature]
 
     def _begin_exact_counts(self) -> None:
         """No replica was a witness of the erasures that an earlier release has left open."""
@@ -252,7 +250,6 @@ class Ledger:
 
     def _receipted(self, command: c.Receipted) -> None:
         receipt = command.receipt
-        ahead = self.tally.counted.pop(receipt.signature, {})
         node = self.state.nodes.get(receipt.custodian)
         if node and (node.incarnation != receipt.incarnation or node.revoked_at or node.boot != command.boot):
             return
@@ -261,24 +258,43 @@ class Ledger:
         shards = [shard for shard in receipt.shards if self.signed_through(receipt.custodian, shard) < receipt.position]
         if shards:
             self.tally.receipts.setdefault(receipt.custodian, {}).update(dict.fromkeys(shards, receipt))
-            for part in ahead.values():
-                self._count(part)
-            self._count(command)
-            self._note_exact(command.exact_after, receipt.position)
+            for erasure, copies in command.removed.items():
+                self._add_copies(erasure, copies)
+            for erasure, by_shard in zip(command.removed, command.records, strict=False):
+                for shard, count in by_shard.items():
+                    self._raise_records(erasure, shard, count)
 
-    def _note_exact(self, exact_after: dict[int, int], through: int) -> None:
-        for batches in self.tally.open.values() if exact_after else ():
+    def _counted(self, command: c.Counted) -> None:
+        holder, (after, through) = (command.custodian, command.shard), command.exact
+        for erasure, counts in command.counts.items():
+            known = self.tally.counts.setdefault(erasure, {})
+            known[holder] = list(map(max, counts, known[holder])) if holder in known else counts
+        for batches in self.tally.open.values() if after < through else ():
             for batch in batches:
-                if batch.uncounted and (at := batch.position) <= through:
-                    batch.uncounted = tuple(shard for shard in batch.uncounted if exact_after.get(shard, at) >= at)
+                if command.shard in batch.uncounted and after < batch.position <= through:
+                    batch.uncounted = tuple(shard for shard in batch.uncounted if shard != command.shard)
 
-    def _count(self, command: c.Receipted | c.Counted) -> None:
-        for erasure, counts in command.removed.items():
-            earlier = self.tally.removed.get(erasure, [0] * len(counts))
-            self.tally.removed[erasure] = [a + b for a, b in zip(earlier, counts, strict=True)]
-        for erasure, by_shard in zip(command.removed, command.records, strict=False):
+    def _sum_up(self, proven: Proven) -> None:
+        """Copies count only where their custodian has signed. Counts that come later change no certificate."""
+        signed = {(one.name, shard) for one in proven.custodians if one.outcome == "verified" for shard in one.shards}
+        for erasure in (each for batch in proven.batches for each in unpack(batch.digests)):
+            for holder, (records, *copies) in self.tally.counts.pop(erasure, {}).items():
+                self._raise_records(erasure, holder[1], records)
+                self._add_copies(erasure, copies if holder in signed else [0] * len(copies))
+
+    def _add_copies(self, erasure: bytes, copies: list[int]) -> None:
+        earlier = self.tally.removed.get(erasure)
+        self.tally.removed[erasure] = list(map(add, earlier, copies)) if earlier else copies
+
+    def _raise_records(self, erasure: bytes, shard: int, count: int) -> None:
+        if count:
             most = self.tally.records.setdefault(erasure, {})
-            most |= {shard: max(count, most.get(shard, 0)) for shard, count in by_shard.items()}
+            most[shard] = max(count, most.get(shard, 0))
+
+    def has_counted_records(self, erasure: bytes) -> bool:
+        """Of an erasure that is not complete."""
+        counts = self.tally.counts.get(erasure, {}).values()
+        return bool(self.tally.records.get(erasure)) or any(records for records, *_ in counts)
 
     def _revoked(self, entry: c.Entry, name: str) -> None:
         node = self.state.nodes.get(name)
@@ -317,6 +333,7 @@ class Ledger:
                 tally.ranges.pop(tenant, None)
         for (shards, _), batches in groups.items():
             tally.proven.append(Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
+            self._sum_up(tally.proven[-1])
         self.show(0 if self.state.snapshots.marker or self.state.bundle.shared else entry.position)
 
     def show(self, through: int) -> None:
@@ -337,6 +354,7 @@ class Ledger:
                 self.state.tenants,
             )
         if not tally.open and not tally.proven:
+            tally.counts.clear()
             tally.removed.clear()
             tally.records.clear()
             tally.bystanders.clear()

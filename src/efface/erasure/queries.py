@@ -135,7 +135,7 @@ class StatusQueries:
     def _took_records(self, erasure: bytes) -> bool | None:
         with suppress(Refused):  # a canary's has no status
             row = self._find(erasure, None)
-            if row.records or row.counts["records"] or self._ledger.tally.records.get(erasure):
+            if row.records or row.counts["records"] or self._ledger.has_counted_records(erasure):
                 return True
             # A replica's stubs forget the person before its receipt brings the count.
             is_being_counted = STATES[row.state] in ("purging", "verifying")

@@ -7,7 +7,7 @@ between the purge and the verification, and the verifier can ask for nothing at 
 from efface.cluster.control.follower import StateFollower
 from efface.engine.search import LocalIndex
 from efface.erasure.calls import DischargeCache
-from efface.erasure.driver import Discharged, Removed, discharge
+from efface.erasure.driver import discharge
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.server.cache import ResultCache
 from efface.server.long_searches import LongSearches
@@ -19,7 +19,7 @@ class CacheCustodian:
         self._mirror, self._cache, self._index, self._long = mirror, cache, index, long
         mirror.env.net.handle(DischargeCache, self._discharge)
 
-    async def _discharge(self, call: DischargeCache) -> Discharged:
+    async def _discharge(self, call: DischargeCache) -> Clean:
         await self._mirror.reach(call.position)
         return await discharge(self._mirror.env, self, call.debt)
 
@@ -29,14 +29,13 @@ class CacheCustodian:
     async def mark(self, debt: Debt) -> None:
         """It needs none."""
 
-    async def purge(self, debt: Debt) -> Removed:
+    async def purge(self, debt: Debt) -> None:
         """The tombstone dropped these tenants' entries, but a write that came after it may have taken more."""
         await self._long.outlast(lambda tenant: self._owes(debt, tenant))
         for tenant in self._cache.tenants():
             if self._owes(debt, tenant):
                 self._cache.drop(tenant)
         self._index.wipe()
-        return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
         entries = sum(self._owes(debt, tenant) for tenant in self._cache.tenants())

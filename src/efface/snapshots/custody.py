@@ -18,7 +18,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.erasure.custodian import ERASURES_A_RECEIPT
-from efface.erasure.driver import Removed, discharge, hand_in, sign
+from efface.erasure.driver import discharge, log_counts, sign
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -71,24 +71,23 @@ class ArchiveCustodian:
             await self._mirror.bundled(debt.position)
         except Unavailable as failure:
             raise Waiting(str(failure)) from failure
-        done = await discharge(self._env, self, debt)
-        receipt = sign(self._mirror, self._signer, CUSTODIAN, [done.clean])
-        await hand_in(self._mirror, receipt, done.removed, {}, self._archive.committed())
+        receipt = sign(self._mirror, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
+        await self._mirror.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
 
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""
         shards, emptied = range(len(self._state.shards)), EmptiedArchive(self._state, self._dispatcher, taken)
         done = [await discharge(self._env, emptied, Debt(shard, position, whole=True)) for shard in shards]
-        receipt = sign(self._mirror, self._signer, CUSTODIAN, [one.clean for one in done])
+        receipt = sign(self._mirror, self._signer, CUSTODIAN, done)
         await self._mirror.propose(c.CloseArchive(receipt, taken))
 
     async def mark(self, debt: Debt) -> Targets:
         """An artifact that is gone only after this, by some later erasure, is none of this debt's."""
         return await self._targets(debt)
 
-    async def purge(self, debt: Debt) -> Removed:
+    async def purge(self, debt: Debt) -> None:
         if not self._may_hold(debt.shard):
-            return {}
+            return
         await self._dispatcher.await_writers(debt.shard)
         removed = Counter[bytes]()
         for part in self._parts(debt, await self._targets(debt)):
@@ -98,7 +97,10 @@ class ArchiveCustodian:
             if purged.obstacle:
                 raise AwaitsRepair(purged.obstacle)
             removed.update(purged.removed)
-        return {erasure: [n * (kind == "snapshot_items") for kind in REMOVED] for erasure, n in removed.items()}
+        if counts := {
+            erasure: [0, *(n * (kind == "snapshot_items") for kind in REMOVED)] for erasure, n in removed.items()
+        }:
+            await log_counts(self._mirror, CUSTODIAN, debt.shard, counts)
 
     async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
         site, shard = self._archive.site, debt.shard
@@ -188,12 +190,11 @@ class EmptiedArchive:
     async def mark(self, debt: Debt) -> None:
         """Nothing may be left, whenever it came."""
 
-    async def purge(self, debt: Debt) -> Removed:
+    async def purge(self, debt: Debt) -> None:
         if not self._is_swept:
             await together(*map(self._dispatcher.await_writers, shards := range(len(self._state.shards))))
             await self._archive.sweep(shards)
             self._is_swept = True
-        return {}
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
         found = await verify.anything(self._archive.site, self._archive.secret)

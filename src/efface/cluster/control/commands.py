@@ -122,18 +122,18 @@ class Progress(Base):
 class Receipted(Base):
     receipt: Receipt
     boot: int  # of the node that verified; its disk may be another after a restart
-    removed: dict[bytes, list[int]]  # by erasure, in the order of shard.calls.REMOVED
+    # Only in the entries of earlier releases, which had no `Counted`.
+    removed: dict[bytes, list[int]] = {}  # by erasure, in the order of shard.calls.REMOVED
     records: list[dict[int, int]] = []  # of each erasure in `removed`, by shard, so that replicas count once
-    exact_after: dict[int, int] = {}  # by shard: a position. `records` is exact for the erasures after it
 
 
 class Counted(Base):
-    """Some counts of a receipt that has too many for one entry. They go first, and count only when it does."""
+    """What a custodian has found in a shard. It may say so any number of times, and the highest counts stand."""
 
-    signature: bytes  # of the receipt
-    position: int  # of the receipt
-    removed: dict[bytes, list[int]]
-    records: list[dict[int, int]]
+    custodian: str
+    shard: int
+    counts: dict[bytes, list[int]]  # by erasure: the shard's distinct records, and then shard.calls.REMOVED
+    exact: tuple[int, int] = (0, 0)  # the records are exact for erasures after the first position, through the second
 
 
 # Shards
