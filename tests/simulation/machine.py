@@ -88,7 +88,7 @@ class Machine:
         settings = self.config.settings
         self.running = True
         self.world.wires.unpowered.discard(self.name)
-        self._boot, self._board = self._random.getrandbits(62), bytearray(BOARD_BYTES // 16)
+        self._boot, self._board = self._random.getrandbits(62), bytearray(BOARD_BYTES // 8)
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
         warden = self._endpoint(Address(self.name, "supervisor"))
         Notices(warden)

@@ -5,8 +5,11 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.base.config.layout import MAX_SHARDS
+from efface.base.counters import SharedCounters
 from efface.base.tasks import attempt
 from efface.engine.slice import Slice
+from efface.node.context import BOARD_BYTES
 from efface.shard.hiding import Hiding
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
@@ -79,6 +82,27 @@ async def test_nothing_of_the_person_is_served_between_the_steps_and_other_tenan
     certificate = await shop.certificate(erasure)
     assert (certificate["records"], certificate["removed"]["suggest_phrases"]) == (len(NAMES) + 1, 3 * len(NAMES))
     assert [shard.term for shard in shop.shards] == terms
+
+
+@simulated()
+async def test_a_third_tenant_goes_on_while_two_hide_a_person_each(shop, held):
+    await (third := shop.other("third")).store(record("stays", "canary"))
+    for hiding in shop, shop.other("second"):
+        await begin_erasure(hiding)
+    for node in shop.world.machines:
+        assert await attempt(third.through(node).once("get_record", id="stays"))
+        for name in shop.name, "second":
+            assert not await attempt(shop.other(name).through(node).once("get_record", id="r0"))
+    assert await third.found("canary") == ["stays"]
+    held.clear()
+
+
+def test_the_board_misses_no_tenant_that_hides_however_many_do():
+    board, names = SharedCounters(bytearray(BOARD_BYTES), 1), [b"%d" % number for number in range(100)]
+    for hiding in names[:2], names, names[30:], names[60:], []:
+        board.set_hiding(MAX_SHARDS - 1, hiding)
+        listed = [name for name in names if board.is_hiding(MAX_SHARDS - 1, name)]
+        assert listed == (hiding if len(hiding) <= 64 else names)
 
 
 @simulated()

@@ -16,9 +16,10 @@ _PURGING = 768  # one for each store process
 _APPLIED = 1024  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
-_HIDING = 4096  # one for each shard
+_HIDING = 4096  # one for each shard: how many tenants
 _INCOMING = slice(7168, 8192)  # one for each shard
-_SEVERAL = -1
+_HIDERS = 8192  # the tags of those tenants, from here on
+_HIDERS_A_SHARD = 64
 
 _BEATS_BUSY = 0.15  # what a serving process spends on its wake-ups and rounds, once it has searches
 
@@ -109,10 +110,20 @@ class SharedCounters:
 
     def is_hiding(self, shard: int, tenant: bytes) -> bool:
         """Whether the tenant with this sealed name may have dead bits yet to be set. Ask after `applied`."""
-        return bool(cell := self._cells[_HIDING + shard]) and cell in (_SEVERAL, _tag(tenant))
+        count = self._cells[_HIDING + shard]
+        return bool(count) and (count > len(tags := self._hiders(shard)) or _tag(tenant) in tags)
 
     def set_hiding(self, shard: int, tenants: Sequence[bytes]) -> None:
-        self._cells[_HIDING + shard] = _SEVERAL if len(tenants) > 1 else sum(map(_tag, tenants))
+        """A tag keeps its cell, so that a reader in another process cannot miss it."""
+        cells, tags = self._hiders(shard), set(map(_tag, tenants))
+        unplaced = sorted(tags.difference(cells))
+        for at, tag in enumerate(cells):
+            if tag not in tags:
+                cells[at] = unplaced.pop() if unplaced else 0
+        self._cells[_HIDING + shard] = len(tags)
+
+    def _hiders(self, shard: int) -> memoryview:
+        return self._cells[_HIDERS + shard * _HIDERS_A_SHARD :][:_HIDERS_A_SHARD]
 
     def serving(self, shard: int) -> int:
         """Odd while the shard's index may be read. It rises with each change, so a reader can tell that none came."""
