@@ -35,7 +35,12 @@ ONLY = {
     "ReadIndex": {"gate/rounds:_end", "gate/gate:carried"},
     "PeerView": {"shard/replica:peer_view"},
     "SearchView": {"engine/search:view"},
-    "slice_.admit": {"shard/replica:apply", "engine/purge:_write_stubs", "engine/purge:forget", "engine/purge:compact"},
+    "slice_.admit": {
+        "shard/replica:apply",
+        "engine/purge:_write_stubs",
+        "engine/purge:forget",
+        "engine/purge:_empty_sparse_files",
+    },
     "segment_store.put": {"engine/slice:admit"},
 }
 

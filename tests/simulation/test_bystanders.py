@@ -7,14 +7,20 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.digests import unpack
+from efface.cluster.control import commands as c
+from efface.cluster.etcd.calls import Standing
 from efface.engine import bystanders
 from efface.erasure import reached
+from efface.shard.calls import TakeRecords
 from efface.snapshots.format import content
+from tests.set_up import need
 from tests.simulation import inspection
-from tests.simulation.scripted import Tenant, reach, simulated
+from tests.simulation.bundling import Backup, running_on
+from tests.simulation.scripted import Tenant, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
-from tests.simulation.test_counts import told
+from tests.simulation.test_counts import no_purge, told
 from tests.simulation.test_forgetting import named
+from tests.simulation.test_old_storage import start_bare
 
 UNKNOWN, NOTHING = (None, 0, True), (False, 0, False)
 
@@ -108,7 +114,7 @@ async def test_no_snapshot_holds_the_list(shop, monkeypatch):
 
 
 async def erase_ada_during_another_purge(shop, then):
-    """That purge takes her record before the primary has looked at it, and then something happens."""
+    """That purge meets her record before the primary has looked at it. Once it is gone, something happens."""
     await shop.store(s.Record("first", ["cy"]), s.Record("shared", ["ada", "ben"]))
     listing, calls = reached._list_bystanders, []
 
@@ -131,11 +137,100 @@ async def erase_ada_during_another_purge(shop, then):
         reached._list_bystanders = listing
 
 
-@pytest.mark.parametrize("then", [Tenant.settle, lambda shop: shop.fail_over(0)], ids=["nothing", "a failover"])
+@pytest.mark.parametrize(
+    "then", [Tenant.settle, lambda shop: shop.fail_over(0), restart], ids=["nothing", "a failover", "a crash of all"]
+)
 @simulated()
 async def test_a_person_is_listed_though_the_purge_of_an_earlier_erasure_takes_the_record(shop, then):
     await erase_ada_during_another_purge(shop, then)
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
+
+
+@simulated(purge_interval_s=120.0)
+async def test_a_person_is_listed_though_all_replicas_crash_after_a_sweep_has_taken_the_record(shop):
+    await shop.store(s.Record("shared", ["ada", "ben"]))
+    with no_purge():
+        await shop.erase("ada")
+        need(await within(200, lambda: is_purged(shop)), "a sweep")
+        assert len(listed(shop)) == 1
+        await restart(shop)
+    await shop.certificate(await shop.erase("ada"))
+    assert await told(shop, await shop.erase("ben")) == UNKNOWN
+
+
+@simulated(shards=3)
+async def test_a_person_is_listed_though_the_record_is_erased_as_it_moves(shop):
+    people = [f"with {at}" for at in range(24)]
+    await shop.store(*(s.Record(name, ["ada", name]) for name in people))
+    copies = []
+
+    def hold_copies(_, __, call):
+        return copies.append(call) or 3.0 if isinstance(call, TakeRecords) and call.items else None
+
+    await shop.spread(2)
+    shop.world.wires.taps.append(hold_copies)
+    with no_purge():
+        await shop.ask("put_tenant", s.TenantSettings(3))
+        await reach("a copy from the second shard", lambda: any(call.move.source for call in copies), 0.01)
+        erasure = await shop.erase("ada")
+        await reach("the spread to end", lambda: not shop.world.etcd.state.spreading)
+        await restart(shop)
+    await shop.certificate(erasure)
+    assert {await told(shop, await shop.erase(name)) for name in people} == {UNKNOWN}
+
+
+@simulated()
+async def test_the_log_does_not_say_that_a_person_was_listed_if_a_record_of_hers_is_counted(shop):
+    ben = await list_ben_and_cy(shop)
+    await shop.store(s.Record("new", ["ben"]))
+    assert await told(shop, await shop.erase("ben")) == (True, 1, False)
+    commands = [each for raw in shop.world.etcd.entries.raw for each in c.decode(raw).commands]
+    assert ben not in listed(shop) and not any(isinstance(each, c.LogBystanders) for each in commands)
+
+
+@simulated()
+async def test_a_listed_person_is_not_reported_as_unknown_if_the_tenant_is_erased_next(shop):
+    await list_ben_and_cy(shop)
+    with no_purge():
+        erasures = await shop.erase("ben"), await shop.erase("dee"), await shop.erase(everything=True)
+    assert [await told(shop, erasure) for erasure in erasures[:2]] == [UNKNOWN, (True, 8, False)]
+
+
+def trust_old_folders(shop, backup):
+    for machine in shop.world.machines.values():
+        machine.standing = Standing(trusted=True)
+    running_on(shop.world, backup).__enter__()
+
+
+@simulated()
+async def test_old_folders_that_are_trusted_list_no_erased_person_again(shop):
+    ben, backup = await list_ben_and_cy(shop), Backup(shop.world)
+    await shop.certificate(await shop.erase("ben"))
+    trust_old_folders(shop, backup)
+    await shop.ask("get_record", id="r0")
+    assert await within(300, lambda: ben not in listed(shop), 10)
+    assert len(listed(shop)) == 1
+
+
+@simulated()
+async def test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown(shop):
+    await shop.store(s.Record("early", ["ada"]))
+    backup = Backup(shop.world)
+    await shop.store(s.Record("late", ["ben"]))
+    trust_old_folders(shop, backup)
+    assert await told(shop, await shop.erase("ben")) == UNKNOWN
+
+
+@pytest.mark.parametrize("returns", [True, False])
+@simulated(evict_after_s=30.0)
+async def test_after_a_bare_start_nobody_is_reported_as_unknown_if_the_third_disk_is_never_merged(shop, returns):
+    await shop.store(s.Record("early", ["ada"]))
+    (away := shop.world.machines["n3"]).kill(power=True)
+    await start_bare(shop.clients, None)
+    erasure = await shop.through("n1").erase("ben")
+    if returns:
+        away.start()
+    assert await told(shop.through("n1"), erasure) == (NOTHING if returns else UNKNOWN)
 
 
 def is_purged(shop):

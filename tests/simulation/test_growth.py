@@ -125,7 +125,8 @@ def leftovers(removed: Machine) -> list[str]:
 def dismiss_if_it_never_heard(removed: Machine) -> None:
     """A node reads no more of the log once it is withdrawn. Its warden, which is not simulated, wipes it.
 
-    That stands in only if the node has not read of its revocation, or of the dealings that replace its shares.
+    That stands in only if the node has not read of its revocation, or of the dealings that replace its shares,
+    or was withdrawn before it could log the start that follows.
     """
     name, known, own = removed.name, ClusterState(), LocalLog(removed.databases.open(DATABASE))
     while page := own.read(known.position):
@@ -135,6 +136,7 @@ def dismiss_if_it_never_heard(removed: Machine) -> None:
                 known.apply(command)
     keeps_shares = any(name in dealing.keepers for dealing in known.kept_dealings())
     has_heard = name in known.nodes and known.nodes[name].revoked_at and not keeps_shares
+    has_heard = has_heard and known.nodes[name].boot == removed._boot
     if name in removed.world.etcd.state.admissions.withdrawn and not has_heard:
         removed.kill()
         enrolment.wipe(removed.disk)

@@ -10,9 +10,10 @@ from efface.base.counters import SharedCounters
 from efface.base.tasks import attempt
 from efface.engine.slice import Slice
 from efface.node.context import BOARD_BYTES
+from efface.shard.calls import TakeRecords
 from efface.shard.hiding import Hiding
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.steps import calls_by_step
 
 NAMES = [f"r{n}" for n in range(12)]
@@ -95,6 +96,23 @@ async def test_a_third_tenant_goes_on_while_two_hide_a_person_each(shop, held):
             assert not await attempt(shop.other(name).through(node).once("get_record", id="r0"))
     assert await third.found("canary") == ["stays"]
     held.clear()
+
+
+@simulated(shards=2)
+async def test_no_range_changes_its_owner_while_a_person_is_being_hidden(shop, held):
+    def tenant():
+        return shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)]
+
+    await shop.store(*(record(name, "canary", who="ann") for name in NAMES), record("b", "canary"))
+    shop.world.wires.taps.append(lambda _, __, call: 1.0 if isinstance(call, TakeRecords) and call.items else None)
+    await shop.ask("put_tenant", s.TenantSettings(2))
+    await reach("a range to freeze", lambda: tenant().move, 0.001)
+    erasure = await shop.erase("ann")
+    await asyncio.sleep(5)
+    assert not tenant().flipped_at
+    held.clear()
+    await reach("the spread to end", lambda: not shop.world.etcd.state.spreading)
+    assert ((await shop.certificate(erasure))["records"], await shop.found("canary")) == (len(NAMES), ["b"])
 
 
 def test_the_board_misses_no_tenant_that_hides_however_many_do():

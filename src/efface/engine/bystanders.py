@@ -21,12 +21,16 @@ class Bystanders:
         self._seqno, self._listed = 0, frozenset[bytes]()
         # Those whom a stub has dropped, perhaps before the primary has listed them. Each with its erasure's position.
         self.dropped: dict[bytes, int] = {}
+        self.listed_through = 0  # a position. A purge leaves the records of later erasures that name other people
+
+    @property
+    def seqno(self) -> int:
+        return head.seqno if (head := self._head_of(KEY)) else 0
 
     @property
     def listed(self) -> frozenset[bytes]:
-        head = self._head_of(KEY)
-        if (seqno := head.seqno if head else 0) != self._seqno:
-            body = self._stored(KEY).body if head else None
+        if (seqno := self.seqno) != self._seqno:
+            body = self._stored(KEY).body if seqno else None
             self._seqno, self._listed = seqno, frozenset(unpack(body.detail if body else b""))
         return self._listed
 
@@ -39,6 +43,9 @@ class Bystanders:
 
     def note_dropped(self, subjects: Iterable[bytes], position: int) -> None:
         self.dropped |= {subject: max(position, self.dropped.get(subject, 0)) for subject in subjects}
+
+    def note_listed(self, position: int) -> None:
+        self.listed_through = max(self.listed_through, position)
 
     def settle(self, position: int) -> None:
         """The primary has listed those of the erasures up to here."""

@@ -93,6 +93,7 @@ class ReplicaCustodian:
         for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
                 forgotten = set(() if snapshots_need_stubs(replica.context) else unpack(erasures))
+                slice_.bystanders.note_listed(debt.position)
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
                 slice_.bystanders.settle(debt.position)
             await replica.context.heap.wipe_closed(debt.shard, tenant)
@@ -143,6 +144,8 @@ class ReplicaCustodian:
 
     async def _audit(self, replica: Replica, slice_: Slice) -> None:
         async with slice_.upkeep:
+            if slice_.catalog.hidden:  # its erasure's purge comes first
+                return
             term, before = self._replica(replica.number).shard.term, mark(slice_)
             await purge_locked(slice_)
             pace = max(AUDIT_BYTES_PER_S, slice_.nbytes / AUDIT_SLICE_S)

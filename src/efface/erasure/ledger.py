@@ -30,6 +30,7 @@ from efface.proof.custody import Asked, Debt
 from efface.proof.receipt import Receipt
 
 _EVERYTHING = c.TARGET_KINDS.index("everything")
+_SUBJECT = c.TARGET_KINDS.index("subject")
 _NO_SHARD = -1  # which no receipt is for
 
 
@@ -147,7 +148,7 @@ class Ledger:
             return
         tally = self.tally
         self.book.audit.record(entry, command, self.state)
-        if entry.format > 2 and isinstance(command, c.GiveUp | c.Restored | c.Salvage):
+        if entry.format > 2:
             self._note_loss(entry, command)
         match command:
             case c.Erase():
@@ -222,12 +223,26 @@ class Ledger:
             for batch in batches if self.state.tenants[tenant].shards else ():
                 batch.uncounted = (_NO_SHARD,)
 
-    def _note_loss(self, entry: c.Entry, command: c.GiveUp | c.Restored | c.Salvage) -> None:
-        tenants = self.state.tenants
-        if isinstance(command, c.Restored):
-            self.tally.bereft |= dict.fromkeys(tenants)
-        elif isinstance(command, c.Salvage) or self.state.losses.reloaded_at.get(command.shard) == entry.position:
-            self.tally.bereft |= {key: None for key, tenant in tenants.items() if command.shard in tenant.shards}
+    def _note_loss(self, entry: c.Entry, command: c.Command) -> None:
+        state, tally, losses = self.state, self.tally, self.state.losses
+        match command:
+            case c.Restored() | c.Restarted(trusted=True):
+                tally.bereft |= dict.fromkeys(state.tenants)
+            case c.Salvage():
+                self._bereave({command.shard})
+            case c.GiveUp() if losses.reloaded_at.get(command.shard) == entry.position:
+                self._bereave({command.shard})
+            case c.Revoke() | c.RevokeReplicas() if losses.latest_at and (node := state.nodes.get(command.node)):
+                if entry.position in (node.revoked_at, node.shed_at):  # with the writes that a disk in doubt may lack
+                    unmerged = {shard for shard, nodes in losses.unmerged.items() if command.node in nodes}
+                    for tenant in self._bereave(unmerged.difference(node.kept)):
+                        for batch in tally.open.get(tenant, ()):
+                            tally.bystanders |= dict.fromkeys(unpack(batch.digests))
+
+    def _bereave(self, shards: set[int]) -> list[bytes]:
+        tenants = [key for key, tenant in self.state.tenants.items() if not shards.isdisjoint(tenant.shards)]
+        self.tally.bereft |= dict.fromkeys(tenants)
+        return tenants
 
     def _open(self, entry: c.Entry, batch: Batch) -> None:
         tenant, known = self.state.tenants[batch.tenant], self.tally.ranges.setdefault(batch.tenant, [])
@@ -237,8 +252,15 @@ class Ledger:
         if batch.tenant in self.tally.bereft:
             self.tally.bystanders |= dict.fromkeys(unpack(batch.digests))
         if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
+            if _EVERYTHING in batch.kinds:  # the lists of bystanders go with the tenant, perhaps unread
+                self._doubt_open_people(batch.tenant)
             is_beyond_telling = tenant.gone and _EVERYTHING not in batch.kinds
             batch.uncounted = (_NO_SHARD,) if is_beyond_telling else tuple(dict.fromkeys(tenant.owners))
+
+    def _doubt_open_people(self, tenant: bytes) -> None:
+        for batch in self.tally.open[tenant]:
+            targets = zip(unpack(batch.digests), batch.kinds, strict=True)
+            self.tally.bystanders |= {digest: None for digest, kind in targets if kind == _SUBJECT}
 
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):

@@ -46,22 +46,23 @@ class ReachedRecords:
                 if commands:
                     await self._propose(primary, commands)
             heard, dropped = self._heard[call.shard], hash(tuple(call.dropped.items()))
-            if call.through > done or (call.dropped and dropped not in heard):
+            if call.through > done or not call.through or (call.dropped and dropped not in heard):
                 await self._keep_bystanders(primary, call)
                 primary.check()
                 self._heard[call.shard] = {dropped} if call.through > done else heard | {dropped}
                 self._through[call.shard] = max(call.through, done)
 
     async def _keep_bystanders(self, primary: Primary, call: calls.LogReached) -> None:
-        """The targets among them are logged before they leave the list."""
+        """The targets among them are logged before they leave the list, unless their count will show them."""
         await primary.writable()
         for tenant, targets in call.erasures.items():
             if slice_ := primary.replica.find(tenant):
                 await slice_.hide_rest()
                 known, dropped = slice_.bystanders, set(unpack(call.dropped.get(tenant, b"")))
                 async for some in paced(unpack(targets), RECORDS_AN_ENTRY):
-                    if listed := [one for one in some if known.may_be_anybody or known.has(one) or one in dropped]:
-                        await self._propose(primary, [c.LogBystanders(b"".join(listed))])
+                    listed = (one for one in some if known.may_be_anybody or known.has(one) or one in dropped)
+                    if uncounted := [one for one in listed if not _has_record(slice_, one)]:
+                        await self._propose(primary, [c.LogBystanders(b"".join(uncounted))])
                 await _list_bystanders(primary, slice_, dropped, call.through)
         await primary.committed()
 
@@ -84,13 +85,22 @@ async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -
     return list(found)
 
 
+def _has_record(slice_: Slice, target: bytes) -> bool:
+    heads = slice_.catalog.heads
+    return any(
+        head.kind is Kind.RECORD and not head.purged for head in map(heads.__getitem__, heads.covered(target, True))
+    )
+
+
 async def _list_bystanders(primary: Primary, slice_: Slice, dropped: set[bytes], through: int) -> None:
     """Adds those who have no record left here, and takes out those who were erased by the position `through`."""
     heads, known, others = slice_.catalog.heads, slice_.bystanders, set(dropped)
     if known.may_be_anybody:
         return
     async for keys in paced(list(slice_.catalog.hidden), TARGETS_A_STEP):
-        others |= bystanders.subjects_of(filter(None, map(heads.get, keys)))
+        hidden = list(filter(None, map(heads.get, keys)))
+        erased = () if through else slice_.context.door.tombstones(slice_.tenant, hidden)  # no purge takes them out
+        others |= bystanders.subjects_of(hidden).difference(erased)
     before = known.listed
     after = set(before)
     async for some in paced((others | known.dropped.keys()) - before, TARGETS_A_STEP):

@@ -231,6 +231,7 @@ class Restarted(Base):
     lacks: tuple[int, ...] = ()  # the shards of which it has no file
     stamp: int = 0  # that its disk came with
     lost_stamp: int = 0  # if that is another disk: the last that was heard from the one before
+    trusted: bool = False  # on the operator's word, so the writes that only newer disks had are lost
 
 
 class Stopping(Base):

@@ -382,7 +382,9 @@ class Log:
         is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
         lacks = replica_keys.missing_replicas(env.disk, config.shards)
         disk = is_blank, lacks, standing.stamp, standing.lost_stamp
-        restarted = c.Restarted(env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk)
+        restarted = c.Restarted(
+            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted=standing.trusted
+        )
 
         async def announce() -> int:
             controls = env.node in (self.state.control or config.control)

@@ -19,9 +19,11 @@ from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
 from efface.engine.catalog import WATERMARK_KEY
+from efface.engine.purge import with_unlisted_people
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.gate.witness import Announcer
 from efface.shard import calls
+from efface.shard.listing import have_listed
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread import taking
@@ -89,6 +91,7 @@ class Mover:
             flipped_at = tenant.flipped_at
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
+                await slice_.hide_rest()  # or the flip would, in one step (erasure/census.py)
                 await self._mirror.propose(c.FlipMove(key, move, flipped_at))
             if tenant.move != move or not tenant.has_flipped:
                 return False
@@ -124,6 +127,9 @@ async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> 
     with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
     async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
         await primary.writable()
+        while slice_.is_hiding or with_unlisted_people(slice_, keys):  # the target's copies may be stubs too
+            await slice_.hide_rest()
+            await have_listed(primary.mirror, slice_)
         if with_lineage:
             remote_records = [_remote_record(primary.slice(slice_.tenant), key) for key in keys]
         else:
