@@ -6,9 +6,11 @@ import random
 from efface.api import schemas as s
 from efface.base.net import wire
 from efface.base.text import caseless
+from efface.engine import traces
 from efface.shard import previews
 from tests.simulation.plain import Plain, record
 from tests.simulation.scenarios import scenario
+from tests.simulation.scripted import simulated
 from tests.simulation.steps import calls_by_step
 from tests.simulation.test_reports import completed
 from tests.simulation.test_spellings import preview, subjects
@@ -79,6 +81,26 @@ async def test_a_preview_parses_no_ticket_that_quotes_thousands_of_addresses(cli
     )
     reaches = await preview(plain, "first.last299@x.org", "first.last2499@x.org")
     assert (parsed, [reach.mentions for reach in reaches.results]) == ([], [["many", "some"], ["many"]])
+
+
+@simulated()
+async def test_a_ticket_with_too_many_addresses_to_tag_is_parsed_ahead_of_previews(shop, monkeypatch):
+    async def mentions():
+        return [reach.mentions for reach in (await preview(shop, "ada@x.org", "ben@x.org")).results]
+
+    async def parsed_for_a_preview():
+        return await calls_by_step(shop.world, mentions(), lambda frame: frame.f_code.co_name == "addresses_in")
+
+    monkeypatch.setattr(traces, "MOST_MARKS", 2)
+    await shop.store(record("crowd", "a@x.org b@x.org", "Ada@x.org"))
+    assert await mentions() == [["crowd"], []]
+    await shop.store(record("crowd", "a@x.org b@x.org", "ben@x.org"))
+    assert await mentions() == [[], ["crowd"]]
+    await shop.store(record("other", "a@x.org b@x.org", "ben@x.org"))
+    await asyncio.sleep(10)
+    assert (await parsed_for_a_preview(), await mentions()) == ([], [[], ["crowd", "other"]])
+    await shop.certificate(await shop.erase(record="crowd"))
+    assert await mentions() == [[], ["other"]]
 
 
 @scenario(shards=16, builtin_workers=False, audit_pause_s=3600.0)

@@ -28,8 +28,9 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.manifest import Listing, Manifest
 from efface.engine.storage.segment_store import SegmentStore
-from efface.engine.traces import Traces
+from efface.engine.traces import UNPARSED, Traces
 from efface.engine.unconfirmed import New, Put, Stored, Unconfirmed
+from efface.engine.untagged import Addresses, Untagged
 
 # How much is done between turns of the event loop, which tombstones wait for.
 PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
@@ -113,6 +114,7 @@ class Slice:
         self.traces = Traces(context.env.digests, tenant)
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
         self.phrases = Phrases()
+        self.untagged = Untagged()
         self.unconfirmed = Unconfirmed()
         self.bystanders = Bystanders(lambda key: self.catalog.heads.get(key), self.stored)
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
@@ -299,6 +301,7 @@ class Slice:
         refused |= {
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
         }
+        self.untagged.discard(hidden)
         self._hide(list(refused), died)
         if not loading:
             self._withhold_orphans(stored, searchable)
@@ -331,6 +334,7 @@ class Slice:
         try:
             self.index.hide(known)
             self.unconfirmed.discard(known)
+            self.untagged.discard(known)
             for key in known:
                 self.catalog.remove(key)
                 self.phrases.remove(key)
@@ -388,6 +392,7 @@ class Slice:
             catalog.hide(reached)
             self.index.hide(keys + reached)
             self.unconfirmed.discard(keys)
+            self.untagged.discard(keys)
             if self.on_job:
                 for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
                     self.on_job(self, key)
@@ -412,6 +417,17 @@ class Slice:
         """Around the step that stores these items again with the text that they have."""
         long = (key for key in keys if self.catalog.readable(key) and self.stored_bytes(key) >= STEP_BYTES)
         return self.context.parsing(map(self.stored, long))
+
+    def untagged_addresses(self, key: bytes) -> Addresses | None:
+        """Of a record that is tagged UNPARSED. None if it has died."""
+        if key not in self.untagged and self.catalog.readable(key):
+            self.untagged[key] = Addresses(self.traces, self.stored(key))
+        return self.untagged.get(key)
+
+    async def parse_untagged(self) -> None:
+        self.require_open()
+        for addresses in filter(None, map(self.untagged_addresses, self.index.tagged(UNPARSED))):
+            await addresses.parse()
 
     @property
     def nbytes(self) -> int:
@@ -500,4 +516,5 @@ class Slice:
         if not self.closed:
             self.closed = True
             self.unconfirmed, self._unhidden = Unconfirmed(), []
+            self.untagged.clear()
             self.index.close()

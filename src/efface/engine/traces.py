@@ -15,7 +15,7 @@ from efface.base.mentions import addresses_in, count_marks
 from efface.base.spellings import lower_case, near_forms
 from efface.engine.index.tags import tag
 
-# A record with more `@`, or more readings of its addresses, would hold up the loop. It is parsed at each look instead.
+# A record with more `@`, or more readings of its addresses, would hold up the loop. It is parsed later (untagged.py).
 MOST_MARKS, MOST_READINGS = 1 << 16, 1 << 17
 UNPARSED = tag(b"unparsed", b"")
 
@@ -54,6 +54,7 @@ def _strings_in(value: object) -> Iterator[str]:
 class Traces:
     def __init__(self, digests: Digests, tenant: bytes) -> None:
         self._digests, self._tenant = digests, tenant
+        self.has_unparsed = False  # or had
 
     def tags(self, head: Head, body: Body) -> list[bytes]:
         if head.kind is Kind.ARTIFACT:
@@ -62,7 +63,9 @@ class Traces:
             return []
         detail = record_detail(body.detail)
         tags = [near_tag(form) for subject in detail.subjects for form in near_forms(subject) if form != subject]
-        return tags + self._mention_tags(texts_of(body, detail))
+        mentions = self._mention_tags(texts_of(body, detail))
+        self.has_unparsed |= mentions == [UNPARSED]
+        return tags + mentions
 
     def _mention_tags(self, texts: list[str]) -> list[bytes]:
         if (marks := count_marks("\n".join(texts))) > MOST_MARKS:

@@ -84,7 +84,7 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
     found = {
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
-        "vector": await _index_orphans(slice_, doubtful, audit, before.hides),
+        "vector": await _index_orphans(slice_, doubtful, audit, before.hides) + _stale_addresses(slice_),
         "missing": await _unindexed(slice_, files.living),
         "suggest": await _stale_phrases(slice_, doubtful),
     }
@@ -125,6 +125,10 @@ async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: l
         lambda key: catalog.readable(key) is not None, doubtful, audit=audit, mark=mark, has_id=has_id
     )
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
+
+
+def _stale_addresses(slice_: Slice) -> int:
+    return sum(not slice_.catalog.readable(key) for key in slice_.untagged)
 
 
 async def _unindexed(slice_: Slice, living: list[bytes]) -> int:

@@ -79,6 +79,11 @@ class View(PeerView):
         """The keys of the living items that carry one of the tags of traces.py."""
         return self._slice.index.tagged(tag)
 
+    async def mentioned_in(self, record: bytes, addresses: list[bytes]) -> list[bytes]:
+        """Those of the addresses that a record holds which is tagged UNPARSED."""
+        held = self._slice.untagged_addresses(record)
+        return await held.among(addresses) if held else []
+
     async def suggest(self, prefix: str, count: int) -> list[tuple[str, int]]:
         return (await self._own_phrases()).top(prefix, count)
 

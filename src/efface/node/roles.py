@@ -158,7 +158,12 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     SnapshotService(store)
     Mover(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
-    chores = keep_up(env, indexing=partial(upkeep.build_indexes, store), sweeping=partial(upkeep.sweep, store))
+    chores = keep_up(
+        env,
+        indexing=partial(upkeep.build_indexes, store),
+        parsing=partial(upkeep.parse_the_rest, store),
+        sweeping=partial(upkeep.sweep, store),
+    )
     await together(mirror.run(), store.run(), custody.run(), lease.hold(mirror), chores)
 
 

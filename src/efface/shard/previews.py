@@ -1,6 +1,5 @@
 """What erasing some targets would take from a slice, and what it would leave there that looks like theirs."""
 
-import asyncio
 import heapq
 from collections.abc import AsyncIterator, Iterable
 
@@ -8,7 +7,7 @@ from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Kind, record_detail
 from efface.base.spellings import near_forms
 from efface.base.tasks import paced, paced_by
-from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag, texts_of
+from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag
 from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.listed import ListedSize
@@ -183,13 +182,9 @@ async def _named_until_rebuilt(view: View) -> dict[bytes, list[bytes]]:
 async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list[bytes]]:
     """By address, the records that mention it among too many others to have been tagged."""
     found: dict[bytes, list[bytes]] = {}
-    for key in view.tagged(UNPARSED) if addresses else ():
-        held: set[bytes] = set()
-        body = body_of(item) if _own_record(view, key) and (item := view.get(key)) else None
-        for text in texts_of(body, record_detail(body.detail)) if body else ():
-            held |= addresses.intersection(Traces(view.context.env.digests, view.tenant).addresses(text))
-            await asyncio.sleep(0)
-        for address in held:
+    asked = list(addresses)
+    async for [key] in paced(view.tagged(UNPARSED) if asked else (), 1):
+        for address in await view.mentioned_in(key, asked) if _own_record(view, key) else ():
             found.setdefault(address, []).append(key)
     return found
 

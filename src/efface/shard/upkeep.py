@@ -11,6 +11,7 @@ from efface.shard.listing import have_listed
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
+PARSE_S = 5.0
 MENDED_S = 0.2
 LONG_STEP_S = 1.0
 
@@ -32,6 +33,17 @@ async def build_indexes(store: Store) -> NoReturn:
                 if slice_.closed or not (slice_.upkeep.locked() or slice_.index_is_due):
                     del store.index_due[slice_]
             await asyncio.sleep(0.01 if all(slice_.upkeep.locked() for slice_ in store.index_due) else 0)
+
+
+async def parse_the_rest(store: Store) -> NoReturn:
+    """The records with too many addresses to be tagged, so that no preview has to."""
+
+    async def step() -> None:
+        for _, slice_ in store.slices():
+            if slice_.traces.has_unparsed:
+                await attempt(store.env.pace.run(slice_.parse_untagged()))
+
+    await every(PARSE_S, step)
 
 
 async def sweep(store: Store) -> NoReturn:
