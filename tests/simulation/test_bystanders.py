@@ -227,6 +227,7 @@ async def test_after_a_bare_start_nobody_is_reported_as_unknown_if_the_third_dis
     await shop.store(s.Record("early", ["ada"]))
     (away := shop.world.machines["n3"]).kill(power=True)
     await start_bare(shop.clients, None)
+    await shop.through("n1").store(s.Record("later", ["ada"]))  # so that the replicas count exactly
     erasure = await shop.through("n1").erase("ben")
     if returns:
         away.start()
