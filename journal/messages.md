@@ -9,7 +9,7 @@ a tenant must be cut. `base/parts.py` cuts by encoded bytes. The sizes below com
 | Command | Grows with | Bound |
 | --- | --- | --- |
 | `Erase` | Targets | 10,000 a call: 170 KB |
-| `Receipted`, `Counted` | Erasures of one entry, and their shards | Parts of 256 KiB. **It had none** |
+| `Counted` | Erasures of one entry, and their shards | Parts of 256 KiB. **It had none** |
 | `LinkSubjects` | New subjects | One step of a write: 256 KiB and one record |
 | `UnlinkSubjects` | Pending links | 10,000 a tenant and one step: under 200 KB |
 | `LogSubjects`, `RetractSubjects` | Subjects | Parts of 64 KiB |

@@ -118,7 +118,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K12 | Older faults that became caveats | Partly fixed | It names N1, N4, N6, N7, N9, N12, N14, N15, N17, N18, N20, N22, N23, N25 to N27 and N39. Of those, N1, N4, N6, N7, N12 and N25 gained a fix |
 | K13 | Arm, NFS, Amazon S3, a failed `fdatasync` and swap were never run | Not reached | [A failed `fdatasync`](failed-syncs.md) was run, and lost nothing on three nodes. The rest were not |
 | K14 | A record is counted twice | Fixed | `test_stores_that_restart_between_an_erasure_and_a_spread_count_no_record_twice` |
-| K15 | A person whose record went with another's is "not found" | Partly fixed | `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown`. [Not if all replicas crash](bugs/shared_record_not_found.md) during the other's purge. Shown by `test_a_person_is_listed_though_all_replicas_crash_just_after_the_record_is_purged` |
+| K15 | A person whose record went with another's is "not found" | Fixed | `test_a_person_whose_record_went_with_another_is_not_reported_as_unknown`, and [after a crash](bugs/bystander_lost_in_a_crash.md) |
 | K16 | An emptied cell, and a rounded id | Partly fixed | `test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import`. In one column, an emptied cell is the same bytes as a blank line, so nothing can tell them apart |
 | K17 | A bare cursor is taken from any history | Fixed | `test_a_cursor_from_another_history_is_refused` |
 | K18 | Tied hits swap, and a deep hybrid rank is off by one | Fixed | `test_tied_hits_whose_keys_share_32_bits_come_in_one_order`, `test_a_hybrid_score_counts_a_deep_rank_of_the_vector_rightly` |

@@ -48,7 +48,7 @@ The report is made after the erasure, when the cluster has only the digest. Thre
 
 The tags are purged and verified with the rest of the index, and data of earlier releases gets them when it is loaded.
 A subject that differs from its near form is tagged too. Items with no chunks have no rows in the kernel, so their tags
-are in a small table beside it. A record with more than 65,536 `@` is not parsed when it is stored, but at each look.
+are in a small table beside it. A record with more than 65,536 `@` is not parsed when it is stored, but [later](bugs/preview_never_answers.md).
 
 All figures are from one run on a machine with a load of about 80 on 32 cores.
 

@@ -24,5 +24,5 @@
   finish the hiding before they begin.
 - **Tests.** `tests/simulation/test_large_erasures.py`. The simulation's schedules also ran with one record to a step, and pauses between.
 - **Cost.** With 500,000 records, three nodes on four cores, one run: the tenant's first search takes 6.3 s, and a neighbour's
-  slowest write 0.5 s. The gate reads one more shared number. While two tenants of one shard are being hidden, the reads of all its tenants wait.
+  slowest write 0.5 s. The gate reads one more shared number. [Two at once](third_tenant_refused.md) shut the gate for all, at first.
 - **Left.** One native call still lists the person's keys, at the erasure and a few times in its purge.

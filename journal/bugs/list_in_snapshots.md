@@ -12,4 +12,4 @@
 - **Tests.** `test_a_snapshot_does_not_list_an_erased_person_again` and `test_no_snapshot_holds_the_list` in
   `tests/simulation/test_bystanders.py`. They replace an assertion that a restore brings the list back.
 - **Cost.** After a restore, the first reply to such a person's erasure has `found: null`, like its status, where it had `true`.
-- **Left.** [Old data folders](open/old_folders_list_again.md) bring their list back.
+- **Later.** [Old data folders](old_folders_list_again.md) brought their list back too.

@@ -10,3 +10,11 @@
 - **Test.** `test_a_person_whose_record_was_lost_is_not_reported_as_unknown` in `tests/simulation/test_after_give_ups.py`.
 - **Cost.** Those tenants' erasures never again report a typing error. A preview still says what is stored now.
 - **Left.** Losses under an earlier release, and a tenant whose very first write was lost with the cluster, before the bundle knew of it.
+
+## Disks in doubt
+
+A tester's lead, shown in the simulation: old folders that were started with `--trust-disk` lose records too, and their people
+were reported as not found. Such a start now lists all tenants. A start with a bare majority does not, since the absent node's
+replicas are merged before it signs. If it is revoked first, the tenants of those shards are listed, and their open erasures count too.
+The tests are `test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown` and
+`test_after_a_bare_start_nobody_is_reported_as_unknown_if_the_third_disk_is_never_merged`.

@@ -9,4 +9,13 @@
 - **Tests.** `test_a_preview_parses_no_ticket_that_quotes_thousands_of_addresses` in `tests/simulation/test_heavy_reads.py`, and
   `tests/cluster/test_heavy_previews.py`.
 - **Cost.** Such a ticket takes 8 µs an address more to store and to load, on each replica.
-- **Left.** Records past the new bound are still parsed at each look. About 50 of them in a shard pass a preview's 30 s.
+
+## Records past the bound
+
+They were still parsed at each look, and about 50 of them in a shard passed a preview's 30 s. A replica now parses each once, in the
+background and in steps, and keeps half of each address's digest until the record is hidden or changed (`engine/untagged.py`).
+Verification looks for those too. A preview that comes first shares that work, and a retry goes on where it ended.
+
+- **Test.** `test_a_ticket_with_too_many_addresses_to_tag_is_parsed_ahead_of_previews`.
+- **Cost.** 8 bytes of memory for each reading of an address, and about a second's work for such a record on each replica, again after a start.
+  Until that is done, a preview may still get 503.

@@ -7,7 +7,7 @@
 - **Fix.** `erasure/driver.py` `hand_in` cuts the counts by bytes. All but the last part go ahead as `Counted`, under the
   receipt's signature, and the ledger adds them only if that receipt then counts. So a try that fails halfway counts nothing
   twice. It replaces the grouping of shards. Smaller entries of erasures would not have helped a cluster that has one already.
-  [messages.md](../messages.md) lists the other messages that grow.
+  [messages.md](../messages.md) lists the other messages that grow. Since then [all counts go ahead](counts_come_with_the_receipt.md).
 - **Checked.** Three nodes that 1d888f0 had left in the crash loop, started with the fix, completed all 60,000 erasures in
   14 s, with exact counts and no death.
 - **Tests.** `tests/simulation/test_bursts.py`.

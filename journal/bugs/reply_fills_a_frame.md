@@ -11,4 +11,4 @@
 - **Tests.** `tests/simulation/test_large_replies.py`.
 - **Cost.** A preview that is halved has no `total`. One that lists over 1,300,000 ids or so is refused, though it fitted a frame.
   A node that holds the whole tenant still answers a search that another refuses.
-- **Left.** Records with over 65,536 addresses are [parsed at each preview](preview_never_answers.md).
+- **Left.** Records with over 65,536 addresses were [parsed at each preview](preview_never_answers.md).

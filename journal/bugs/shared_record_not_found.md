@@ -29,5 +29,4 @@ dropped, and that tenant's erasures no longer say `found: false`. The log has a 
 
 [No snapshot has the list](list_in_snapshots.md), and [no erasure says `found: false` after a restore](lost_record_not_found.md).
 
-**Still open.** If all replicas crash between such an early purge and the next pass, none has the name. That needs a stub to
-carry it for a while, which is the link that this avoids. Earlier releases kept no list.
+[A crash after such an early purge](bystander_lost_in_a_crash.md) lost the name too. Earlier releases kept no list.
