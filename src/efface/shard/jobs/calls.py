@@ -150,6 +150,7 @@ class Form(Struct, array_like=True, frozen=True):
 
     text_bytes: int | None  # None: only the words that the built-in summary takes
     vectors: bool = True
+    unembedded: bool = False  # also the records that wait for their embedding
 
 
 class ReadAnswer(Struct, array_like=True):

@@ -27,14 +27,20 @@ REPLY_BYTES = 16 << 20  # of stored items behind one reply
 
 
 class Inputs:
-    """Of one tenant, by key. An item that is dead, unknown, out of reach, unbuilt or unembedded has none."""
+    """Of one tenant, by key. An item that is dead, unknown, out of reach, unbuilt or unembedded has none.
 
-    def __init__(self, primary: Primary, tenant: bytes, blocked: Blocked) -> None:
-        self._primary, self._tenant, self._blocked = primary, tenant, blocked
+    An overdue build gets the unembedded records too.
+    """
+
+    def __init__(self, primary: Primary, tenant: bytes, blocked: Blocked, is_overdue: bool = False) -> None:
+        self._primary, self._tenant, self._blocked, self._is_overdue = primary, tenant, blocked, is_overdue
         self.remote = RemoteParents(primary, tenant)
         self.found: dict[bytes, Input | None] = {}
         self.unembedded: set[bytes] = set()
         self.truncated = False
+
+    def version_of(self, key: bytes) -> int:
+        return _version(self.found.get(key))
 
     async def read_for_builtin(self, drafts: Sequence[ArtifactDraft]) -> None:
         records = chain.from_iterable(draft.records for draft in drafts)
@@ -65,6 +71,8 @@ class Inputs:
         )
 
     async def _read(self, records: Iterable[bytes], artifacts: Iterable[bytes], form: Form) -> None:
+        form = replace(form, unembedded=self._is_overdue)
+
         async def describer(shard: int, keys: list[bytes], versions: list[int]) -> Described:
             read = ask_primary(self._primary.mirror, shard, calls.ReadInputs, self._tenant, keys, versions, form)
             answer = await self._blocked.unless_silent(shard, self._tenant, read)
@@ -119,13 +127,14 @@ async def _read_stored(
         ):  # what has moved may have left a remote record
             ours = set(by_shard(known, some).get(view.shard, ()))
             versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
+        passed = set[bytes]() if of_records and form.unembedded else pending
         items: list[list[Chunk]] = []
         bodies: dict[bytes, Body] = {}
         chunks = size = 0
         for key, version in zip(some, versions, strict=True):
             if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
                 break
-            if not version or key in pending:
+            if not version or key in passed:
                 items.append([])
             elif form.text_bytes is None:
                 items.append(view.get_chunks(key))
@@ -139,7 +148,7 @@ async def _read_stored(
         made = recipes.as_inputs(items, versions, form, of_records)
         if bodies:
             made = [_named(one, bodies.get(key)) for key, one in zip(some, made, strict=False)]
-        inputs += [one if one.version and key not in pending else None for key, one in zip(some, made, strict=False)]
+        inputs += [one if one.version and key not in passed else None for key, one in zip(some, made, strict=False)]
         waiting += filter(pending.__contains__, some[: len(items)]) if of_records else ()
         read_bytes += size
     return inputs, waiting

@@ -1,7 +1,7 @@
 """Leasing jobs and taking their results, at a shard's primary.
 
 Inputs are read from what is alive at that moment. A lease remembers which versions those were, and its result is
-stored only if their text still stands; it then passes the door like any other write.
+stored only if their text still stands, or the job is overdue; it then passes the door like any other write.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from efface.shard.jobs.failures import Attempt, Course, Failures, Standing
 from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
+from efface.shard.jobs.setbacks import Setbacks
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import derive, draft_of
@@ -66,9 +67,11 @@ class Lease:
     course: Course
     worker: Standing | None  # None for the built-in workers
     is_fair_trial: bool  # a failure would count
+    is_overdue: bool
     lease_s: float = 0.0
     expires_s: float = 0.0
     places: list[int] = field(default_factory=list)  # of the chunks to embed
+    texts: list[int] = field(default_factory=list)  # their hashes, if it is overdue
     attempt: Attempt = field(default_factory=Attempt)
     declared: int = 0  # a hash of an artifact's kind, recipe and parents
     draft: ArtifactDraft | None = None  # None for an embedding
@@ -76,6 +79,7 @@ class Lease:
     versions: list[int] = field(default_factory=list)  # of the draft's records
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
+    is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
 
@@ -97,6 +101,7 @@ class Jobs:
     def __init__(self, primary: Primary, purging: Callable[[], bool], silent: set[int]) -> None:
         self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self._hasten, silent)
+        self._setbacks = Setbacks()
         self._leases: dict[int, Lease] = {}
         self._outcomes = Outcomes()
         self._holder: dict[JobId, Lease] = {}
@@ -123,6 +128,7 @@ class Jobs:
             if self.primary.state.tenants[command.tenant].gone:
                 self.queue.remove_tenant(command.tenant)
                 self.failures.forget_tenant(command.tenant)
+                self._setbacks.forget_tenant(command.tenant)
         elif isinstance(command, c.RemoveToken):
             for lease in [lease for lease in self._holder.values() if self._is_revoked(lease)]:
                 self._end(lease, "expired")
@@ -171,6 +177,7 @@ class Jobs:
             if lease := self._holder.get((tenant, key)):
                 self._end(lease, "expired")
             self.failures.forget((tenant, key))
+            self._setbacks.forget((tenant, key))
 
     def _stands(self, slice_: Slice, lease: Lease) -> bool:
         """Whether the item still waits for this very work. A repeat, or a change of anything but text, leaves it so."""
@@ -179,9 +186,13 @@ class Jobs:
             return False
         if (head := slice_.catalog.heads[key]).seqno != lease.seqno:
             item = slice_.stored(key)
-            if head.kind is Kind.RECORD:
+            if lease.texts:
+                if set(lease.texts).isdisjoint(_texts_to_embed(item).values()):
+                    return False
+            elif head.kind is Kind.RECORD:
                 is_due = not lease.places or not set(lease.places).isdisjoint(states.places_to_embed(item))
                 if not is_due or rewritten_in(item) > lease.version:
+                    self._setbacks.note(lease.job)
                     return False
             elif (head.version, _declared(item)) != (lease.version, lease.declared):
                 return False
@@ -196,6 +207,7 @@ class Jobs:
             lease.outcome = lease.outcome or "expired"
         self.queue.remove(job)
         self.failures.forget(job)
+        self._setbacks.forget(job)
 
     def _end(self, lease: Lease, outcome: JobStatus, delay_s: float = 0.0) -> None:
         """Without a result. The job is offered again."""
@@ -260,7 +272,7 @@ class Jobs:
                 await self._take(taken, passed, ask, count, looks)
                 if not taken:
                     return
-                inputs = Inputs(self.primary, taken[0].job[0], self.blocked)
+                inputs = Inputs(self.primary, taken[0].job[0], self.blocked, any(one.is_overdue for one in taken))
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
                     await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
@@ -348,7 +360,17 @@ class Jobs:
             self.queue.add(job, recipe if ask.alone else ALONE + recipe, hold=False)
             return None
         is_fair_trial = worker is not None and self.failures.is_fair_trial(job, worker)
-        self._holder[job] = Lease(job, recipe, ask.holder, head.seqno, head.version, course, worker, is_fair_trial)
+        self._holder[job] = Lease(
+            job,
+            recipe,
+            ask.holder,
+            head.seqno,
+            head.version,
+            course,
+            worker,
+            is_fair_trial,
+            self._setbacks.is_overdue(job),
+        )
         self.queue.put_off(job, PREPARE_S)
         return self._holder[job]
 
@@ -369,11 +391,22 @@ class Jobs:
             draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
             lease.inheritance = Inheritance(draft.artifacts)
             lease.left_out = {parent for parent, _ in draft.artifacts if _is_left_out(catalog, parent)}
-            awaited = catalog.waiting.among(draft.records) or self.blocked.out_of_reach(slice_.tenant, draft.records)
-            if awaited:
+            unembedded = catalog.waiting.among(draft.records)
+            awaited = self._to_await(lease, unembedded, lambda key: catalog.heads[key].version, is_read=False)
+            if awaited := awaited or self.blocked.out_of_reach(slice_.tenant, draft.records):
                 lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
                 return False
         return True
+
+    def _to_await(
+        self, lease: Lease, unembedded: list[bytes], version_of: Callable[[bytes], int], is_read: bool
+    ) -> list[bytes]:
+        if not lease.is_overdue:
+            if unembedded:
+                self._setbacks.note(lease.job)
+            return unembedded
+        lease.is_hasty |= bool(unembedded)
+        return self._setbacks.still_awaited(lease.job, ((key, version_of(key)) for key in unembedded), is_read)
 
     def _awaits(self, slice_: Slice, parent: bytes) -> bool:
         """A parent that has content holds its children up only while there is a worker to improve it.
@@ -381,6 +414,8 @@ class Jobs:
         A vector that is outdated or taken back always does, as a record's does, since its new one queues no rebuild.
         """
         if (recipe := slice_.catalog.waiting.by_key.get(parent)) is None:
+            return False
+        if (slice_.tenant, parent) in self._setbacks.follow_ups and slice_.catalog.readable(parent):
             return False
         if self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent):
             return True
@@ -424,6 +459,7 @@ class Jobs:
             return None
         body, version, is_record = body_of(item), item.head.version, item.head.kind is Kind.RECORD
         lease.version, lease.places = version, states.places_to_embed(item)[: self.failures.width(lease.job)]
+        lease.texts = [hash(body.chunks[at].text) for at in lease.places] if lease.is_overdue and is_record else []
         inputs = [
             Input(version, body.chunks[at].text, None, 0, body.id, body.label, at if is_record else None)
             for at in lease.places
@@ -436,7 +472,8 @@ class Jobs:
         if refusals:
             draft.records = [record for record in draft.records if record not in refusals]
         if inputs.unembedded and not awaited:
-            awaited = list(filter(inputs.unembedded.__contains__, draft.records))
+            unembedded = list(filter(inputs.unembedded.__contains__, draft.records))
+            awaited = self._to_await(lease, unembedded, inputs.version_of, is_read=True)
         if awaited:
             lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
             return None
@@ -533,6 +570,7 @@ class Jobs:
         lease.outcome = "stored"
         try:
             items = self._results(slice_, lease, outputs)
+            self._setbacks.stored(lease.job, is_behind=lease.is_hasty)
             changes.store(self.primary, slice_, items)
         except Unavailable:
             lease.outcome = None
@@ -568,13 +606,22 @@ class Jobs:
                 return "expired"
         if (current := versions.tolist()) != lease.versions:
             for key, now, read in zip(records, current, lease.versions, strict=True):
-                if now < read or (now > read and rewritten_in(slice_.stored(key)) > read):
+                if now < read:
                     return "expired"
+                if now > read and not lease.is_hasty and rewritten_in(slice_.stored(key)) > read:
+                    if not lease.is_overdue:
+                        self._setbacks.note(lease.job)
+                        return "expired"
+                    lease.is_hasty = True
         return "stored"
 
     def _results(self, slice_: Slice, lease: Lease, outputs: list[Chunk]) -> list[Item]:
         """The item itself comes last: its children are then queued for a rebuild wherever it has been stored."""
         key, catalog = lease.job[1], slice_.catalog
+        if lease.texts:
+            item, by_text = slice_.stored(key), dict(zip(lease.texts, outputs, strict=True))
+            due = _texts_to_embed(item).items()
+            return [states.embedded(item, {at: by_text[text].vector for at, text in due if text in by_text})]
         if lease.draft is None:
             vectors = {at: output.vector for at, output in zip(lease.places, outputs, strict=True)}
             return [states.embedded(slice_.stored(key), vectors)]
@@ -583,12 +630,18 @@ class Jobs:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.inheritance, lease.versions)
         children = states.children_to_refresh(slice_, key, is_posted=False)
-        return [*children, states.built(built, lease.recipe if lease.is_behind else "")]
+        return [*children, states.built(built, lease.recipe if lease.is_behind or lease.is_hasty else "")]
 
 
 def _declared(item: Item) -> int:
     body = body_of(item)
     return hash((body.label, body.detail, item.head.sources))
+
+
+def _texts_to_embed(record: Item) -> dict[int, int]:
+    """Their hashes, by their places."""
+    chunks = body_of(record).chunks
+    return {at: hash(chunks[at].text) for at in states.places_to_embed(record)}
 
 
 def _is_left_out(catalog: Catalog, parent: bytes) -> bool:

@@ -1,0 +1,23 @@
+# A job whose records were in constant use was never done
+
+**Found by** a tester (a model), with `edits_keep_summary_away.py` and `edits_keep_chunks_unembedded.py`.
+
+**How it showed.** After one erasure, a summary of 200 tickets stayed away for as long as its other tickets were in use. With
+an edit a second, all 34 builds were `expired`. With appends, none was offered. The unchanged chunks of a chat whose last
+chunk kept growing got no vector.
+
+**Cause.** Three rules had no bound: an edit expires a build, a build waits until no record awaits its embedding, and an edit
+expires a record's whole embedding.
+
+**Fix.** After three such setbacks over 20 s, a job is overdue (`shard/jobs/setbacks.py`). A build then waits only for the
+versions that it already waited for, is stored despite an edit, and is queued again. Its children do not wait for that next
+build. An embedding is stored for the texts that still stand. An erased input refuses a result as ever.
+
+Two promises meet here: a result from replaced text is `expired`, and a summary comes back. The stored result is what a
+slightly quicker worker would have given, which the manual allows until the next build. To store every such result at once
+was simpler, and would have given up the first promise where it costs nothing to keep.
+
+**Test.** `tests/simulation/test_busy_records.py`.
+
+**Cost.** While its records stay in use, such a summary is built again every 20 s or so. An edit of a parent artifact still
+expires a build, since its sources may have changed.
