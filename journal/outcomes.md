@@ -141,7 +141,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K35 | Calls were held for 6 to 8 s, and an early 429 | Speed or scale | The cause is still not traced |
 | K36 | A node was revoked twice, and summaries came late | Partly fixed | `test_a_node_that_returns_is_not_revoked_again_for_the_same_absence`. The late summaries were not reached |
 | K37 | A range stays frozen | Partly fixed | Not for a full disk: `test_a_spread_to_a_full_disk_does_not_stop_writes`. It waits for a lost shard, and no longer: `test_a_frozen_range_moves_once_its_lost_shard_is_back_or_given_up` |
-| K38 | After a restart, a ticket waits behind an import | Not reached | The size of each write would have to be stored. Shown by `test_a_small_write_in_the_midst_of_an_import_is_embedded_first_after_a_restart` |
+| K38 | After a restart, a ticket waits behind an import | Fixed | [The size of a small write is stored](bugs/restart_buries_ticket.md): `test_a_small_write_in_the_midst_of_an_import_is_embedded_first_after_a_restart` |
 | K39 | A writer that gets 429 goes to the back | Partly fixed | `test_a_refused_writer_keeps_its_place_before_those_who_came_later`. Posts of artifacts keep no place. Shown by `test_a_refused_post_of_artifacts_keeps_its_place_before_those_who_came_later` |
 | K40 | A store ends when its table of heads has no memory | Fixed | [Writes are refused first](bugs/memory_runs_out.md): `test_writes_are_refused_before_a_store_runs_out_of_memory` |
 | K41 | Expired certificates, and a lost admin token or `ca.key` | Partly fixed | As N55. A cure for the other two would be a new command |

@@ -9,3 +9,6 @@
 - **Tests.** `tests/simulation/test_suggestions.py`.
 - **Cost.** Such a suggestion takes time in proportion to the phrases with its prefix.
 - **Left.** Past 500,000 of them the reply is still `partial`. An exact answer there needs one list for the whole tenant.
+- **Tried for that.** Merging the shards' pages in order needs no bound on memory. But it took 2.6 CPU-seconds for a million
+  phrases on two shards, before the network, and each keystroke would ask again. No cleverer exchange helps: with counts of 1,
+  finding a phrase that two shards share is set intersection, which must read both. We kept the bound and the true flag.

@@ -9,12 +9,11 @@ from unittest import mock
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
 from efface.server.http.capacity import Capacity
-from efface.shard.replication.turns import WAIT_S
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation import gateway, world
 from tests.simulation.loop import current
-from tests.simulation.plain import record, summary
+from tests.simulation.plain import record
 from tests.simulation.scenarios import delay, is_a
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_heavy_writes import chinese
@@ -72,28 +71,6 @@ async def test_a_batch_of_the_largest_records_holds_no_write_of_another_tenant_f
 async def is_served(shop, call, request):
     with contextlib.suppress(Overloaded):
         return await shop.once(call, request)
-
-
-@known_bug("refused_post_goes_to_the_back")
-@simulated(shards=2)
-async def test_a_refused_post_of_artifacts_keeps_its_place_before_those_who_came_later(shop):
-    def post(name):
-        return is_served(shop, "write_artifacts", s.WriteArtifacts([summary(name, [parent], "text")]))
-
-    async def crowd():
-        for number in itertools.count():
-            shop.world.spawn(post(f"a{number}"))
-            await asyncio.sleep(0.02)
-
-    await shop.spread(2)
-    _, far = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards
-    await shop.store(record(parent := shop.named_in(far), "text"))
-    delay(shop.clients, 0.5, lambda _, __, call: is_a(call, "Describe"))
-    shop.world.spawn(crowd())
-    await asyncio.sleep(2 * WAIT_S)
-    refused = need([name for name in "abcde" if not await post(name)], "a post to be refused")
-    await asyncio.sleep(WAIT_S)
-    assert [name for name in refused if not await post(name)] == []
 
 
 @known_bug("refused_call_goes_to_the_back")

@@ -11,6 +11,7 @@ from efface.shard.jobs.queue import JobQueue
 from tests.simulation.faults import Faults
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
+from tests.simulation.scripted import simulated
 
 DEPTH = 1500  # five minutes of the worker below
 
@@ -190,3 +191,13 @@ async def test_a_backlog_is_reported_with_its_age_until_it_is_done_and_a_silent_
     delay(clients, NEVER_S, lambda _, __, call: is_a(call, "CountJobs") and call.shard == 0)
     assert await report() == ([], True)
     await leave(plain)
+
+
+@simulated(nodes=1)
+async def test_a_small_write_in_the_midst_of_an_import_is_embedded_first_after_a_restart(shop):
+    await load(shop, "old", 500)
+    await shop.store(record("new", "new", embedded=False))
+    await load(shop, "later", 500)
+    shop.world.machines["n1"].kill()
+    shop.world.machines["n1"].start()
+    assert "new" in await embed_slowly(shop, 20)

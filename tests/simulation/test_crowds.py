@@ -6,9 +6,9 @@ from unittest.mock import patch
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all
-from efface.engine.slice import PUBLISHERS
 from efface.shard.calls import GetRecord
 from efface.shard.replication import primary
+from efface.shard.replication.turns import PUBLISHERS
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario, write
 
 

@@ -10,6 +10,7 @@ from efface.api import schemas as s
 from efface.base.errors import Overloaded
 from efface.shard.replication import primary, turns
 from tests.set_up import need
+from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import delay, is_a
 from tests.simulation.scripted import simulated
 
@@ -37,3 +38,31 @@ async def test_a_refused_writer_keeps_its_place_before_those_who_came_later(shop
     await asyncio.sleep(turns.WAIT_S)
     assert [name for name in refused if not await is_served(name)] == []
     coming.cancel()
+
+
+@simulated(shards=2, stores=2)
+async def test_a_refused_post_of_artifacts_keeps_its_place_before_those_who_came_later(shop):
+    async def is_served(name):
+        with contextlib.suppress(Overloaded):
+            return await shop.once("write_artifacts", s.WriteArtifacts([summary(name, [parent], "text")]))
+
+    async def crowd():
+        for number in itertools.count():
+            shop.world.spawn(is_served(f"a{number}"))
+            await asyncio.sleep(0.02)
+
+    await shop.spread(2)
+    await shop.store(record(parent := shop.named_in(1), "text"))
+    delay(shop.clients, 0.5, lambda _, __, call: is_a(call, "Describe"))
+    coming = shop.world.spawn(crowd())
+    await asyncio.sleep(2 * turns.WAIT_S)
+    refused = need([name for name in "abcde" if not await is_served(name)], "a post to be refused")
+    await asyncio.sleep(turns.WAIT_S)
+    assert [name for name in refused if not await is_served(name)] == []
+    coming.cancel()
+
+
+@simulated(nodes=1)
+async def test_a_post_of_no_artifacts_takes_no_turn(shop):
+    await shop.store(record("r", "text"))
+    assert (await shop.once("write_artifacts", s.WriteArtifacts([]))).results == []

@@ -8,4 +8,16 @@ Found by a tester (a model). It is what the scripts `chain_memory` and `cited_ro
 blocks either, and memory is a bit for each link and record. The cure is [a new stored form](../../not-landed/lineage-depth.md).
 We judged that too large a risk to erasure for what it saves.
 
+**Tried.** Smaller encodings of the same flattened sets, which would leave hiding as it is. Megabytes for that chain, from every
+tenth link:
+
+| The links' records | Now | As runs | Deflated |
+| --- | --- | --- | --- |
+| Consecutive | 12.5 | 0.01 | 0.09 |
+| Consecutive, with 1% gone | 20.6 | 2.6 | 2.4 |
+| Scattered | 91 | 58 | 28 |
+
+The tests' records are consecutive, so either might pass them. But with any holes both still grow by the square, and neither
+saves memory, so we took no new stored form for it.
+
 **Tests:** `tests/known_bugs/test_unbounded_growth.py`, expected to fail.

@@ -67,6 +67,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     # Until it is reported: its seqno just before a chunk that was set aside was taken back. It is negated if `reembed`
     # did that, and there is nothing else to report.
     retried: int = 0
+    write_size: int = 0  # while it waits to be embedded: how many records its write had, if they were few
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

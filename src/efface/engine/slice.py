@@ -33,7 +33,6 @@ from efface.engine.unconfirmed import New, Put, Stored, Unconfirmed
 from efface.engine.untagged import Addresses, Untagged
 
 # How much is done between turns of the event loop, which tombstones wait for.
-PUBLISHERS = 4  # calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
 HIDDEN_AT_ONCE = 8192
@@ -122,7 +121,6 @@ class Slice:
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
         self.writing = asyncio.Lock()
-        self.publishing = asyncio.Semaphore(PUBLISHERS)
         self.condensing = asyncio.Lock()
         self._confirming = asyncio.Lock()
         self._unhidden: list[bytes] = []
@@ -260,7 +258,7 @@ class Slice:
     ) -> None:
         catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
         searchable: dict[bytes, Stored] = {}
-        to_embed: list[int] = []
+        to_embed: dict[int, list[int]] = {}  # by the size of their writes, where that is stored
         for entry in stored:
             head, body = entry[0].head, entry[0].body
             key = head.key
@@ -286,7 +284,7 @@ class Slice:
                 if head.kind is Kind.RECORD:
                     detail = record_detail(body.detail)
                     if head.job:
-                        to_embed.append(head.number)
+                        to_embed.setdefault(detail.write_size, []).append(head.number)
                     if detail.suggest:
                         self.phrases.add(key, detail.suggest)
                     if detail.unreported:
@@ -295,8 +293,8 @@ class Slice:
                 self.on_job(self, key)
             if head.kind is Kind.ARTIFACT and not body:
                 gone.append(key)
-        if to_embed:
-            catalog.waiting.note_write(to_embed, is_older=loading)
+        for size, numbers in to_embed.items():
+            catalog.waiting.note_write(numbers, loading, size)
         # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
         refused |= {
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged

@@ -10,6 +10,7 @@ from efface.engine.native.columns.table import Table
 
 PAGE = 1024  # numbers
 SIZE_CLASSES = 6  # of writes: 1 record, 2 or 3, 4 to 7, and so on
+LARGE_WRITE = 1 << SIZE_CLASSES - 1
 RECENT = 1 << 15  # records of each class that are remembered as the newest, at least
 
 
@@ -67,10 +68,11 @@ class Waiting:
             if not self.records:
                 self._recent.clear()
 
-    def note_write(self, numbers: Iterable[int], is_older: bool) -> None:
-        """Of records that came in one step. Every replica keeps this, so that a failover buries no new write."""
+    def note_write(self, numbers: Iterable[int], is_older: bool, size: int = 0) -> None:
+        """Of records that came in one step, or by writes of one size. Every replica keeps this, so that a failover
+        buries no new write."""
         if written := array("Q", filter(self.has_number, numbers)):
-            recent = self._recent.setdefault(min(len(written).bit_length(), SIZE_CLASSES), array("Q"))
+            recent = self._recent.setdefault(min((size or len(written)).bit_length(), SIZE_CLASSES), array("Q"))
             if not is_older:
                 recent += written
             elif len(recent) < RECENT:  # files are read newest first

@@ -29,7 +29,7 @@ from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.steering import heirs, steer
-from efface.shard.replication.turns import Turns
+from efface.shard.replication.turns import Publishing, Turns
 
 log = logging.getLogger(__name__)
 
@@ -58,6 +58,7 @@ class Primary:
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
+        self.publishing = Publishing()
         self.adding: list[dict[bytes, bytes]] = []  # for each write under way, the subjects that it logs, by record
         self.retracted_through = self.state.position  # no RetractSubjects for this shard has a later `seen`
         self._announcer, self._probations = announcer, probations

@@ -22,6 +22,7 @@ T = TypeVar("T")
 HOLD_S = 0.25
 WAIT_S = 7.0  # leaves a write that begins at the last moment time to commit before its caller gives up
 WORKING_BYTES = 4 * STEP_BYTES  # that the calls at work take on in one turn of the loop
+PUBLISHERS = 4  # a tenant's calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 WAITING_BYTES = 256 << 20
 PLACES_KEPT = 16_384  # of calls that were refused and have not come again
 
@@ -46,12 +47,17 @@ class Turn:
 
 
 class Turns:
-    def __init__(self, has_room: Callable[[], bool]) -> None:
+    def __init__(self, has_room: Callable[[], bool] | None = None) -> None:
+        """`has_room` says whether the replicas keep up. Without it, calls wait only for each other."""
         self._has_room = has_room
         self._waiting: dict[bytes, list[_Waiter]] = {}  # by tenant, the next first
         self._kept = OrderedDict[tuple[bytes, bytes], int]()  # places, by tenant and first key
         self._arrivals = count()
         self._waiting_bytes = self._working_bytes = self._begun = 0
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._waiting or self._kept or self._working_bytes)
 
     @asynccontextmanager
     async def turn(self, tenant: bytes, first_key: bytes, size_bytes: int, is_heavy: bool) -> AsyncIterator[Turn]:
@@ -100,13 +106,13 @@ class Turns:
         finally:
             self._waiting_bytes -= size_bytes
         if not granted.done():
-            if self._begun == begun:
+            if self._has_room and self._begun == begun:
                 raise Unavailable("the replicas of this shard confirm no writes")
             raise Overloaded("too many writes wait for this shard")
 
     def let_in(self) -> None:
         """Call it when there may be room again."""
-        while self._waiting and self._working_bytes < WORKING_BYTES and self._has_room():
+        while self._waiting and self._working_bytes < WORKING_BYTES and (not self._has_room or self._has_room()):
             tenant = next(iter(self._waiting))
             line = self._waiting.pop(tenant)
             waiter = line.pop(0)
@@ -115,3 +121,20 @@ class Turns:
             waiter.granted.set_result(None)
             if line:
                 self._waiting[tenant] = line
+
+
+class Publishing:
+    """Posts of artifacts. One may wait for other shards while it works, so each tenant has turns of its own."""
+
+    def __init__(self) -> None:
+        self._turns: dict[bytes, Turns] = {}
+
+    @asynccontextmanager
+    async def turn(self, tenant: bytes, first_key: bytes) -> AsyncIterator[None]:
+        turns = self._turns.setdefault(tenant, Turns())
+        try:
+            async with turns.turn(tenant, first_key, WORKING_BYTES // PUBLISHERS, False):
+                yield
+        finally:
+            if turns.is_idle:
+                self._turns.pop(tenant, None)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from efface.api.limits import INHERITED, SOURCES
 from efface.api.schemas import WriteStatus
-from efface.base.errors import Overloaded, Refused
+from efface.base.errors import Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.tasks import paced_by
 from efface.engine.catalog import Catalog
@@ -23,7 +23,6 @@ from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
-from efface.shard.replication.turns import WAIT_S
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.inheriting import Inheritance, unite
@@ -41,16 +40,8 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
     fence = Fence(primary, call.tenant, call.seen, call.earlier, (draft.key for draft in call.drafts))
     if primary.state.tenants[call.tenant].gone:
         return fence.reply([("erased", None)] * len(call.drafts))
-    publishing = primary.slice(call.tenant).publishing
-    try:
-        async with asyncio.timeout(WAIT_S):
-            await publishing.acquire()
-    except TimeoutError:
-        raise Overloaded("too many of this tenant's artifacts wait to be stored") from None
-    try:
+    async with primary.publishing.turn(call.tenant, call.drafts[0].key):
         outcomes = await _publish_all(primary, call, fence)
-    finally:
-        publishing.release()
     await primary.committed()
     return fence.reply(outcomes)
 

@@ -29,6 +29,7 @@ from efface.shard.writes.updates import (
     repeats,
     unnarrowed,
     with_subjects_of,
+    with_write_size,
     with_writes,
     writes_of,
 )
@@ -310,6 +311,7 @@ class _Plan:
         head = Head(head.key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
         if not old or version != old.head.version:
             draft = with_writes(draft, self._fence.with_write(writes_of(draft), self._seqno, terms.mark))
+            draft = with_write_size(draft, len(self._keys))
         self.changed[head.key] = Item(head, draft.body)
         self._first_marks.setdefault(head.key, terms.mark)
         return "stored", version

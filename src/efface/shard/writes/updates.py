@@ -20,6 +20,7 @@ from efface.base.items import (
     record_detail,
     source_detail,
 )
+from efface.engine.waiting import LARGE_WRITE
 
 
 def body_of(item: Item) -> Body:
@@ -37,6 +38,8 @@ def unembedded(chunks: Sequence[Chunk], detail: RecordDetail) -> list[int]:
 def revised(record: Item, chunks: list[Chunk], detail: RecordDetail) -> Item:
     """The record with these chunks and this detail, and with the job that they call for."""
     job = EMBED if unembedded(chunks, detail) else SET_ASIDE + EMBED if detail.set_aside else ""
+    if detail.write_size and job != EMBED:
+        detail = replace(detail, write_size=0)
     body = replace(body_of(record), chunks=chunks, detail=encode_detail(detail))
     return Item(replace(record.head, chunks=len(chunks), job=job), body)
 
@@ -58,6 +61,7 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
         writes=was.writes,
         retried=abs(was.retried) if is_rewritten else was.retried,
+        write_size=was.write_size,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
@@ -99,6 +103,16 @@ def writes_of(item: Item) -> Writes:
 
 def with_writes(item: Item, writes: Writes) -> Item:
     return Item(item.head, replace(body_of(item), detail=encode_detail(replace(_detail_of(item), writes=writes))))
+
+
+def with_write_size(record: Item, size: int) -> Item:
+    """So that a replica which loads it can still tell a ticket from an import."""
+    if record.head.job != EMBED:
+        return record
+    detail = record_detail(body_of(record).detail)
+    if detail.write_size == (size := size if size < LARGE_WRITE else 0):
+        return record
+    return Item(record.head, replace(body_of(record), detail=encode_detail(replace(detail, write_size=size))))
 
 
 def begun_by(record: Item) -> bytes:
