@@ -11,6 +11,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError
+from tests.fakes.objects import MemoryStore
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away
@@ -198,3 +199,19 @@ async def test_a_cluster_whose_lease_still_lasts_cannot_abandon_the_places_that_
         await asyncio.sleep(succession.LOOK_LASTS_S)
         assert not await within(30, lambda: shop.once("get_record", id="a"))
         del shop.archive.objects[f"{succession.CLAIMS}/{shop.world.etcd.state.snapshots.marker}"]
+
+
+@simulated()
+async def test_a_bundle_that_the_cluster_has_just_lost_does_not_pass_for_a_copy(shop):
+    async def fail_slowly(*_):
+        await asyncio.sleep(0.2)
+        raise ArchiveError("it is read-only")
+
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    for machine in shop.world.machines.values():
+        machine.mounts[shop.bundle.place] = mount = MemoryStore(shop.bundle.objects, shop.bundle.place)
+        mount.replace = fail_slowly
+    await asyncio.sleep(0.1)
+    await restoring.restore(shop.clients, (taken, 0))
+    assert await shop.ask("get_record", id="b")

@@ -7,7 +7,7 @@ not a copy. It shows `efface restore` that a place is in use, and how new a copy
 import msgspec
 from msgspec import Struct
 
-from efface.base.tasks import attempt_all, together
+from efface.base.tasks import attempt_all
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, Stored, TakenOver
 from efface.snapshots.sites import Site
 
@@ -44,7 +44,8 @@ async def write(site: Site, marker: str, pulse: Pulse, is_first: bool) -> None:
             raise TakenOver(store.place)
         await store.swap(name_of(site.cluster), msgspec.json.encode(pulse), stored.tag if stored else None)
 
-    await together(*map(write_to, site.stores))
+    await write_to(site.bundle)  # first, or a restore would take a bundle that the cluster has just lost for a copy
+    await write_to(site.content)
 
 
 async def is_in(site: Site, least: Pulse) -> bool:
