@@ -15,8 +15,15 @@ counts would go to the wrong erasure.
 **Fix.** A row that lacks a subject is of a record that gained it, and the log has every such pair. A replica now lists those
 records too, if they are dead. So the purge that it signs for writes stubs without her. Records are counted before that purge.
 
-**Left.** The old way stays where the log cannot answer: after a loss an id may have been written anew about other people, and
-releases before 1d888f0 logged no subjects. A stub that a move brings to a shard that has signed also waits for it.
+**After a restore** the log can answer too, if the newest snapshot was loaded whole. No record is ever deleted, so no saved id
+is then free to be written anew about other people. We first took that to hold for every tenant, and
+`test_a_note_that_outlived_its_ticket_is_reached_through_the_ticket_s_new_subject` showed that it does not for a spread one.
+
+**Not chosen.** To let `complete` wait for the stubs is the second receipt above. To log whose each reached record was would keep
+the pair for ever.
+
+**Left.** The old way stays where the log cannot answer: after any other loss, and since releases before 1d888f0 logged no
+subjects. A stub that a move brings to a shard that has signed also waits for it.
 The heads in earlier snapshots keep the pair until those are deleted. Their key cannot change, or no copy of the snapshots would
 open. Masking each row's subjects under its own key would end that, and make every purge derive every row's key. It was not built:
 whoever can open those heads can read the log, where the ids that an erasure reached follow its tombstone.

@@ -56,7 +56,9 @@ async def test_a_restore_does_not_part_a_new_record_from_its_person(shop):
 @simulated()
 async def test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete(shop):
     await shop.store(*RECORDS)
-    await shop.restore(await shop.snapshot())
+    older = await shop.snapshot()
+    await shop.snapshot()
+    await shop.restore(older)
     await shop.settle()
     await shop.certificate(await shop.erase("ada"))
     assert named(shop, "a") == {b""}

@@ -9,6 +9,7 @@ from efface.snapshots.custody import ArchiveCustodian
 from tests.simulation import inspection
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_backups import files_of
 
 
 def named(shop, name):
@@ -16,8 +17,9 @@ def named(shop, name):
     world = shop.world
     tenant = world.digests.tenant(shop.name)
     key = world.digests.of(tenant, "record", name)
+    [shard] = world.etcd.state.tenants[tenant].shards
     machines = (world.machines[node] for node in shop.shards[0].members)
-    return {inspection.items_on(machine, 0, tenant)[key].head.subjects for machine in machines}
+    return {inspection.items_on(machine, shard, tenant)[key].head.subjects for machine in machines}
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True])
@@ -51,3 +53,39 @@ async def test_a_snapshot_loses_a_record_that_gained_the_person_though_its_stub_
         ArchiveCustodian.debts = debts
 
     assert (await shop.certificate(erasure))["removed"]["snapshot_items"] == 1
+
+
+@simulated(shards=3)
+async def test_no_stub_names_an_erased_person_after_the_newest_snapshot_is_restored(shop):
+    await shop.store(record("a", "text", who="ada"), record("b", "text", who="bob"), record("c", "text", who="bob"))
+    taken = await shop.snapshot()
+    await shop.store(s.Record("b", ["bob", "ada"], [s.Chunk("gained before the loss")]))
+    await shop.restore(taken)
+    await shop.settle()
+    await shop.store(s.Record("c", ["bob", "ada"], [s.Chunk("gained after it")]))
+    certificate = await shop.certificate(await shop.erase("ada"))
+    assert named(shop, "a") == named(shop, "b") == named(shop, "c") == {b""}
+    assert certificate["removed"]["snapshot_items"] == 3
+
+
+@pytest.mark.parametrize("restores", [1, 2])
+@pytest.mark.parametrize("how", ["rolled back", "damaged"])
+@simulated()
+async def test_a_snapshot_loses_a_record_whose_id_was_lost_and_written_anew_about_the_person(shop, how, restores):
+    await shop.store(record("b", "text"))
+    taken = await shop.snapshot()
+    await shop.store(record("a", "text", who="bob"))
+    await shop.snapshot()
+    if how == "damaged":
+        earlier = set(shop.archive.objects)
+        await shop.store(record("a", "newer", who="bob"))
+        taken = await shop.snapshot()
+        for name in set(files_of(shop.archive)) - earlier:
+            del shop.archive.objects[name]
+    for _ in range(restores):
+        await shop.restore(taken)
+        await shop.settle()
+        assert await shop.ask("get_record", id="a") is None
+        taken = await shop.snapshot()
+    await shop.store(record("a", "text", who="ada"))
+    assert (await shop.certificate(await shop.erase("ada")))["removed"]["snapshot_items"] >= 1

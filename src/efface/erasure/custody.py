@@ -92,7 +92,7 @@ class ReplicaCustodian:
         await self._census.report(replica, debt)
         for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
-                forgotten = set(() if snapshots_need_stubs(replica.context) else unpack(erasures))
+                forgotten = set(() if snapshots_need_stubs(slice_) else unpack(erasures))
                 slice_.bystanders.note_listed(debt.position)
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
                 slice_.bystanders.settle(debt.position)

@@ -12,7 +12,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, paced
 from efface.engine import bystanders
 from efface.engine.purge import forget
-from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
+from efface.engine.slice import STEP_ITEMS, Slice
 from efface.erasure import calls
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
@@ -22,13 +22,16 @@ FORGET_S = 20.0
 ASK_S = 10.0
 
 
-def snapshots_need_stubs(context: EngineContext) -> bool:
+def snapshots_need_stubs(slice_: Slice) -> bool:
     """Whether a stored row may lack a subject of its record, and the log too.
 
-    After a loss, an id may have been written anew about other people.
+    The id of a saved record that was lost may have been written anew about other people. Any restore may lose
+    one of a spread tenant, since a remote record can be saved without its record.
     """
-    state = context.state
-    return bool(state.snapshots.marker and (state.losses.latest_at or not context.door.logged.has_all_gains))
+    state = slice_.context.state
+    is_spread = len(state.tenants[slice_.tenant].shards) > 1
+    may_be_anew = state.losses.latest_at if is_spread else state.losses.has_lost_saved
+    return bool(state.snapshots.marker and (may_be_anew or not slice_.context.door.logged.has_all_gains))
 
 
 async def forget_erased_people(store: Store) -> None:

@@ -18,6 +18,8 @@ OUTDATED = -SAME_HISTORY  # in place of a lost disk's stamp, once it lacks later
 
 class Losses(Struct):
     latest_at: int = 0  # a position
+    unsaved_at: int = 0  # the same, while every loss was only of what no snapshot had
+    restoring: list[int] = []  # the shards that have not been whole since the restore
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
@@ -26,6 +28,24 @@ class Losses(Struct):
     outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk
     stamps: dict[int, dict[str, int]] = {}  # by shard and holder: the last of the disk that it lost, until it is whole
     returned: dict[int, dict[str, int]] = {}  # the same of the disk that made way for the lost one, while that is back
+
+    @property
+    def has_lost_saved(self) -> bool:
+        """Whether a snapshot may hold a record that the replicas have lost, and whose id is therefore free."""
+        return self.unsaved_at != self.latest_at
+
+    def restore(self, shards: Iterable[int], position: int, is_newest: bool) -> None:
+        """No record is ever deleted, so the newest snapshot has the ids of all earlier ones, unless it is damaged."""
+        if is_newest and not self.has_lost_saved:
+            self.unsaved_at = position
+        self.restoring = list(shards)
+        self.reload(self.restoring, position)
+
+    def salvage(self, shard: int, position: int) -> None:
+        """The replicas that a restore has just loaded are merged in this way too, which loses nothing."""
+        if shard in self.restoring and not self.lacking(shard) and not self.has_lost_saved:
+            self.unsaved_at = position
+        self.latest_at = position
 
     def lacking(self, shard: int) -> set[str]:
         """The holders that may lack something which they had synced."""
@@ -93,6 +113,8 @@ class Losses(Struct):
         _note(self.incomplete, shard, node, lacks_items)
 
     def filled(self, shard: int, nodes: Sequence[str]) -> None:
+        if nodes and shard in self.restoring:
+            self.restoring.remove(shard)
         for node in nodes:
             for by_shard in self.emptied, self.incomplete, self.outdated:
                 _note(by_shard, shard, node, False)

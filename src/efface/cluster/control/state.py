@@ -162,18 +162,24 @@ class ClusterState(Keyring, Struct):
             case c.ShareBundle() | c.ClaimBundle() | c.Bundled():
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
-                    self.losses.reload(range(len(self.shards)), self.position)
+                    restored = self.snapshots.by_id.get(self.snapshots.restoring)
+                    is_newest = restored is not None and restored.number == self.snapshots.taken
+                    self.losses.restore(range(len(self.shards)), self.position, is_newest)
             case c.Uncompared():
                 self.losses.owe_merge(command.shard, self.shards[command.shard], command.peers)
             case c.Outdated():
                 trusted = self.shards[command.shard].trusted
                 self.losses.outdate(command.shard, (node for node in command.nodes if node not in trusted))
             case c.Salvage():
-                self.losses.latest_at = self.position
+                self.losses.salvage(command.shard, self.position)
             case c.Merged() if command.term == self.shards[command.shard].term:
                 self.losses.merged(command.shard, command.node)
             case c.Restored():
                 self._restored(command)
+            case c.RestoreLoaded():
+                if (loaded := self.snapshots.by_id.get(self.snapshots.restoring)) and not loaded.is_whole:
+                    self.losses.unsaved_at = 0
+                self.snapshots.apply(command)
             case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
                 self.snapshots.apply(command)
                 if any(len(shard.wanted) < REPLICAS for shard in self.shards):
