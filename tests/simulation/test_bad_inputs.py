@@ -11,6 +11,7 @@ from efface.base.errors import Refused
 from tests.simulation.gateway import Gateway
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import TENANT, scenario
+from tests.simulation.scripted import simulated
 
 POISON = "poison"
 
@@ -360,3 +361,19 @@ async def test_a_sound_worker_is_not_doubted_for_doing_the_good_half_of_what_it_
     assert (await plain.set_aside(), await plain.embedded()) == ({"long"}, set(texts))
     await plain.ask("retry_jobs", s.RetryJobs())
     await plain.serve()
+
+
+@pytest.mark.parametrize(("change", "is_set_aside"), [("appended", True), ("rewritten", False)])
+@simulated(nodes=1)
+async def test_a_bad_build_keeps_its_strikes_while_another_parent_only_gains_chunks(shop, change, is_set_aside):
+    await shop.store(record("bad", POISON), record("busy", "reply"))
+    await shop.store(summary("s", ["bad", "busy"]))
+    for turn in range(1, 200):
+        await shop.store(record("busy", *(["reply"] * turn if change == "appended" else ["reply" + "!" * turn])))
+        for job in await shop.lease("summary", lease_s=1):
+            if job.inputs[0].kind == "probe":
+                await shop.complete(job)
+            else:
+                await shop.ask("fail_jobs", s.FailJobs([job.token]))
+        await asyncio.sleep(0.2)
+    assert await shop.is_set_aside("s") == is_set_aside

@@ -13,17 +13,21 @@ and again.
 
 A job with two that count may still be a bystander, leased with the one that killed its worker. So it is leased alone
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
-input's and not the job's, so text that replaces it starts with none.
+input's and not the job's, so text that replaces it starts with none. A build keeps them while its parents only gain
+chunks.
 """
 
 import math
+import struct
 from collections import OrderedDict, deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 from typing import NamedTuple
 
 from efface.api.limits import CHUNKS
 from efface.base.tasks import now_s
+from efface.shard.jobs.calls import Input
 from efface.shard.jobs.queue import JobId
 
 SUSPECT_AFTER = 2
@@ -32,6 +36,7 @@ LONGEST_PAUSE_S = 60.0
 DOUBT_A_MISTAKE, MOST_DOUBT = 8, 64  # in successes
 BROKEN_AFTER = 3  # failures in a row
 STANDINGS_KEPT = 4096  # a worker that is forgotten has only to show itself sound again
+_INPUT = struct.Struct("3q")
 
 
 class Course(Enum):
@@ -45,7 +50,22 @@ class Attempt(NamedTuple):
     """What a worker was given."""
 
     places: tuple[int, ...] = (0,)  # of the chunks, if it is a record
-    content: int = 0  # a hash of the inputs
+    content: bytes = b""  # of each input: the length and the hash of its text, and the hash of its vector
+
+    @staticmethod
+    def of(places: Sequence[int], inputs: Sequence[Input]) -> "Attempt":
+        content = b"".join(_INPUT.pack(len(one.text), hash(one.text), hash(one.vector)) for one in inputs)
+        return Attempt(tuple(places or [0]), content)
+
+    def is_within(self, parents: Sequence[Input]) -> bool:
+        """Whether they are a build's inputs again, but for chunks that have been appended."""
+        if len(self.content) != len(parents) * _INPUT.size:
+            return False
+        return all(
+            hash(one.text[:length]) == text
+            and (hash(one.vector) == vector if len(one.text) == length else one.text[length : length + 1] == "\n")
+            for one, (length, text, vector) in zip(parents, _INPUT.iter_unpack(self.content), strict=True)
+        )
 
 
 @dataclass(slots=True)
@@ -206,6 +226,11 @@ class Failures:
     def width(self, job: JobId) -> int:
         """The most chunks that the job's next lease may have."""
         return trouble.width if (trouble := self._troubles.get(job)) else CHUNKS
+
+    def attempt(self, job: JobId, places: Sequence[int], inputs: Sequence[Input]) -> Attempt:
+        """A build has no `places`."""
+        struck = trouble.struck if (trouble := self._troubles.get(job)) else None
+        return struck if struck and not places and struck.is_within(inputs) else Attempt.of(places, inputs)
 
     def convict(self, job: JobId, attempt: Attempt) -> bool:
         """Whether this is what has struck out. Either way the job starts afresh, but stays a suspect."""

@@ -297,8 +297,7 @@ class Jobs:
         if work is None:
             return None
         if lease.holder:
-            content = hash(tuple((one.text, one.vector) for one in work.inputs))
-            lease.attempt = Attempt(tuple(lease.places or [0]), content)
+            lease.attempt = self.failures.attempt(lease.job, lease.places, work.inputs)
         if lease.course is Course.SET_ASIDE:
             if self.failures.convict(lease.job, lease.attempt):
                 self._set_aside(slice_, lease, lease.attempt.places[0])
