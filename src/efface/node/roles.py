@@ -25,6 +25,7 @@ from efface.cluster.keys import lease
 from efface.cluster.keys.data_key import DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
 from efface.cluster.keys.replica_keys import DataKey
+from efface.cluster.keys.swapped import rotate_key_of_a_swapped_disk
 from efface.cluster.keys.vault import Vault
 from efface.cluster.recovery import Recovery
 from efface.engine.index.reader import Chunks, IndexReader
@@ -128,6 +129,7 @@ async def run_steward(
             keep_up(
                 env,
                 dealing=vault.run,
+                rotating=partial(rotate_key_of_a_swapped_disk, mirror),
                 regrouping=lost.run,
                 doorkeeping=Doorkeeper(mirror).run,
                 showing=partial(note_bundled, mirror, ledger),
