@@ -50,6 +50,17 @@ def check_certificates(client, folder, certificates):
         assert now["completed_at"] == before["completed_at"]
 
 
+def await_own_rotation(group, client, release) -> list[dict]:
+    """The first release's sample has a swapped disk, whose node rotates its key. Returns its line in the trail."""
+    if release != "0.1.0":
+        return []
+    until(lambda: client.cluster().nodes[0].data_key == 2)
+    group.wait_healthy()
+    [line] = [entry for entry in client.audit() if entry.action == "rotate_data_key"]
+    assert line.token == "n1"
+    return [sample.plain(line)]
+
+
 def unsealed_slots(folder) -> int:
     segments = {path: layout.capacity_of(int(path.stem, 16)) for path in folder.glob("n?/data/shards/**/*.seg")}
     tables = (path.read_bytes()[layout.slot_offset(0) : layout.slot_offset(slots)] for path, slots in segments.items())
@@ -79,6 +90,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
         assert {"n3", "snapshots"} <= checked(client.certificate(answers["waiting"]), tmp_path).keys()
         certificates = answers["accounts"].pop("certificates")
+        answers["accounts"]["audit"][:0] = await_own_rotation(group, client, release)
         for url in group.urls:
             with Client(group.client_toml, urls=[url]) as one:
                 for before, now in (

@@ -10,7 +10,7 @@ from tests.proof.issuer import Issuer
 from tests.snapshots.living import erase, until
 from tests.snapshots.test_restore import efface
 from tests.upgrade import sample
-from tests.upgrade.test_releases import EARLY_RELEASES
+from tests.upgrade.test_releases import EARLY_RELEASES, await_own_rotation
 
 
 def made_up_with(config):
@@ -28,6 +28,7 @@ def test_rotation_voids_the_shared_key_and_keeps_every_certificate(tmp_path, rel
         def says_what_is_missing():
             return any("rotate-keys" in warning for warning in client.cluster().warnings)
 
+        await_own_rotation(group, client, release)
         until(says_what_is_missing)
         since_the_upgrade, _ = erase(client, tmp_path, "plain", "u3")
         assert verified(tmp_path, made_up, key).exit_code == 0
