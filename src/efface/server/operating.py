@@ -11,8 +11,7 @@ from efface.cluster.control import joining, signers
 from efface.cluster.control.keyring import MOST_KEEPERS, threshold_of
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.snapshots import CUSTODIAN
-from efface.cluster.keys.keeper import MissingShares
-from efface.cluster.keys.vault import KEEPER_S
+from efface.cluster.keys.keeper import KEEPER_S, MissingShares
 from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
 from efface.placement.lost import GiveUpShard

@@ -11,12 +11,14 @@ from efface.base.tasks import every, together
 from efface.cluster.bundling.calls import Keep
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.model import Obsolete
 
 FORMAT = 1
 FOLDER = "keys"
 SWEEP_S = 0.25
 REREAD_S = 2.0
 SYNC_S = 5.0
+KEEPER_S = 2.0  # for a call to one
 
 
 class Share(Struct, array_like=True, frozen=True):
@@ -42,6 +44,12 @@ class GetShare(Call[Share]):
     hash: bytes
 
 
+class GetFormerShares(Call[list[Share]]):
+    """Those of a living secret that the keeper has in place of its present one, since its disk is old."""
+
+    secret: str
+
+
 class MissingShares(Call[list[bytes]]):
     hashes: list[bytes]
 
@@ -54,6 +62,7 @@ class Keeper:
         net = self._env.net
         net.handle(KeepShare, self._keep)
         net.handle(GetShare, self._give)
+        net.handle(GetFormerShares, self._give_former)
         net.handle(MissingShares, lambda call: [wanted for wanted in call.hashes if not self._read(wanted.hex())])
         for name in self._env.disk.listdir(FOLDER):
             if share := self._read(name):
@@ -79,6 +88,18 @@ class Keeper:
         dealings = (*self._state.living(secret), self._state.open_dealings.get(secret))
         return any(dealing and share_hash in dealing.share_hashes for dealing in dealings)
 
+    def _stands_in(self, share_hash: bytes, secret: str) -> bool:
+        """Whether a share has come back on an old disk. If all are old, only such shares open a living key."""
+        state, me = self._state, self._env.node
+        mine = [each.share_hashes[each.keepers.index(me)] for each in state.living(secret) if me in each.keepers]
+        if not mine or any(each in self._secrets for each in mine):
+            return False
+        return not any(share_hash in old.dealing.share_hashes for old in self._unswept())
+
+    def _unswept(self) -> list[Obsolete]:
+        state, me = self._state, self._env.node
+        return [old for old in state.obsolete if me in old.dealing.keepers and state.swept.get(me, 0) < old.since]
+
     async def _keep(self, call: KeepShare) -> None:
         await self._mirror.reach(call.position)
         share = call.share
@@ -87,20 +108,31 @@ class Keeper:
         self._secrets[share.hash] = share.secret
         self._env.disk.write_file(f"{FOLDER}/{share.hash.hex()}", msgspec.msgpack.encode(share))
 
-    def _give(self, call: GetShare) -> Share:
-        if not self._mirror.booted:  # until then the caller may be a node that has been withdrawn
+    def _require_booted(self) -> None:
+        """Until then the caller may be a node that has been withdrawn."""
+        if not self._mirror.booted:
             raise Unavailable(f"{self._env.node} is starting")
+
+    def _give_former(self, call: GetFormerShares) -> list[Share]:
+        self._require_booted()
+        held = (each for each, secret in self._secrets.items() if secret == call.secret)
+        return list(filter(None, (self._read(each.hex()) for each in held if self._stands_in(each, call.secret))))
+
+    def _give(self, call: GetShare) -> Share:
+        self._require_booted()
         share = self._read(call.hash.hex())
         if share is None or (share.secret in self._state.dealings and not self._state.living(share.secret)):
             raise Unavailable(f"{self._env.node} does not hold that share")
         return share
 
     async def _sweep(self) -> None:
-        state, env, position = self._state, self._env, self._state.position
+        env, position = self._env, self._state.position
         if position == self._swept_at:
             return
         unwanted = [
-            share_hash for share_hash, secret in self._secrets.items() if not self._is_wanted(share_hash, secret)
+            share_hash
+            for share_hash, secret in self._secrets.items()
+            if not self._is_wanted(share_hash, secret) and not self._stands_in(share_hash, secret)
         ]
         if unwanted:
             # The control store may have to be made again from the nodes' logs, which must then say why they went.
@@ -108,8 +140,7 @@ class Keeper:
         for share_hash in unwanted:
             env.disk.shred_file(f"{FOLDER}/{share_hash.hex()}")
             del self._secrets[share_hash]
-        swept = state.swept.get(env.node, 0)
-        if any(env.node in old.dealing.keepers and swept < old.since <= position for old in state.obsolete):
+        if any(old.since <= position for old in self._unswept()):
             await self._mirror.propose(c.Swept(env.node, position))
         self._swept_at = position
 

@@ -16,10 +16,10 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.keyring import threshold_of
 from efface.cluster.control.model import Dealing, majority
-from efface.cluster.keys.keeper import FORMAT, GetShare, KeepShare, MissingShares, Share
+from efface.cluster.keys.former import FormerShares
+from efface.cluster.keys.keeper import FORMAT, KEEPER_S, GetShare, KeepShare, MissingShares, Share
 
 KEY_BYTES = 32
-KEEPER_S = 2.0
 LOOK_S = 0.5
 TURN_S = 3.0  # how long a dealing is left to the node whose turn it is
 SHUN_S = 10.0  # how long a keeper that answers, and yet could not keep its share, counts as absent
@@ -43,6 +43,7 @@ class Vault:
     def __init__(self, mirror: StateFollower, leads: Callable[[], bool]) -> None:
         self._mirror, self._env, self._state, self._leads = mirror, mirror.env, mirror.state, leads
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
+        self._former = FormerShares(mirror)
         self._shunned_until_s: dict[str, float] = {}
         self._opened: dict[str, int] = {}  # the position of this node's latest dealing of each secret
         self._due_s: dict[tuple[str, int], float] = {}  # since when each has needed a dealing to follow that position
@@ -80,6 +81,9 @@ class Vault:
                 given[dealing].append(share)
                 if len(given[dealing]) == dealing.threshold:
                     return combine(given[dealing])
+        some_are_lost = any(len(self._state.sound_keepers(dealing)) < len(dealing.keepers) for dealing in living)
+        if some_are_lost and (former := await self._former.gather(name)):
+            return combine(former)
         raise Unavailable("too few keepers gave their share of a key")
 
     async def is_beyond_recall(self, name: str) -> bool:
@@ -93,6 +97,8 @@ class Vault:
             )
             if sum(not missing for missing in answers) >= dealing.threshold:
                 return False
+        if await self._former.gather(name):
+            return False
         # Shares are also missing once they have been replaced, and the log would say so.
         await self._mirror.propose()
         return self._state.living(name) == living
