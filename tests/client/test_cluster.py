@@ -8,6 +8,7 @@ import uuid
 import numpy as np
 import pytest
 
+from efface.api import limits
 from efface.client import Artifact, Chunk, Client, Parent, Record, Refused, Target, Unavailable, pack_vector
 from efface.client.session import Session
 from efface.client.worker import Content, Worker
@@ -18,6 +19,14 @@ def eventually(attempt):
     while not (result := attempt()):
         time.sleep(0.05)
     return result
+
+
+def test_a_bad_target_late_in_a_long_list_erases_nobody(cluster, connect, tenant):
+    client = connect(cluster.client_toml)
+    client.put_records(tenant, [Record("r", ["ada"])])
+    with pytest.raises(Refused, match="several"):
+        client.erase(tenant, "ada", *(f"p{at}" for at in range(limits.TARGETS)), "a@x.org, b@x.org")
+    assert client.get_record(tenant, "r") and not client.count_erasures(tenant=tenant)
 
 
 def test_from_writing_to_the_certificate(cluster, connect, tenant):

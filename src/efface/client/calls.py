@@ -233,8 +233,10 @@ class AsyncClient:
                 return []
 
         failures: list[Unavailable] = []
-        # Every target is encoded before the first is sent, so that a bad one stops the call with nothing erased.
-        parts = await change_in_parts(list(batches(_as_targets(targets), limits.TARGETS)), send, check)
+        # Every target is encoded and checked before the first is sent, so a bad one stops the call with nothing erased.
+        encoded = list(batches(_as_targets(targets), limits.TARGETS))
+        await send_in_parts(encoded[1:], check)
+        parts = await change_in_parts(encoded, send, check)
         if failures:
             raise failures[0]
         accepted = [erasure for part in parts for erasure in part]
