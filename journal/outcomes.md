@@ -38,7 +38,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N18 | Freed memory and socket buffers | No fix possible | A process cannot wipe what the kernel, or Python's allocator, has taken back |
 | N19 | What was read out earlier | No fix possible | It is in the callers' hands |
 | N20 | The log links records' digests to people's | Not reached | A restore needs the pairs to hide people, and tombstones need the audit key unchanged. The pairs could be sealed, and are not |
-| N21 | A stub names its person for 90 s | Partly fixed | `test_no_stub_names_a_person_whose_erasure_is_complete`. [Not where the log cannot answer](bugs/stub_names_person_after_complete.md) for the snapshots. Shown by `test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete` |
+| N21 | A stub names its person for 90 s | Partly fixed | `test_no_stub_names_a_person_whose_erasure_is_complete`, `test_no_stub_names_an_erased_person_after_the_newest_snapshot_is_restored`. [Not where the log cannot answer](bugs/stub_names_person_after_complete.md) for the snapshots. Shown by `test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete` |
 | N22 | Artifact ids, references and tenants' names stay | Not reached | The caller chooses them, and the preview lists such ids. A call that deletes an artifact would be a new feature |
 | N23 | Other people's records quote the person | No fix possible | The cluster was never told that they are the person's, and to delete them would lose others' writes |
 | N24 | An artifact that was posted with too few parents | No fix possible | The cluster was never told of the others |
@@ -110,7 +110,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K4 | A fork's rescue drops a retraction | Fixed | `test_a_fork_of_the_control_store_brings_back_no_subject_that_was_taken_back` |
 | K5 | Two wrong retractions | Fixed | `test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore`, `test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_subjects_were_taken_back` |
 | K6 | Subjects and swapped disks of earlier releases | Partly fixed | `test_an_erasure_reaches_a_record_that_gained_the_person_before_the_upgrade`. With no later snapshot, nothing knows of the subject. The swapped disk's key stays |
-| K7 | Versioning turned on later, and a missing bucket | Partly fixed | `test_a_missing_bucket_does_not_read_as_empty`. No call makes a write depend on versioning, and no receipt is signed while old versions exist. On MinIO a swap can race a deletion. Shown by `test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version_of_an_erased_text` |
+| K7 | Versioning turned on later, and a missing bucket | Partly fixed | `test_a_missing_bucket_does_not_read_as_empty`. A purge asks first (`test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version_of_an_erased_text`). No call makes a write depend on versioning, and no receipt is signed while old versions exist. On MinIO a swap can race a deletion |
 | K8 | `give-up` empties living copies | Fixed | `test_of_a_copy_and_the_snapshot_the_newer_version_is_kept` |
 | K9 | A ticket that was first written under the wrong person goes with them | No fix possible | A correction looks like any update that lists fewer people, whose words may remain. Hiding wins |
 | K10 | A new ticket of an erased and a living person is left out | Not a bug | A record goes whole, and the importer counts it as erased |

@@ -1,6 +1,7 @@
 # A snapshot waited for a node whose writes had just begun to hang
 
-**Found by** a developer (a model), as what [an earlier fix](snapshot_left_to_hung_node.md) had left. It had no script.
+**Found by** a developer (a model), as what [an earlier fix](snapshot_left_to_hung_node.md) had left. A tester (a model) found the same
+of erasures, with `hung_worker_holds_erasures`.
 
 **How it showed.** In the simulation the snapshot never ended. On real nodes each of that node's steps took two minutes, and
 the shard's erasures waited for each.

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import secrets
+from unittest.mock import patch
 
 import pytest
 from aiohttp import web
@@ -10,6 +11,7 @@ from aiohttp.test_utils import TestServer
 
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
+from efface.snapshots import purge
 from tests.snapshots.servers import bucket_of, set_versioning
 from tests.snapshots.world import World
 
@@ -100,16 +102,19 @@ async def new_bucket(environment):
 
 @pytest.mark.parametrize(("plain", "place"), [(True, "content"), (True, "bundle"), (False, "bundle")])
 async def test_no_erasure_verifies_while_an_old_version_holds_it(minio, plain, place):
+    async def once_versioning_is_on(*arguments, purge_file=purge._purge_file):
+        await set_versioning(bucket, "Enabled")
+        return await purge_file(*arguments)
+
     bucket, store = await new_bucket(minio)
     world = await World(plain, **{place: store}).open()
     world.record("gone", "u1")
     await world.take(1)
-    await set_versioning(bucket, "Enabled")
-    with pytest.raises(ArchiveError, match="suspend its versioning"):
+    with patch.object(purge, "_purge_file", once_versioning_is_on), pytest.raises(ArchiveError, match="suspend its"):
         await world.erase("u1")
     await set_versioning(bucket, "Suspended")
     with pytest.raises(ArchiveError, match="delete those of a/"):
-        await world.erase("u1")
+        await world.leftovers("u1")
 
 
 async def test_sealed_snapshots_may_keep_versions(minio):
@@ -142,3 +147,15 @@ async def test_a_missing_bucket_does_not_read_as_empty(minio):
     for read in store.get, store.names:
         with pytest.raises(ArchiveError, match="never-made"):
             await read("head")
+
+
+async def test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version_of_an_erased_text(minio):
+    bucket, store = await new_bucket(minio)
+    world = await World(True, content=store).open()
+    world.record("hers", "ada")
+    await world.take(1)
+    await set_versioning(bucket, "Enabled")
+    assert not await bucket.old_version("a/")
+    with pytest.raises(ArchiveError, match="versioning"):
+        await world.erase("ada")
+    assert not await bucket.old_version("a/")

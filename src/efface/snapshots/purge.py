@@ -31,6 +31,7 @@ from efface.snapshots.sites import Site
 
 async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0) -> Counter[bytes]:
     """Stages the purge, given the newest whole snapshot. Returns how many stored items each tombstone took."""
+    await section.site.require_no_history(section.folder_of(tenant))  # or what it replaces would stay as a version
     site, before = section.site, await section.key_file(tenant)
     files, search = {file.name: file for file in before.files}, await site.offload(lambda: _Search(erased))
     for file in before.records_first:

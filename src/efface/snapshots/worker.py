@@ -158,6 +158,7 @@ class SnapshotWorker:
 
         async def purge_slice(tenant: bytes) -> None:
             if call.targets[tenant] is None:
+                await section.site.require_no_history(section.folder_of(tenant))
                 removed[self._env.digests.of(tenant, "everything")] += await section.drop_slice(tenant)
             elif tenant in erased:
                 try:
