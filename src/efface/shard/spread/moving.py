@@ -98,6 +98,7 @@ class Mover:
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
             await self._mirror.published(flipped_at)  # or a rebuilt control store might give the range back
+            await _log_erased(primary, slice_, move)
             await _leave_remote_records(primary, slice_, move)
             await self._mirror.propose(c.EndMove(key, flipped_at))
         return True
@@ -120,6 +121,15 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
         summarised = taking.are_summarised(items, summarised_through)
         await ask_primary(primary.mirror, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
         at += used
+
+
+async def _log_erased(primary: Primary, slice_: Slice, move: Move) -> None:
+    """As erasure/reached.py would. The target may have done so before these came, and here they are about to go."""
+    await slice_.hide_rest()
+    catalog = slice_.catalog
+    erased = [key for key in catalog.records_in(move) if key in catalog.hidden or key in catalog.naming_stubs]
+    async for keys in paced(erased, BATCH_KEYS):
+        await primary.mirror.propose(c.LogReached(slice_.tenant, b"".join(keys)))
 
 
 async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> None:
