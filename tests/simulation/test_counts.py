@@ -110,6 +110,25 @@ async def test_erasing_a_record_that_is_gone_counts_nothing(shop, restarts):
     assert not any((await shop.certificate(erasure))["removed"].values())
 
 
+@pytest.mark.parametrize("shards", [1, 3])
+@simulated(shards=3)
+async def test_no_reply_says_that_it_found_a_record_which_an_earlier_erasure_took(shop, shards):
+    async def erase(name):
+        return (await shop.ask("erase", s.Erase([s.Target(record=name)]))).erasures[0]
+
+    await shop.store(*ADAS, s.Record("living", ["ben"]))
+    for count in range(2, shards + 1):
+        await shop.spread(count)
+    await shop.certificate(await shop.erase("ada"))
+    for gone in ADAS[:12]:
+        reply = await erase(gone.id)
+        assert (reply.found, (await told(shop, reply.id))[0]) == (None, False)
+    reply = await erase("living")
+    assert (reply.found, (await told(shop, reply.id))[0], (await erase("living")).found) == (True, True, True)
+    [previewed] = (await shop.ask("preview", s.Preview([s.Target(record="living")]))).results
+    assert previewed.found
+
+
 @simulated()
 async def test_a_write_that_is_refused_after_an_erasure_is_not_counted(shop):
     await shop.store(*ADAS)

@@ -98,11 +98,14 @@ class Previewing(Front):
             for target, *answers in zip(targets, *by_shard, strict=True)
         ]
         # Stubs forget a person once her erasure is complete, and the ledger then knows what it took.
-        unmatched = [target for target, each in zip(targets, found, strict=True) if each is False]
+        unmatched = [target for target, each in zip(targets, found, strict=True) if not each]
         if erased := self.tombstones.among(unmatched, before):
             took = await attempt(self.ask_steward(TookRecords(self.state.position, None, sorted(erased))))
             known = {target: None if took is None else took[target] for target in erased}
-            return [known.get(target, each) for target, each in zip(targets, found, strict=True)]
+            return [
+                each if known.get(target, False) is False else known[target]
+                for target, each in zip(targets, found, strict=True)
+            ]
         return found
 
     async def lineage(self, tenant: str, request: s.LineageQuery, at: ReadIndex) -> s.Lineage:
