@@ -407,6 +407,14 @@ def test_separate_machines_with_the_default_places_are_told_that_they_have_no_ba
     assert simulate(0, script, Shape(shares_bundle=False, apart=True)).failure is None
 
 
+@scenario(apart=True)
+async def test_nodes_on_several_addresses_that_share_the_default_places_are_not_told_otherwise(clients):
+    await write(clients)
+    await asyncio.sleep(10)
+    assert not known(clients.world).marker
+    assert not any("there are no backups" in warning for warning in (await status(clients)).warnings)
+
+
 def test_no_part_of_a_snapshot_is_left_to_a_node_whose_writes_are_known_to_hang():
     @scenario(shards=3)
     async def script(clients):

@@ -46,8 +46,9 @@ class Outlook:
         ended = [snapshot for snapshot in snapshots.by_id.values() if snapshot.state != "running"]
         failure = ended[-1].detail if ended else ""
         members = [node.member for node in self._state.nodes.values() if not node.leaving]
+        unshared = unshared_places(members, self._state.settings.values, shares_bundle=self._state.bundle.shared)
         return {
-            "snapshots_unshared": "" if snapshots.marker else unshared_places(members, self._state.settings.values),
+            "snapshots_unshared": "" if snapshots.marker else unshared,
             "snapshots_out_of_sight": election.blindness if snapshots.marker and not election.unseen else "",
             "snapshot_failed": failure and f"the last snapshot failed: {failure}",
             "snapshots_damaged": damaged and f"damaged snapshots: {damaged}; see `efface snapshot list`",

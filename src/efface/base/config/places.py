@@ -9,12 +9,17 @@ from efface.base.config.settings import PLACE_KEYS, Member
 DOES_NOT_JOIN = "it does not join until it sees"  # a new node's problem, which commands look for
 
 
-def unshared_places(members: Iterable[Member], written: Mapping[str, object], needs_bundle: bool = False) -> str:
-    """A warning, or nothing. A relative place lies beside each node's own folder, and so on its own machine."""
+def unshared_places(
+    members: Iterable[Member], written: Mapping[str, object], needs_bundle: bool = False, shares_bundle: bool = False
+) -> str:
+    """A warning, or nothing. A relative place lies beside each node's own folder, and so on its own machine.
+
+    But nodes that have found one bundle in such a place have their folders side by side.
+    """
     machines = {member.machine for member in members}
     places = {name: str(written[name]) for name in PLACE_KEYS if name in written}
     local = [name for name, place in places.items() if "://" not in place and not PurePath(place).is_absolute()]
-    if len(machines) < 2 or not local:
+    if len(machines) < 2 or not local or (shares_bundle and "bundle_path" in local):
         return ""
     cause = (
         f"since the machines share no {' and no '.join(local)}. Give them a network folder or a bucket, with --set at"
