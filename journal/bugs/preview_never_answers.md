@@ -18,4 +18,4 @@ Verification looks for those too. A preview that comes first shares that work, a
 
 - **Test.** `test_a_ticket_with_too_many_addresses_to_tag_is_parsed_ahead_of_previews`.
 - **Cost.** 8 bytes of memory for each reading of an address, and about a second's work for such a record on each replica, again after a start.
-  Until that is done, a preview may still get 503.
+  Until that is done, a preview may still get 503 (`tests/known_bugs/test_short_spans.py`).
