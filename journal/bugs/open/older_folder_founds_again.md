@@ -23,6 +23,11 @@ the default, after `snapshot move`, or a mount point with nothing mounted.
 first start, so a token that the first start uses up is in the copy too, and one that expires would stop a folder that is
 merely started late. Only a second command can differ, and `efface node` alone must found a cluster.
 
+**Tried: a token outside the folder.** `efface init` put a file into `bundle_path`, and a lone founder needed it and used it
+up. The test then passed. But a new cluster whose `n1` was copied to another place never started: it had not answered after
+20 s, where the unchanged code had. The manual copies `n1` in this way, under systemd, and makes the places only then. Nor could
+the token help where all of `DIR` is copied with the default places. It was not kept.
+
 **Seen:** 2 of 2; it holds with the notes.
 
 **Test:** `test_a_founders_folder_from_before_the_growth_founds_no_second_cluster` in `tests/known_bugs`.
