@@ -1,39 +1,25 @@
-"""What an old copy and an absent node can still do to the snapshots."""
+"""What an old copy can still do to the snapshots."""
 
-import asyncio
-from unittest.mock import patch
+from msgspec.structs import replace
 
-from efface.base.tasks import attempt
-from efface.snapshots.taking import Taking
 from tests.known_bugs.marks import known_bug
-from tests.set_up import need
-from tests.simulation.archive import words_in_snapshots
-from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
+from tests.simulation.test_older_heads import OF_ADA, words_after_going_back
 
 
 @known_bug("old_bundle_holds_erased_keys")
 @simulated()
-async def test_an_older_bundle_loses_erased_keys_though_the_next_snapshot_takes_long(shop):
-    async def for_an_hour(*_):
-        await asyncio.sleep(3600)
-
-    await shop.store(record("a", word := "qzr00001x", who="ada"), record("b", "text"))
+async def test_an_older_bundle_that_lacks_a_file_loses_an_erased_artifact_whose_id_was_posted_again(shop):
+    await shop.store(record("a", "text", who="ada"))
+    await shop.snapshot()
+    of_ada = [name for name in shop.archive.objects if name.startswith("content-")]
+    await shop.store(record("b", "text"))
+    await shop.store(replace(summary("s", ["a"], OF_ADA), recipe=None))
     await shop.snapshot()
     older = shop.bundle.copy()
     await shop.certificate(await shop.erase("ada"))
-    with patch.object(Taking, "step", for_an_hour):
-        shop.bundle.objects = older.objects
-        await asyncio.sleep(300)
-        assert word not in await words_in_snapshots(shop.world)
-
-
-@known_bug("snapshot_waits_for_second_of_two")
-@simulated(nodes=2)
-async def test_of_two_nodes_a_snapshot_is_taken_without_the_second_though_a_write_has_failed(shop):
-    first = shop.through("n1")
-    await shop.store(record("a", "text"))
-    shop.world.machines["n2"].kill()
-    need(not await attempt(first.is_stored(record("b", "text"))), "the write to fail")
-    taken = await first.ask("create_snapshot")
-    assert await within(120, lambda: shop.world.etcd.state.snapshots.is_ready(taken.id))
+    await shop.store(replace(summary("s", ["b"], "text"), recipe=None))
+    for name in of_ada:
+        del shop.archive.objects[name]
+    assert OF_ADA not in await words_after_going_back(shop, older)

@@ -198,6 +198,8 @@ class Ledger:
                 receipt = command.receipt
                 listed = Custodian(CUSTODIAN, receipt.kind, "verified", receipt.shards, [receipt], None, [])
                 tally.departures.append(Departure(receipt.position, listed))
+            case c.ArchiveOutdated() if entry.format > 2:
+                tally.receipts.pop(CUSTODIAN, None)  # they were for another head
             case c.AbandonArchive() | c.MoveArchive() | c.AdvanceArchiveMove():
                 pass  # the archive may have stopped being a custodian
             case c.Restored():

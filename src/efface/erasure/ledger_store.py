@@ -111,6 +111,12 @@ class LedgerStore:
         count: int = self.db.execute("SELECT coalesce(max(number), 0) FROM erasures").get
         return count
 
+    def between(self, after: int, through: int) -> list[tuple[int, bytes, bytes]]:
+        """The batch, tenant and digest of the erasures with these numbers."""
+        query = f"SELECT id, tenant, digest FROM erasures JOIN {ITS_BATCH} WHERE number > ? AND number <= ?"
+        rows: list[Any] = self.db.execute(query, (after, through)).fetchall()
+        return rows
+
     def heads(self, after: int = 0, limit: int = -1) -> tuple[list[tuple[int, bytes]], int]:
         """The size and root of every head that a certificate can show, and the cursor to go on from, or 0.
 

@@ -4,6 +4,7 @@ It follows the nodes. Once a replica has signed for an erasure, that replica kno
 reached, by any subject, and the nodes' batching is the archive's too.
 """
 
+import contextlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -14,6 +15,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
+from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
@@ -29,6 +31,7 @@ from efface.snapshots.dispatch import Dispatcher, Waiting
 from efface.snapshots.sites import for_each
 
 ASK_S = 10.0
+ERASURES_AGAIN = 5000  # in one step
 PART_BYTES = 4 << 20
 RECKON_S = 0.1  # at least, between two looks through all open erasures
 
@@ -44,6 +47,7 @@ class ArchiveCustodian:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, dispatcher, dispatcher.archive
         self._reckoned_s = float("-inf")
+        self._unrepeated = dict.fromkeys(range(len(self._state.shards)), ledger.book.size)  # erasures, by shard
 
     def debts(self, shards: Iterable[int]) -> dict[int, Debt]:
         """For those of the shards that have a replica which has signed further than the archive."""
@@ -74,6 +78,24 @@ class ArchiveCustodian:
         receipt = sign(self._mirror, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
         await self._mirror.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
 
+    def has_relapsed(self, shard: int) -> bool:
+        """Whether an old head may have brought back keys of erasures that the archive is no longer asked for."""
+        snapshots = self._state.snapshots
+        return bool(self._unrepeated.get(shard) and snapshots.has_outdated and not snapshots.restoring)
+
+    async def purge_again(self, shard: int) -> None:
+        """One step, the newest erasures first. The caller holds the shard's turn. The open ones are owed again."""
+        through, tenants, erased = self._unrepeated[shard], self._state.tenants, dict[bytes, list[bytes]]()
+        after = max(through - ERASURES_AGAIN, 0)
+        owed = {batch.id for batches in self._ledger.tally.open.values() for batch in batches}
+        for batch, tenant, digest in self._ledger.book.between(after, through):
+            if batch not in owed and tenant in tenants and shard in tenants[tenant].shards:
+                erased.setdefault(tenant, []).append(digest)
+        if erased:
+            with contextlib.suppress(AwaitsRepair):  # the other slices are purged, and a new snapshot is on its way
+                await self._purge(debt_of(self._state, shard, 0, {t: b"".join(some) for t, some in erased.items()}))
+        self._unrepeated[shard] = after
+
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""
         shards, emptied = range(len(self._state.shards)), EmptiedArchive(self._state, self._dispatcher, taken)
@@ -86,10 +108,17 @@ class ArchiveCustodian:
         return await self._targets(debt)
 
     async def purge(self, debt: Debt) -> None:
-        if not self._may_hold(debt.shard):
-            return
-        await self._dispatcher.await_writers(debt.shard)
+        if counts := {
+            erasure: [0, *(n * (kind == "snapshot_items") for kind in REMOVED)]
+            for erasure, n in (await self._purge(debt)).items()
+        }:
+            await log_counts(self._mirror, CUSTODIAN, debt.shard, counts)
+
+    async def _purge(self, debt: Debt) -> Counter[bytes]:
         removed = Counter[bytes]()
+        if not self._may_hold(debt.shard):
+            return removed
+        await self._dispatcher.await_writers(debt.shard)
         for part in self._parts(debt, await self._targets(debt)):
             replica = self._signed_replica(debt.shard, debt.position)
             purged = await self._dispatcher.send(debt.shard, replica, calls.PurgeSlices, part)
@@ -97,10 +126,7 @@ class ArchiveCustodian:
             if purged.obstacle:
                 raise AwaitsRepair(purged.obstacle)
             removed.update(purged.removed)
-        if counts := {
-            erasure: [0, *(n * (kind == "snapshot_items") for kind in REMOVED)] for erasure, n in removed.items()
-        }:
-            await log_counts(self._mirror, CUSTODIAN, debt.shard, counts)
+        return removed
 
     async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
         site, shard = self._archive.site, debt.shard

@@ -43,6 +43,7 @@ TICK_S = 0.05
 RETRY_S = 1.0
 SWEEP_S = 30.0  # at least, from one sweep to the next
 STUCK_S = 8.0  # of purges that fail, before it is a trouble whatever the cause
+YIELD_S = 300.0  # at most, from one step of a snapshot to the next, while an old head is purged
 UNFINISHED_S = 30.0  # from a snapshot's last step until it fails for want of the bundle
 SCRUB_REST_S = 20.0  # at least, between two steps of one shard
 SCRUB_BYTES_S = 256 << 10  # of each shard, so 22 GB a day
@@ -92,7 +93,8 @@ class Leadership:
                 debts = self._custodian.debts(idle)
                 for shard in idle:
                     has_step = taking.has_step(shard) if taking else self._is_scrub_due(shard)
-                    if shard in debts or self._thinned.get(shard) != wanted or has_step:
+                    is_owed = shard in debts or self._custodian.has_relapsed(shard)
+                    if is_owed or self._thinned.get(shard) != wanted or has_step:
                         self._tending[shard] = group.create_task(self._tend(shard, debts.get(shard)))
                 await self._pause(position, self._tending)
         raise AssertionError("unreachable")
@@ -113,8 +115,14 @@ class Leadership:
             went_well = [await self._try(shard, "thin", self._thin(shard))]
             if debt:
                 went_well.append(await self._try(shard, "purge", self._custodian.settle(debt)))
+            if self._custodian.has_relapsed(shard):
+                went_well.append(await self._try(shard, "relapse", self._custodian.purge_again(shard)))
+            else:
+                self._troubles.pop((shard, "relapse"), None)
             if taking := self._follow_taking():
-                went_well.append(await self._try(shard, "save", taking.step(shard)))
+                # A step may be long, so the erased keys go first, short of letting the snapshot fail.
+                if not (all(went_well) and self._custodian.has_relapsed(shard) and taking.idle_s < YIELD_S):
+                    went_well.append(await self._try(shard, "save", taking.step(shard)))
             elif not debt and self._is_scrub_due(shard):
                 went_well.append(await self._try(shard, "scrub", self._scrub(shard)))
         if not all(went_well):

@@ -29,19 +29,29 @@ from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
 
 
-async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0) -> Counter[bytes]:
-    """Stages the purge, given the newest whole snapshot. Returns how many stored items each tombstone took."""
+async def purge(
+    section: Section, tenant: bytes, erased: Erased, whole: int = 0, is_outdated: bool = False
+) -> Counter[bytes]:
+    """Stages the purge, given the newest whole snapshot. Returns how many stored items each tombstone took.
+
+    An old head lists files that have been deleted since. The rest are purged before that is raised.
+    """
     await section.site.require_no_history(section.folder_of(tenant))  # or what it replaces would stay as a version
     site, before = section.site, await section.key_file(tenant)
     files, search = {file.name: file for file in before.files}, await site.offload(lambda: _Search(erased))
+    damage: Damaged | None = None
     for file in before.records_first:
         try:
             index = await content.read_index(site.content, file)
-        except Damaged:
+        except Damaged as failure:
             slices.note_losses(section, tenant, before, file)
-            if not whole or any(file.name in view.rows and last >= whole for view, last in before.spans()):
+            if whole and not any(file.name in view.rows and last >= whole for view, last in before.spans()):
+                del files[file.name]
+            elif is_outdated:
+                damage = failure
+                search.lacks_records |= not file.artifacts
+            else:
                 raise
-            del files[file.name]
             continue
         files[file.name] = await _purge_file(site, file, index, search)
     views = [_only(view, files) for view in before.views]
@@ -49,6 +59,8 @@ async def purge(section: Section, tenant: bytes, erased: Erased, whole: int = 0)
         await section.stage(tenant, before, after)
     if section.site.holds_plain:
         await section.drop_strays(tenant, before.objects)
+    if damage:
+        raise damage
     return search.removed
 
 
@@ -81,6 +93,7 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
+        self.lacks_records = False  # they may be alive, so a source with no row condemns only what can be rebuilt
         self._tombstones = erased.tombstones
         self._by_key: dict[bytes, Sequence[bytes]] = dict.fromkeys(content.digests(erased.gone_artifacts), ())
         self._by_key |= {digest: [digest] for digest in erased.tombstones}
@@ -105,9 +118,13 @@ class _Search:
         return list(causes)
 
     @cached_property
+    def _dead(self) -> NDArray[np.uint64]:
+        return np.sort(np.fromiter(self._by_number, np.uint64))
+
+    @cached_property
     def _living(self) -> NDArray[np.uint64]:
         numbers = np.sort(np.concatenate(self._open))
-        return numbers[~content.among(numbers, np.sort(np.fromiter(self._by_number, np.uint64)))]
+        return numbers[~content.among(numbers, self._dead)]
 
     def _named(self, index: Index) -> dict[int, set[bytes]]:
         causes = {}
@@ -122,8 +139,12 @@ class _Search:
         return causes
 
     def _add_derived(self, index: Index, causes: dict[int, set[bytes]]) -> None:
+        outlines = set(index.outlines)
         for row, encoded in index.sources.items():
-            if not content.among(sources := decode(encoded), self._living).all():
+            sources, has_recipe = decode(encoded), row + 1 in outlines
+            if self.lacks_records and not (has_recipe or content.among(sources, self._dead).any()):
+                continue
+            if not content.among(sources, self._living).all():
                 causes.setdefault(row, set()).update(*filter(None, map(self._by_number.get, sources.tolist())))
 
 

@@ -150,6 +150,7 @@ class SnapshotWorker:
     async def _purge(self, call: calls.PurgeSlices) -> calls.Purged:
         section, whole = await Section.claim(self._site(), call.brief.ticket), self._state.snapshots.newest_whole
         erased, removed, damage = dict[bytes, Erased](), Counter[bytes](), list[str]()
+        is_outdated = self._state.snapshots.has_outdated
 
         async def reach(tenant: bytes) -> None:
             # A writer that crashed may have left plain files.
@@ -162,7 +163,7 @@ class SnapshotWorker:
                 removed[self._env.digests.of(tenant, "everything")] += await section.drop_slice(tenant)
             elif tenant in erased:
                 try:
-                    removed.update(await purge(section, tenant, erased.pop(tenant), whole))
+                    removed.update(await purge(section, tenant, erased.pop(tenant), whole, is_outdated))
                 except Damaged as failure:
                     damage.append(f"{failure}, and is given up once a new snapshot does without it")
 
