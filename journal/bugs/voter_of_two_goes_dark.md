@@ -20,4 +20,4 @@ stays, unless its disk is lost. A cluster of two does not survive that.
 
 **Wrong guess.** That the other would need a new rule to take the record. Its test passed without one.
 
-**Cost.** A snapshot still waits for the other node if a write has been left uncommitted.
+**Cost.** A snapshot waited for the other node if a write had been left uncommitted. [That is fixed](snapshot_waits_for_second_of_two.md).

@@ -38,5 +38,8 @@ class Unconfirmed:
         for key in keys if self._held else ():
             self._held.pop(key, None)
 
+    def put_in(self, term: int) -> list[bytes]:
+        return [key for key, (put, _) in self._held.items() if put[0] == term]
+
     def due(self, through: Put) -> Iterator[Stored]:
         return (stored for _, stored in takewhile(lambda held: held[0] <= through, self._held.values()))

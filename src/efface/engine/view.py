@@ -50,6 +50,16 @@ class View(PeerView):
         """Until then it may go into a job, which ends with the term, and not to a client."""
         return key not in self._slice.unconfirmed
 
+    def unacknowledged(self) -> list[bytes]:
+        """New records that a copy can do without, as if they had come after it.
+
+        A primary acknowledges none before every member shows it. One of an earlier term may have been acknowledged
+        while this replica was no member. And all are needed if an artifact was made from any.
+        """
+        keys = self._slice.unconfirmed.put_in(self.context.state.shards[self.shard].term)
+        numbers = self.catalog.living(keys)[1]
+        return [] if not keys or any(self.catalog.ancestry.reached(numbers[numbers != 0])) else keys
+
     async def export_committed(self, keys: list[bytes]) -> tuple[list[Item], int]:
         """As `export`. A new record is waited for and not left out, since other items may rely on it."""
         for _ in range(CONFIRM_LOOKS):

@@ -75,6 +75,7 @@ class SnapshotLeader:
             every(IDLE_S, self._judge_itself),
             every(IDLE_S, self._report),
             every(RETRY_S, self._election.probe),
+            every(RETRY_S, self._stand_by, self._mirror.changed),
             keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
             keep_up(self._env, disowning=lambda: every(SEARCH_S, self._disown)),
         )
@@ -294,8 +295,16 @@ class SnapshotLeader:
         await self._election.forget_other_markers()
         return archive
 
+    async def _stand_by(self) -> None:
+        """Any majority of the voters has one that did."""
+        await self._vault.stand_by(self._secret_name if self._env.node in self._state.usable_voters else None)
+
+    @property
+    def _secret_name(self) -> str:
+        return f"archive/{self._snapshots.restored_at}"
+
     async def _secret(self) -> bytes:
-        name, config = f"archive/{self._snapshots.restored_at}", self._env.config
+        name, config = self._secret_name, self._env.config
         if config.settings.encrypt:
             return await self._vault.key(name)
         return hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()

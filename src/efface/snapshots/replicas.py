@@ -72,6 +72,9 @@ async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.StatePage:
         states |= view.catalog.states(buckets)
     # No purge could take one person out of a saved list. Nor is it missed: after a loss nobody is reported as unknown.
     states.pop(bystanders.KEY, None)
+    if view.context.state.size == 2:  # nothing is committed there while one is away
+        for key in view.unacknowledged():
+            states.pop(key, None)
     return calls.StatePage(states, end % BUCKETS)
 
 

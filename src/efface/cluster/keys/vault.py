@@ -43,6 +43,7 @@ class Vault:
     def __init__(self, mirror: StateFollower, leads: Callable[[], bool]) -> None:
         self._mirror, self._env, self._state, self._leads = mirror, mirror.env, mirror.state, leads
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
+        self._spare: dict[str, bytes] = {}  # held only until every keeper has a share
         self._former = FormerShares(mirror)
         self._shunned_until_s: dict[str, float] = {}
         self._opened: dict[str, int] = {}  # the position of this node's latest dealing of each secret
@@ -58,6 +59,17 @@ class Vault:
                 await self.adopt(name, os.urandom(KEY_BYTES))
             self._own[name] = await self.open(name)
         return self._own[name]
+
+    async def stand_by(self, name: str | None) -> None:
+        """Holds this key, and no other, while some keeper lacks a share of it.
+
+        The loss of a minority may then leave too few shares. A node that holds the key deals it to the rest.
+        """
+        state = self._state
+        if not name or not state.living(name) or state.is_settled(name, state.shareholders):
+            self._spare = {}
+        elif name not in self._spare:
+            self._spare = {name: await self.open(name)}
 
     async def adopt(self, name: str, key: bytes) -> None:
         """Deals this key under the name, unless the name has one already."""
@@ -152,7 +164,7 @@ class Vault:
     async def _mend(self) -> None:
         """A node sees to the keys that it uses, and the leader to those that have been left undone."""
         state, now, keepers = self._state, now_s(), self._state.shareholders
-        names = state.dealings if self._leads() else self._own
+        names = state.dealings if self._leads() else self._own | self._spare
         unsettled = [name for name in names if state.living(name) and not state.is_settled(name, keepers)]
         present = await self._present() if unsettled else ()
         due = [(name, state.dealt_at(name)) for name in unsettled if self._would_gain(name, present, keepers)]
@@ -160,7 +172,7 @@ class Vault:
         for (name, follows), since_s in self._due_s.items():
             others_deal = name in state.open_dealings and follows != self._opened.get(name)
             if now >= since_s + TURN_S or (name in self._own and not others_deal):
-                key = self._own.get(name) or await attempt(self.open(name))
+                key = self._own.get(name) or self._spare.get(name) or await attempt(self.open(name))
                 if key and state.dealt_at(name) == follows:
                     await self._deal(name, key, present, is_new=False)
 
