@@ -32,6 +32,7 @@ class Gateway:
         body = msgspec.json.encode(request) if route.body and request is not None else b""
         match = _ROUTER.find(route.method.encode(), url.encode())
         exchange = Exchange(self._state, match, token, lambda: answered.set_result(None), body)
+        self._state.now_s = asyncio.get_running_loop().time()
         exchange.start()
         await answered
         self._state.reply_bytes -= exchange.reply_bytes  # as the connection does once it has sent them

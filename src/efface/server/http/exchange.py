@@ -22,6 +22,7 @@ from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt
 from efface.server.http.batches import Batches, Clocks
 from efface.server.http.capacity import Allowance, Capacity
+from efface.server.http.line import Line
 from efface.server.http.piecemeal import decode_batch, is_long_batch
 from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
@@ -45,6 +46,7 @@ _MAY_BE_REPLACED = failure(
 )
 _DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
 OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")
+_KNOWN_BY_BYTES = 1024  # of a refused call's body
 _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
 
 
@@ -56,6 +58,7 @@ class ServerState:
         self.batches = Batches(service, capacity, clocks or Clocks())
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
+        self.line = Line(capacity.requests // 8)
         self.backlog_bytes = self.reply_bytes = 0
         self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
@@ -143,7 +146,7 @@ class Exchange(msgspec.Struct, eq=False):
                 self.desk.service.when_fresh(self.run, False)
             except Overloaded:
                 self.run(None)
-        elif allowance.requests < 0:
+        elif (allowance.requests < 0 or self.desk.line) and not self._has_place(match, allowance):
             self._finish(OVERLOADED)
         elif match.route is SEARCH and self.body is not None:
             self.desk.batches.add((self, match, self.token, self.body))
@@ -152,6 +155,14 @@ class Exchange(msgspec.Struct, eq=False):
                 self.desk.service.when_fresh(self.run, allowance is self.desk.urgent)
             except Exception as error:
                 self._finish(_response_to(error))
+
+    def _has_place(self, match: Match, allowance: Allowance) -> bool:
+        """A search has a queue of its own. A call without a valid token may take a free place, and holds none."""
+        if allowance is self.desk.urgent or match.route is SEARCH or not self.is_permitted():
+            return allowance.requests >= 0
+        body, target = self.body or b"", (match.route.name, match.tenant, match.id, match.query)
+        call = hash((self.token, target, len(body), bytes(body[:_KNOWN_BY_BYTES])))
+        return self.desk.line.admits(call, allowance.requests, self.desk.now_s)
 
     def answer(self, reply: bytes | None) -> bool:
         """Ends a search with what its batch has found, or for None with a refusal."""
