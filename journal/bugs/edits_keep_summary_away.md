@@ -19,5 +19,6 @@ was simpler, and would have given up the first promise where it costs nothing to
 
 **Test.** `tests/simulation/test_busy_records.py`.
 
-**Cost.** While its records stay in use, such a summary is built again every 20 s or so. An edit of a parent artifact still
-expires a build, since its sources may have changed.
+**Cost.** While its records stay in use, such a summary is built again every 20 s or so.
+
+The first form of this fix had [three bugs of its own](overdue_builds.md).

@@ -14,3 +14,7 @@ unless the cluster knows its id, since `ada,customer` under `customer,role` is a
 **Test.** Two cases of `test_anything_ambiguous_stops`, and `test_a_second_table_is_seen_by_its_one_heading_in_common`.
 
 **Cost.** A valid row of that shape is refused, with its line. `--literal-ids` takes it in an import.
+
+The next tester got past it with the headings `Parent1` and `E-mail` (`list_title_with_digit_heading.py`), and saw it stop an import
+at the country `ID`. A list now takes any word that is no address for a heading, and compares only letters and digits. An import
+stops only if the row before had ids of another kind.

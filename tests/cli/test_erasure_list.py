@@ -84,6 +84,8 @@ def test_a_file_with_no_header_keeps_its_first_line():
         ("subject,tenant\nada,acme\nben,globex\n", "line 3: its tenant is 'globex'"),
         ("Matched on,Subject\n\nSubject,Requester\nada,ben\n", "line 3: it looks like a second header"),
         ("subject,case\nada,1\nrequester,subject\neve,ben\n", "line 3: it looks like a second header"),
+        ("Matched on,Subject\nSubject,Parent1\nada,ben\n", "line 2: it looks like a second header"),
+        ("subject,case\nada,1\nrequester,sub-ject\neve,ben\n", "line 3: it looks like a second header"),
         ("subject,case\nada,1\nsubject,agent\nben,2\n", "line 3: it looks like a second header"),
         ("subject,agent\nada,eve\nagent,subject\neve,ben\n", "line 3: it looks like a second header"),
     ],

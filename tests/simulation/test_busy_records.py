@@ -21,7 +21,7 @@ def start_slow_worker(shop, recipe, takes_s):
             if jobs:
                 await shop.complete(*jobs)
 
-    shop.world.spawn(work())
+    return shop.world.spawn(work())
 
 
 def keep_writing(shop, write):
@@ -76,6 +76,78 @@ async def test_an_overdue_build_is_refused_if_an_input_is_erased(shop):
             await shop.erase("ada")
         assert await shop.complete(job) == ["erased" if turn == 3 else "expired"]
     assert not await shop.text("week")
+
+
+@simulated()
+async def test_a_busy_summary_that_is_built_as_text_gets_its_vector_and_its_last_edit(shop):
+    async def build():
+        while True:
+            jobs = await shop.lease("summary")
+            await asyncio.sleep(2 if jobs else 0.25)
+            for job in jobs:
+                result = s.JobResult(job.token, [s.JobOutput(f"of {job.inputs[0].text}")])
+                await shop.ask("complete_jobs", s.CompleteJobs([result]))
+
+    async def has_vector():
+        return any(text.startswith("of edit") for text in await shop.embedded())
+
+    await shop.store(record("busy", "first"))
+    await shop.store(summary("week", ["busy"]))
+    writing = keep_writing(shop, lambda turn: record("busy", f"edit {turn}"))
+    shop.world.spawn(build())
+    await reach("an overdue result", lambda: shop.text("week"))
+    start_slow_worker(shop, "embed", 1)
+    assert await within(60, has_vector, 0.1)
+    writing.cancel()
+    await asyncio.sleep(1)
+    last = await shop.text("busy")
+    assert await within(60, lambda: shop.has_text("week", f"of {last}"))
+
+
+@simulated()
+async def test_an_overdue_build_is_not_set_aside_for_want_of_a_vector(shop):
+    async def build():
+        while True:
+            for job in await shop.lease("summary"):
+                if all(given.vector for given in job.inputs):
+                    await shop.complete(job)
+                else:
+                    failed.append(await shop.ask("fail_jobs", s.FailJobs([job.token])))
+            await asyncio.sleep(0.25)
+
+    failed = []
+    await shop.store(*(record(name, "text") for name in NAMES))
+    writing = keep_writing(shop, lambda turn: record(NAMES[turn % 12], f"edit {turn}", embedded=False))
+    embedding = start_slow_worker(shop, "embed", 1)
+    await asyncio.sleep(1)
+    await shop.store(summary("week", NAMES))
+    shop.world.spawn(build())
+    await reach("an overdue build to fail", lambda: failed, 0.1)
+    embedding.cancel()
+    writing.cancel()
+    await asyncio.sleep(200)
+    start_slow_worker(shop, "embed", 1)
+    assert await within(120, lambda: shop.text("week")) and not await shop.is_set_aside("week")
+
+
+@pytest.mark.parametrize("last", ["the same records", "other records", "an erasure"])
+@simulated()
+async def test_an_overdue_roll_up_is_stored_only_if_its_parent_has_kept_its_records(shop, last):
+    await shop.store(record("busy", "first"), record("ada's", "secret", who="ada"))
+    await shop.store(summary("day", ["busy", "ada's"], "secret 0"))
+    await shop.store(summary("month", [], None, s.Parent(artifact="day", version=1)))
+    for turn in range(1, 5):
+        [job] = await reach("a build", shop.lease)
+        await asyncio.sleep(11)
+        if turn == 4 and last == "an erasure":
+            await shop.erase("ada")
+        is_changed = turn == 4 and last != "the same records"
+        await shop.store(
+            summary("day", ["busy"], "clean") if is_changed else summary("day", ["busy", "ada's"], f"secret {turn}")
+        )
+        [status] = await shop.complete(job)
+        assert (status == "stored") == (turn == 4 and not is_changed)
+    assert await shop.text("month") == (None if is_changed else "secret 3")
 
 
 @simulated()

@@ -93,14 +93,22 @@ class Sheet:
             else:
                 self.repeats.append(row)
 
-    def may_be_header(self, row: Row, people: Sequence[int] = ()) -> bool:
-        """Whether it has the key's heading in another column, and only words where ids should be.
+    def may_be_header(self, row: Row) -> bool:
+        """Whether it has the key's heading in another column, however that is spelled, and a word in the key's.
 
         The first header is then a title such as `Matched on,Email`, or that of another table.
         """
-        ids = [cell for at, cell in enumerate(row.cells) if at == self._key or at in people]
-        has_key = self._headings[self._key] in self._names_in(row.cells)
-        return bool(self._named) and has_key and all(_kind(cell) == "name" for cell in ids)
+        names, own = self._names_in(row.cells), "".join(row.cells[self._key : self._key + 1]).strip()
+        has_key = _letters(self._headings[self._key]) in [_letters(name) for name in names if name]
+        return bool(self._named) and has_key and own[:1].isalpha() and _kind(own) != "address"
+
+    def is_only_words(self, row: Row, before: Row, people: Sequence[int]) -> bool:
+        """Whether it has only words where the row before has ids that are none."""
+
+        def has_words(one: Row) -> bool:
+            return all(_kind(cell) == "name" for at, cell in enumerate(one.cells) if at == self._key or at in people)
+
+        return has_words(row) and not has_words(before)
 
     def inner_rows(self, row: Row) -> Iterator[list[str]]:
         """What the lines of a row's cells hold if the quotes around them are only text, but for the row's own cells."""
@@ -189,6 +197,10 @@ class Sheet:
 
 def _lines(cell: str) -> list[str]:
     return _LINE_END.split(cell) if "\n" in cell or "\r" in cell else [cell]
+
+
+def _letters(name: str) -> str:
+    return "".join(filter(str.isalnum, name)) or name
 
 
 def _kind(person: str) -> str:

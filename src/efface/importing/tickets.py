@@ -99,9 +99,16 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     for row in sheet.title:
         if _may_be_a_ticket(row.cells, parts):
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
+    before = None
     for row in sheet.rows(last, people=parts[1]):
-        if sheet.may_be_header(row, parts[1]) and not layout.literal_ids:
+        if (
+            before
+            and sheet.is_only_words(row, before, parts[1])
+            and sheet.may_be_header(row)
+            and not layout.literal_ids
+        ):
             raise BadFile(f"line {row.line}: {SECOND_HEADER}")
+        before = row
         yield row.line, row.problem or _attempt(parse, row.cells)
 
 

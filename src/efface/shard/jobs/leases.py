@@ -77,6 +77,7 @@ class Lease:
     draft: ArtifactDraft | None = None  # None for an embedding
     inheritance: Inheritance = field(default_factory=Inheritance)  # from the draft's artifacts
     versions: list[int] = field(default_factory=list)  # of the draft's records
+    inherited: bytes | None = None  # if it is overdue, the sources of its parent artifacts as they were read
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
     is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
@@ -223,6 +224,9 @@ class Jobs:
         if lease.course is Course.PROBE:
             self.failures.failed_probe(lease.job, lease.worker)
             return RETRY_S
+        if lease.is_hasty:  # a vector may have been missing, so it waits for them again
+            self._setbacks.forget(lease.job)
+            return RETRY_S
         was_alone, counts = lease.course is Course.ALONE, lease.is_fair_trial
         return self.failures.failed(
             lease.job, lease.worker, lease.attempt, was_alone=was_alone, counts=counts, is_said=is_said
@@ -276,7 +280,8 @@ class Jobs:
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
                     await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
-                    if lease.course is Course.SET_ASIDE or lease.left_out:  # it may be stored with no content
+                    # The first two may be stored with no content.
+                    if lease.course is Course.SET_ASIDE or lease.left_out or lease.is_overdue:
                         await lease.inheritance.gather(self.primary.replica.find(lease.job[0]))
                     if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
@@ -414,7 +419,7 @@ class Jobs:
         """
         if (recipe := slice_.catalog.waiting.by_key.get(parent)) is None:
             return False
-        if (slice_.tenant, parent) in self._setbacks.follow_ups and slice_.catalog.readable(parent):
+        if recipe != EMBED and (slice_.tenant, parent) in self._setbacks.follow_ups and slice_.catalog.readable(parent):
             return False
         if self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent):
             return True
@@ -489,6 +494,8 @@ class Jobs:
         if not found:  # its parents are set aside or gone, and only an erasure may take its content
             self._set_aside(slice_, lease, 0)
             return None
+        if lease.is_overdue:
+            lease.inherited = lease.inheritance.sources(slice_)
         if draft.order:
             by_key = dict(zip(keys, found, strict=True))
             found = [by_key[key] for key in draft.order if key in by_key]
@@ -569,7 +576,8 @@ class Jobs:
         lease.outcome = "stored"
         try:
             items = self._results(slice_, lease, outputs)
-            self._setbacks.stored(lease.job, is_behind=lease.is_hasty)
+            goes_on = lease.recipe == EMBED and lease.job in self._setbacks.follow_ups
+            self._setbacks.stored(lease.job, is_behind=lease.is_hasty or goes_on)
             changes.store(self.primary, slice_, items)
         except Unavailable:
             lease.outcome = None
@@ -601,8 +609,14 @@ class Jobs:
             return "erased"
         for key, version in artifacts:
             is_as_read = _is_left_out(catalog, key) if key in lease.left_out else catalog.readable(key)
-            if not is_as_read or catalog.heads[key].version != version:
+            if not is_as_read:
                 return "expired"
+            if catalog.heads[key].version != version:
+                # The result gets the parents' sources as they are now, so it must have been made from just those.
+                if lease.inherited is None or lease.inherited != lease.inheritance.sources(slice_):
+                    self._setbacks.note(lease.job)
+                    return "expired"
+                lease.is_hasty = True
         if (current := versions.tolist()) != lease.versions:
             for key, now, read in zip(records, current, lease.versions, strict=True):
                 if now < read:
@@ -629,7 +643,10 @@ class Jobs:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.inheritance, lease.versions)
         children = states.children_to_refresh(slice_, key, is_posted=False)
-        return [*children, states.built(built, lease.recipe if lease.is_behind or lease.is_hasty else "")]
+        next_build = lease.recipe if lease.is_behind or lease.is_hasty else ""
+        # The next build may be hasty too, and so on, so an embedding must come between.
+        embeds_first = lease.is_hasty and self.is_served(slice_.tenant, EMBED)
+        return [*children, states.built(built, next_build, embeds_first)]
 
 
 def _declared(item: Item) -> int:

@@ -12,6 +12,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
 
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
+After an overdue build another is due. If the result is only text and a worker embeds, it comes when that has ended.
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
 With reembed that holds only for those with no text, since it embeds the others anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
@@ -57,19 +58,25 @@ def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
     chunks = [Chunk(chunk.text, vectors[at]) if at in due else chunk for at, chunk in enumerate(body.chunks)]
     if item.head.kind is Kind.ARTIFACT:
         own, item = artifact_detail(body.detail), Item(item.head, replace(body, chunks=chunks))
-        return _with_job(_marked(item, outdated=False, retried=False), SET_ASIDE + own.recipe if own.outdated else "")
+        job = own.recipe if own.behind else SET_ASIDE + own.recipe if own.outdated else ""
+        return _with_job(_marked(item, outdated=False, retried=False, behind=False), job)
     detail = record_detail(body.detail)
     return revised(item, chunks, replace(detail, outdated=tuple(at for at in detail.outdated if at not in due)))
 
 
-def built(artifact: Item, next_build: str) -> Item:
+def built(artifact: Item, next_build: str, embeds_first: bool = False) -> Item:
     [content] = body_of(artifact).chunks
-    return _with_job(artifact, next_build or (EMBED if content.text and content.vector is None else ""))
+    embedding = EMBED if content.text and content.vector is None else ""
+    if embeds_first and embedding:
+        return _with_job(_marked(artifact, behind=True), EMBED)
+    return _with_job(artifact, next_build or embedding)
 
 
 def set_aside(item: Item, place: int) -> Item:
     if item.head.kind is Kind.ARTIFACT:
         own, job = artifact_detail(body_of(item).detail), item.head.job
+        if own.behind and job == EMBED:
+            return _with_job(_marked(item, behind=False), own.recipe)
         if own.outdated and job != EMBED and (embedding := to_embed(item)):
             return embedding
         return _with_job(item, SET_ASIDE + (own.recipe if own.outdated else job))

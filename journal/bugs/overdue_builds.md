@@ -1,0 +1,19 @@
+# Overdue builds lost vectors, were set aside, and kept their roll-ups away
+
+**Found by** a tester (a model), with `busy_summary_loses_its_vector.py`, `overdue_build_sets_sound_summary_aside.py` and
+`rollup_of_busy_summaries_stays_away.py`. They came with [a fix](edits_keep_summary_away.md).
+
+**How it showed.** A busy summary that is built as text left vector search. One whose recipe needs its parents' vectors was
+set aside in an outage of the embedder. A roll-up of busy summaries never came back.
+
+**Cause.** The next build took the place of the embedding, each time. A failure for want of a vector counted like any other.
+And each new version of a parent expired the roll-up's build.
+
+**Fix.** The embedding comes between two such builds, and a mark in the artifact keeps the second due. A build that went on
+without a vector gets no strike, and waits again. An overdue roll-up is stored despite a parent's new version if the parents'
+sources are exactly those that it read. After an erasure they are not, so erased text cannot pass.
+
+**Test.** The last three tests of summaries in `tests/simulation/test_busy_records.py`.
+
+**Cost.** One more flag in an artifact's detail. A recipe that needs every vector still waits for a moment at which no edited
+record lacks one.
