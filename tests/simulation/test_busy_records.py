@@ -126,8 +126,9 @@ async def test_an_overdue_build_is_not_set_aside_for_want_of_a_vector(shop):
     embedding.cancel()
     writing.cancel()
     await asyncio.sleep(200)
+    assert not await shop.is_set_aside("week")
     start_slow_worker(shop, "embed", 1)
-    assert await within(120, lambda: shop.text("week")) and not await shop.is_set_aside("week")
+    assert await within(120, lambda: shop.text("week"))
 
 
 @pytest.mark.parametrize("last", ["the same records", "other records", "an erasure"])
