@@ -151,3 +151,60 @@ async def test_tenants_take_turns_with_long_searches_and_one_that_crowds_is_refu
     await asyncio.gather(*searches)
     assert answered.index(other) == 1
     assert 5 <= answered.count(shop) <= 6
+
+
+def disturb(monkeypatch, disturbance, times):
+    """In the midst of so many passes over many words. Returns the list of those passes."""
+    passes, search = [], reader.IndexReader._search
+
+    def disturbed(index, entries, lives, query, flags):
+        found = search(index, entries, lives, query, flags)
+        if query.text == LONG.text and len(passes) < times:
+            passes.append(disturbance(index))
+        return found
+
+    monkeypatch.setattr(reader.IndexReader, "_search", disturbed)
+    return passes
+
+
+def take_the_pin(index):
+    index._arena.unpin(index._pin, index._reader.mine)
+
+
+@simulated(nodes=1)
+async def test_a_long_search_does_not_start_again_because_another_tenants_slice_closes(shop, monkeypatch):
+    stored = await fill(shop)
+    passes = disturb(monkeypatch, lambda index: index._arena.count_change(), 10)
+    assert {hit.record for hit in (await shop.once("search", LONG)).hits} == stored
+    assert len(passes) == 1
+
+
+@simulated(nodes=1)
+async def test_an_interrupted_search_is_whole_in_a_later_turn(shop, monkeypatch):
+    stored, threads = await fill(shop), Threads(monkeypatch)
+    disturb(monkeypatch, take_the_pin, 5)
+    reply = await shop.once("search", LONG)
+    assert ({hit.record for hit in reply.hits}, reply.partial, threads.begun) == (stored, False, 3)
+
+
+@simulated(nodes=1)
+async def test_a_search_that_is_always_interrupted_is_refused_and_holds_up_nobody(shop, monkeypatch):
+    async def slowly(disk, work):
+        if "_search_in_thread" in repr(getattr(work, "func", "")):
+            await asyncio.sleep(0.4)
+        return await run(disk, work)
+
+    async def be_refused():
+        with pytest.raises(Overloaded):
+            await shop.once("search", LONG)
+
+    other, run = shop.other("other"), Drive.run
+    await fill(shop), await fill(other)
+    monkeypatch.setattr(Drive, "run", slowly)
+    passes = disturb(monkeypatch, take_the_pin, 1000)
+    doomed = shop.world.spawn(be_refused())
+    await reach("an interruption", lambda: passes, 0.01)
+    assert (await other.once("search", s.Search(text=" ".join(WORDS[1:])))).hits
+    assert not doomed.done()
+    await doomed
+    assert (await shop.status_after(30, await shop.erase("p0"))).state == "complete"

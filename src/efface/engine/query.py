@@ -9,6 +9,10 @@ Ranking = list[tuple[int, int, bytes]]
 TIE = 0xFFFFFFFF
 
 
+class Interrupted(Exception):
+    """The writer took back memory that the search was reading, each time that it began."""
+
+
 class TooLong(Exception):
     """The search would hold its thread for long, and was asked to be brief."""
 

@@ -24,6 +24,8 @@ __all__ = ["Finished", "LocalIndex", "SearchView", "merged", "passes", "squared_
 squared_length = lib.squared_length  # of packed float32s; a quarter of what numpy takes to get started
 passes = filters.passes
 
+_STARTS_A_TURN = 2  # of a long search. No replacement can spoil the second.
+
 
 class SearchView(Struct, gc=False):
     """Some of a tenant's shards, as they were when the gate was open for all of them. Only `LocalIndex` makes one."""
@@ -79,7 +81,10 @@ class LocalIndex:
         return found if not found.partial and self.gate.stayed(view.shards, view.opened) else None
 
     async def search_long(self, view: SearchView, query: Query, is_whole: bool) -> Finished | Gathered | None:
-        """One at a time, with a view of this moment. It is finished only if the view has all of the tenant."""
+        """One at a time, with a view of this moment. It is finished only if the view has all of the tenant.
+
+        Raises `Interrupted` if the tenant's writer could not wait for it.
+        """
         since, self._has_searched_long = self.gate.position, False
         try:
             found = await self._disk.run(partial(self._search_in_thread, view, query, is_whole))
@@ -91,10 +96,10 @@ class LocalIndex:
         reader, asked = self._long_reader, ([(shard, view.key) for shard in view.shards], query, view.left_out(query))
         try:
             if is_whole:
-                hits, is_partial = reader.search(*asked)
+                hits, is_partial = reader.search(*asked, starts=_STARTS_A_TURN)
                 if not is_partial or reader.was_only_cut:
                     return Finished(hits, is_partial)
-            found = reader.gather(*asked)
+            found = reader.gather(*asked, starts=_STARTS_A_TURN)
             return None if found.partial else found
         finally:
             reader.wipe()

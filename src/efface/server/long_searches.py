@@ -1,4 +1,7 @@
-"""The queue of the searches that would hold the event loop for long. One runs at a time, and tenants take turns."""
+"""The queue of the searches that would hold the event loop for long. One runs at a time, and tenants take turns.
+
+A search that its tenant's writer interrupts gives up its turn, so it holds up neither erasures nor other tenants.
+"""
 
 import asyncio
 from collections import deque
@@ -7,6 +10,7 @@ from typing import Generic, TypeVar
 
 from efface.base.errors import Overloaded
 from efface.base.tasks import now_s
+from efface.engine.query import Interrupted
 
 T = TypeVar("T")
 
@@ -38,23 +42,28 @@ class LongSearches(Generic[T]):
         while self._waiting:
             waiting = self._waiting[tenant := next(iter(self._waiting))]
             self._running = tenant, (ended := asyncio.Event())
-            await _settle(*waiting.popleft())
+            if not await _settle(*(first := waiting.popleft())):
+                waiting.appendleft(first)
             ended.set()
             if self._waiting.pop(tenant):
                 self._waiting[tenant] = waiting
         self._server = self._running = None
 
 
-async def _settle(until_s: float, search: Callable[[], Awaitable[T]], reply: asyncio.Future[T]) -> None:
+async def _settle(until_s: float, search: Callable[[], Awaitable[T]], reply: asyncio.Future[T]) -> bool:
+    """False if it needs another turn."""
     if reply.done():
-        return
+        return True
     try:
         if now_s() > until_s:
             raise Overloaded(_CROWDED)
         found = await search()
+    except Interrupted:
+        return False
     except Exception as error:
         if not reply.done():
             reply.set_exception(error)
     else:
         if not reply.done():
             reply.set_result(found)
+    return True

@@ -2,7 +2,8 @@
 
 A search sees every add and hide that returned before it began. It reads the disk only for rows that did not fit in the
 memory budget. One reader serves one thread. A search that is asked to be brief raises `TooLong` if it has many words
-and many rows to look for them in, or many rows to read from the disk.
+and many rows to look for them in, or many rows to read from the disk. One that is given a number of `starts` raises
+`Interrupted` if the writer spoils them all.
 """
 
 import math
@@ -27,7 +28,7 @@ from efface.engine.index.merging import PRECISE, final_reply, merge
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.runs import RUN_FORMAT
 from efface.engine.index.terms import query_words
-from efface.engine.query import TIE, Gathered, Guests, Matches, Query, Ranking, Statistics, TooLong
+from efface.engine.query import TIE, Gathered, Guests, Interrupted, Matches, Query, Ranking, Statistics, TooLong
 
 __all__ = ["Gathered", "IndexReader", "Query", "merge"]
 
@@ -116,6 +117,7 @@ class IndexReader:
         self._sources: dict[Name, bytes] = {}  # the same, as the kernel takes them
         self._on_disk: set[bytes] = set()  # tenants whose last search read the disk
         self._missed = self._is_cut = self._is_brief = False
+        self._starts = math.inf
         self._leave(self._enter(ANY_TENANT))  # the slot's last reader may have been killed in a search
 
     def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
@@ -154,10 +156,15 @@ class IndexReader:
         return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
 
     def search(
-        self, slices: Sequence[Name], query: Query, guests: Guests | None = None, is_brief: bool = False
+        self,
+        slices: Sequence[Name],
+        query: Query,
+        guests: Guests | None = None,
+        is_brief: bool = False,
+        starts: float = math.inf,
     ) -> tuple[bytes, bool]:
         """The JSON array of hits, and whether any may be missing, as when a row could not be read."""
-        self._is_brief, self._is_cut = is_brief, False
+        self._is_brief, self._starts, self._is_cut = is_brief, starts, False
         for _ in range(_TRIES):
             if (found := self._pinned(slices, query, 0, guests)) is None:
                 self._missed = True
@@ -180,10 +187,15 @@ class IndexReader:
         return self._is_cut and not self._missed
 
     def gather(
-        self, slices: Sequence[Name], query: Query, guests: Guests | None = None, is_brief: bool = False
+        self,
+        slices: Sequence[Name],
+        query: Query,
+        guests: Guests | None = None,
+        is_brief: bool = False,
+        starts: float = math.inf,
     ) -> Gathered:
         """This node's contribution to `merge`."""
-        self._is_brief = is_brief
+        self._is_brief, self._starts = is_brief, starts
         for _ in range(_TRIES):
             if not isinstance(found := self._pinned(slices, query, lib.FOR_MERGE, guests), _Found):
                 return Gathered([], [], found is None)
@@ -258,7 +270,8 @@ class IndexReader:
         that were live at one moment between two. None if the writer leaves no such moment."""
         arena, scopes = self._arena, {scope_of(tenant) for _, tenant in slices}
         is_steady = guests is not None or not plain_kinds(query)  # these work on a copy anyway
-        while True:
+        spoiled = 0
+        while spoiled < self._starts:
             pin = self._enter(min(scopes) if len(scopes) == 1 else ANY_TENANT)
             try:
                 entries = [entry for name in slices for entry in self._entries_of(name)]
@@ -274,12 +287,21 @@ class IndexReader:
                         for at, live in zip(entries, lives, strict=True)
                     ]
                 found = None if is_steady and lives is None else self._search(entries, lives, query, flags)
-                is_whole = arena.changes == self._changes and (is_steady or self._is_calm(entries, swaps))
+                is_whole = self._are_in_place(slices, entries) and (is_steady or self._is_calm(entries, swaps))
             finally:
                 is_valid = self._leave(pin)
             if is_valid and is_whole:
                 return found
-            is_steady = True
+            is_steady, spoiled = True, spoiled + 1
+        raise Interrupted
+
+    def _are_in_place(self, slices: Sequence[Name], entries: list[int]) -> bool:
+        """Whether the slices have just these parts still. While the pin is held, no other part can get their places."""
+        now = entries
+        while self._arena.changes != self._changes:
+            self._forget_entries()
+            now = [entry for name in slices for entry in self._entries_of(name)]
+        return now == entries
 
     def _swaps(self, entries: list[int]) -> list[int]:
         return [self._arena.words[at // 8 + SWAPS] for at in entries]
