@@ -12,6 +12,7 @@ from efface.base.net.rpc import Address
 from efface.base.notices import Knock
 from efface.cluster.control.commands import Lapsed
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.keys.vault import Vault
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
 from efface.placement.checkup import Checkups
 from tests.simulation.plain import record
@@ -249,3 +250,30 @@ async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_go
     with mock.patch.object(StateFollower, "propose", propose):
         world.wires.cuts.clear()
         assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete" and store.dead
+
+
+@simulated(nodes=4)
+async def test_a_node_that_is_revoked_while_it_fetches_its_key_drops_it_before_an_erasure_completes(shop):
+    async def open_slowly(vault, name):
+        key, own = await really_open(vault, name), vault._state.nodes[node]
+        if vault._env.node == node and name == own.secret:
+            holders.append(machine.ends[vault._env.me].process)
+            await vault._mirror.wait_until(lambda: own.revoked_at)
+        return key
+
+    really_open, holders = Vault.open, []
+    await shop.store(*ADAS)
+    node, world = shop.shards[0].members[-1], shop.world
+    machine, shop = world.machines[node], shop.through(shop.shards[0].primary)
+    world.wires.taps.append(lambda _, to, call: 1e6 if to.node == node and isinstance(call, Knock) else None)
+    with mock.patch.object(Vault, "open", open_slowly):
+        machine.kill()
+        machine.start()
+        await reach("the key to be gathered", lambda: holders, 0.05)
+        cut_off(shop, node)
+        await shop.ask("remove_node", id=node)
+        await reach("an early revocation", lambda: world.etcd.state.nodes[node].has_lease, 0.05)
+        world.wires.cuts.clear()
+        await reach("the lease to end", lambda: not world.etcd.state.nodes[node].has_lease, 0.01)
+        assert all(process.dead for process in holders)
+    assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"

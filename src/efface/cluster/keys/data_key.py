@@ -81,8 +81,8 @@ class DataKeyHolder:
         else:
             await self._mirror.changed.wait(60)
 
-    async def _fetch(self) -> DataKey | None:
-        """None if the node was revoked meanwhile."""
+    async def _fetch(self) -> DataKey:
+        """Raises Reboot if the node was revoked meanwhile, since the key is then in this process's memory."""
         env, node, disk = self._env, self._node, self._env.disk
         incarnation, secret, kept = node.incarnation, node.secret, dict(node.kept)
         for path in self._unreadable():
@@ -96,7 +96,7 @@ class DataKeyHolder:
                 await self._mirror.propose(c.Revoke(env.node, incarnation))
             raise
         if node.revoked_at or node.incarnation != incarnation:
-            return None
+            raise Reboot("this node has been revoked")
         return DataKey(key, incarnation, node.derives_keys, keys)
 
     def _unreadable(self) -> list[str]:
