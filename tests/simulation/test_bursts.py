@@ -1,6 +1,7 @@
 """Whatever grows with a burst or a tenant goes in parts that fit an entry of the log, or a call."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import patch
 
 from efface.api import limits
@@ -49,14 +50,25 @@ async def test_counts_that_went_ahead_of_a_lost_receipt_count_once(clients):
         is_receipt = is_a(call, "Propose") and any(isinstance(each, c.Receipted) for each in call.commands)
         return is_receipt and sender.node not in lost and not lost.append(sender.node)
 
+    def is_third_part(sender, _, call):
+        """Its loss makes the node say the first two again."""
+        if is_part := is_a(call, "Propose") and any(isinstance(each, c.Counted) for each in call.commands):
+            parts[sender.node] += 1
+        return is_part and parts[sender.node] == 3
+
+    parts = Counter()
     delay(clients, NEVER_S, is_first_receipt)
+    delay(clients, NEVER_S, is_third_part)
     with patch.object(driver, "COUNTS_BYTES", 200):
         for erasure in (await plain.ask("erase", s.Erase(subjects(*people)))).erasures:
             await completed(plain, erasure)
             certificate = await plain.ask("certificate", id=erasure.id)
             assert (certificate["records"], certificate["removed"]["records"]) == (1, 3)
     commands = [each for raw in world.etcd.entries.raw for each in c.decode(raw).commands]
-    assert len(lost) == 3 and max(len(each.counts) for each in commands if isinstance(each, c.Counted)) < 10
+    counted = [each for each in commands if isinstance(each, c.Counted)]
+    assert len(lost) == 3 and max(len(each.counts) for each in counted) < 10
+    said = Counter((each.custodian, erasure) for each in counted for erasure in each.counts)
+    assert len(said) == 3 * len(people) and {name for (name, _), times in said.items() if times > 1} == set(lost)
 
 
 @scenario()

@@ -115,6 +115,8 @@ async def test_no_erasure_verifies_while_an_old_version_holds_it(minio, plain, p
     await set_versioning(bucket, "Suspended")
     with pytest.raises(ArchiveError, match="delete those of a/"):
         await world.leftovers("u1")
+    with pytest.raises(ArchiveError, match="delete those of a/"):
+        await world.erase("u1")
 
 
 async def test_sealed_snapshots_may_keep_versions(minio):
