@@ -43,3 +43,20 @@ async def test_one_member_that_is_short_of_memory_has_a_warning_and_stops_no_wri
     cluster = await shop.ask("cluster")
     assert cluster.healthy
     assert [short in warning for warning in cluster.warnings if "memory" in warning] == [True]
+
+
+@simulated(nodes=3)
+async def test_the_cluster_is_not_healthy_while_its_stores_alone_are_too_short_of_memory_to_write(shop):
+    await shop.store(record("r", "text"))
+    for name in "n1", "n2":
+        for env in shop.world.machines[name].envs.values():
+            env.is_short_of_memory = lambda env=env: env.me.role == "store"
+    await asyncio.sleep(5)
+    assert not await shop.is_stored(record("new", "text"))
+    for name in shop.world.machines:
+        cluster = await shop.through(name).ask("cluster")
+        assert not cluster.healthy
+        assert cluster.problems == ["shard 0 takes no writes, since the memory of n1, n2 is nearly full"]
+        assert "n1, n2: its memory is nearly full" in cluster.warnings
+    await make_short(shop, [])
+    assert (await shop.ask("cluster")).healthy

@@ -48,7 +48,7 @@ class Environment:
 
     def __post_init__(self) -> None:
         self.settings = self.config.settings
-        self.notices = Notices(self.net)
+        self.notices = Notices(self.net, lambda: self.is_short_of_memory())
         self.detours = Detours(self.net, self.me.node)
 
     @cached_property

@@ -3,6 +3,7 @@ brings the other, and the heartbeats carry both."""
 
 import logging
 import math
+from collections.abc import Callable
 
 from msgspec import Struct
 
@@ -21,6 +22,9 @@ class Notice(Struct, array_like=True, frozen=True, order=True):
     is_problem: bool  # a problem makes the cluster unhealthy, and a warning does not
 
 
+MEMORY_FULL = Notice("memory_full", "its memory is nearly full", False)
+
+
 class Checkup(Call[list[Notice]]):
     """From a node's steward to each of its processes."""
 
@@ -34,7 +38,8 @@ class Knock(Call[bool]):
 class Notices:
     """A notice stands until it is cleared or replaced by one of the same name, or its process ends."""
 
-    def __init__(self, net: Network) -> None:
+    def __init__(self, net: Network, is_short_of_memory: Callable[[], bool] = lambda: False) -> None:
+        self._is_short_of_memory = is_short_of_memory
         self._standing: dict[str, Notice] = {}
         self._unfit: tuple[str, ...] = ()
         self._told_s = -math.inf
@@ -63,4 +68,4 @@ class Notices:
 
     def _checkup(self, call: Checkup) -> list[Notice]:
         self._unfit, self._told_s = call.unfit, now_s()
-        return list(self._standing.values())
+        return [*self._standing.values(), *[MEMORY_FULL] * self._is_short_of_memory()]

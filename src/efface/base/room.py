@@ -19,3 +19,8 @@ def room_on(disk: Disk, is_unfit: bool = False, is_short_of_memory: bool = False
     free, total = disk.space()
     reserve = min(max(int(total * RESERVE_SHARE), LEAST_RESERVE_BYTES), MOST_RESERVE_BYTES, total // 3)
     return Room(free - reserve, free < reserve // 8 or (is_unfit and free <= reserve), is_short_of_memory)
+
+
+def too_many_short(short: int, members: int) -> bool:
+    """Of a shard's members, and of memory. The shard can go on without fewer than half, should they end."""
+    return short > 0 and 2 * short >= members

@@ -21,7 +21,6 @@ CHECKUP_S = 1.0
 ANSWER_S = 30.0
 SETTLED_S = 10.0  # a process that has lived this long is in no crash loop
 DISK_FULL = Notice("disk_full", "its disk is nearly full, so it takes no writes", True)
-MEMORY_FULL = Notice("memory_full", "its memory is nearly full", False)
 STARTING = Notice("starting", "it is starting", True)
 
 
@@ -54,8 +53,6 @@ class Checkups:
             found[SICK] = Notice(SICK, self._sickness, True)
         if self._room.spare_bytes <= 0:
             found[DISK_FULL.name] = DISK_FULL
-        if self._env.is_short_of_memory():
-            found[MEMORY_FULL.name] = MEMORY_FULL
         if closed := self._closed_shards():
             found["loading"] = Notice("loading", f"it is loading (shards {', '.join(map(str, closed))})", True)
         return tuple(sorted(found.values()))

@@ -2,13 +2,14 @@
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 from msgspec import Struct
 
 from efface.base.net.rpc import Address, Call
-from efface.base.notices import SICK, Knock, Notice
+from efface.base.notices import MEMORY_FULL, SICK, Knock, Notice
+from efface.base.room import too_many_short
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -89,11 +90,22 @@ class Health:
     def notices(self, *, problems: bool) -> list[str]:
         """All nodes' problems, or their warnings, each once and after the names of the nodes that have it."""
         nodes = defaultdict[str, set[str]](set)
-        for node, some in (self._said | {self._env.node: set(self.checkups.notices)}).items():
+        for node, some in self._all_said().items():
             for notice in some:
                 if notice.is_problem == problems:
                     nodes[notice.text].add(node)
         return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items())
+
+    def memory_problems(self) -> list[str]:
+        short = {node for node, some in self._all_said().items() if MEMORY_FULL in some}
+        return [
+            f"shard {number} takes no writes, since the memory of {', '.join(names)} is nearly full"
+            for number, shard in enumerate(self._state.shards)
+            if too_many_short(len(names := sorted(short.intersection(shard.members))), len(shard.members))
+        ]
+
+    def _all_said(self) -> Mapping[str, Collection[Notice]]:
+        return self._said | {self._env.node: set(self.checkups.notices)}
 
     @property
     def unfit(self) -> tuple[str, ...]:

@@ -97,7 +97,7 @@ class Overseer:
             if not plan.is_shut_out(state, name, health.away_s)
         ]
         sick = list(filter(health.is_sick, state.nodes))
-        problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick)
+        problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick) + health.memory_problems()
         if not health.in_touch or not self._mirror.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
         elif not problems and state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s():
