@@ -33,11 +33,8 @@ erasures and the operator, who can abandon both places. All these times go by `C
 
 `/readyz` stays 200 while only the lease is lacking, or a balancer would also keep erasures and the operator away.
 
-**A restore from a copy of the snapshots** also claims the originals, if it finds their marker where the log says that they are
-(`snapshots/originals.py`, `tests/snapshots/test_restore_from_copy.py`). That takes it ten seconds more. If the bundle is a copy
-too, the old cluster is left alone, since it would not heed the claim.
-
-**Left.** Where the restore cannot reach the originals, it shuts out no cluster that sees them and not the bundle
+**Left.** A restore from a copy of the snapshots claims only the copy: claiming the originals too was
+[tried and undone](restore_claims_originals.md). So it shuts out no cluster that sees them and not the bundle
 (`test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased` in `tests/known_bugs`). Only the first option
 above closes that. Nothing on a machine shows a pause in which all its clocks stood still.
 

@@ -74,12 +74,9 @@ async def require_unclaimed(store: ObjectStore, markers: Iterable[str]) -> None:
         )
 
 
-async def claim_snapshots(store: ObjectStore, marker: str) -> bool:
-    """False if the claim was there already."""
+async def claim_snapshots(store: ObjectStore, marker: str) -> None:
     with contextlib.suppress(Conflict):
         await store.swap(f"{CLAIMS}/{marker}", b"", None)
-        return True
-    return False
 
 
 async def _require_writable(store: ObjectStore) -> None:

@@ -37,7 +37,7 @@ from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
-from efface.snapshots import drill, liveness, originals, seed
+from efface.snapshots import drill, liveness, seed
 from efface.snapshots.checking import Findings, check
 from efface.snapshots.remains import Pages, Remains
 from efface.snapshots.section import Section
@@ -171,7 +171,6 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
         claimed = await succession.claim(remains.log, above=remains.state.bundle.generation, snapshots=snapshots)
-        await originals.claim(remains, claimed, open_store)
         return claimed, reading.result() if reading.done() and not reading.exception() else None
     finally:
         reading.cancel()
