@@ -11,11 +11,10 @@ And nothing stopped a deletion that had begun.
 
 **Fix.** Each step reads or claims, asks the log, and then acts on what it read. In a folder, a file is deleted by a rename
 into the writer's own drafts, which the next claim takes away. A move back claims the place before it copies.
-Not every server of buckets has conditional deletes. So no move goes back to a prefix while a node is revoked that was not when
-the earlier move began.
+Not every server of buckets has conditional deletes. So no move goes [back to a prefix that was cleared](late_delete_empties_bucket.md).
 
 **Wrong guess.** That no store can fence a deletion.
 
 **Tests.** `tests/simulation/test_revoked_movers.py`, and `test_a_claim_of_a_folder_stops_an_earlier_writer_that_is_discarding`.
 
-**Cost.** One rename for each file that a move clears. After a node is removed, a bucket that an earlier move used needs another prefix.
+**Cost.** One rename for each file that a move clears.

@@ -1,6 +1,7 @@
 """Both places are abandoned while they are away, and come back."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -92,3 +93,29 @@ async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned
     await abandon_for("/first")
     taken = await shop.ask("create_snapshot")
     assert await within(30, lambda: world.etcd.state.snapshots.is_ready(taken.id))
+
+
+@pytest.mark.parametrize("was_away", [False, True])
+@simulated()
+async def test_a_restored_cluster_moves_back_to_a_bundle_that_was_abandoned_before_the_restore(shop, was_away):
+    async def move_to(bundle, abandon):
+        operation = (await shop.ask("move_snapshots", s.Places(None, bundle, abandon=abandon))).operation
+        await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
+        assert not world.etcd.state.snapshots.moves[operation].failure
+
+    world, first = shop.world, shop.bundle.place
+    await shop.store(record("b", "text"))
+    await shop.snapshot()
+    world.stores["/second"] = SlowStore("/second", world.random)
+    with unmounted(world, first) if was_away else contextlib.nullcontext():
+        await move_to("/second", abandon=True)
+    taken = await shop.snapshot()
+    adopt_places(world)
+    await shop.restore(taken)
+    await shop.settle()
+    taken = await shop.snapshot()
+    world.stores["/first"] = world.stores[first]
+    await move_to("/first", abandon=False)
+    adopt_places(world)
+    await shop.restore(taken)
+    await reach("the restored cluster", lambda: shop.has_text("b", "text"))

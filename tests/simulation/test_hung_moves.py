@@ -1,4 +1,4 @@
-"""The leader's own mount of a place that is not in force hangs during a move, and the others can use that place."""
+"""The leader's own mount of a place hangs during a move, and the others can use that place."""
 
 import pytest
 
@@ -7,18 +7,13 @@ from tests.simulation.archive import SlowStore
 from tests.simulation.archive_faults import impaired
 from tests.simulation.loop import current
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_backups import known
 
 
-@pytest.mark.parametrize("stage", ["frozen", "switching", "clearing"])
-@pytest.mark.parametrize("setting", ["bundle_path", "snapshot_dir"])
-@simulated(encrypt=False)
-async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_in_a_move(shop, setting, stage):
+async def leader_at(shop, stage, **places):
+    """Begins a move to `/new`, and returns at the instant when it reaches that stage."""
     world, leaders = shop.world, []
-    await shop.store(record("a", "text", who="ada"), record("b", "text"))
-    await shop.snapshot()
-    old = (shop.bundle if setting == "bundle_path" else shop.archive).place
     new = world.stores["/new"] = SlowStore("/new", world.random)
     swap = new.swap
 
@@ -27,8 +22,32 @@ async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_in_a_move(shop, s
         return await swap(*arguments)
 
     new.swap = note_leader
-    move = (await shop.ask("move_snapshots", s.Places(**{setting: "/new"}))).operation
+    move = (await shop.ask("move_snapshots", s.Places(**places))).operation
     await reach("that stage", lambda: known(world).moves[move].stage == stage, 0.0001)
-    with impaired(leaders[0], old if stage == "clearing" else "/new", hangs=True):
+    return leaders[0]
+
+
+@pytest.mark.parametrize("stage", ["frozen", "switching", "clearing"])
+@pytest.mark.parametrize("setting", ["bundle_path", "snapshot_dir"])
+@simulated(encrypt=False)
+async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_in_a_move(shop, setting, stage):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    await shop.snapshot()
+    old = (shop.bundle if setting == "bundle_path" else shop.archive).place
+    leader = await leader_at(shop, stage, **{setting: "/new"})
+    with impaired(leader, old if stage == "clearing" else "/new", hangs=True):
         status = await shop.status_after(90, await shop.erase("ada"))
-        assert status.state == "complete" and not known(world).moving
+        assert status.state == "complete" and not known(shop.world).moving
+
+
+@pytest.mark.parametrize("kind", ["plain", "abandoning", "with no snapshot"])
+@simulated()
+async def test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hangs(shop, kind):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    if kind != "with no snapshot":
+        await shop.snapshot()
+    place = (shop.archive if kind == "abandoning" else shop.bundle).place
+    leader = await leader_at(shop, "switching", bundle_path="/new", abandon=kind == "abandoning")
+    with impaired(leader, place, hangs=True):
+        assert await within(60, lambda: not known(shop.world).moving)
+        assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from efface.api import schemas as s
 from efface.base.tasks import insist
 from tests.fakes.objects import MemoryStore
@@ -55,5 +57,22 @@ async def test_no_move_goes_back_to_a_bucket_that_a_revoked_node_may_be_clearing
     assert "give another prefix" in [*known(world).moves.values()][-1].failure
     paused[0].thaw()
     await shop.settle()
-    await move(shop, "s3://first")
-    assert files_of(bucket)
+    await move(shop, "s3://third")
+    assert files_of(world.stores["s3://third"]) and not files_of(bucket)
+
+
+@pytest.mark.parametrize("abandon", [False, True])
+@simulated()
+async def test_no_move_goes_back_to_a_bucket_where_a_deletion_may_yet_arrive(shop, abandon):
+    async def move(place, abandon=False):
+        world.stores.setdefault(place, MemoryStore(place=place))
+        operation = (await shop.ask("move_snapshots", s.Places(None, place, abandon=abandon))).operation
+        await reach("the move to end", lambda: not known(world).moving)
+        return known(world).moves[operation].failure
+
+    world = shop.world
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    assert not await move("s3://first") and not await move("/second")
+    assert "give another prefix" in await move("s3://first", abandon)
+    assert not await move("s3://third")

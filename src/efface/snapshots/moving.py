@@ -19,7 +19,7 @@ from typing import NoReturn
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import succession
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver, own_names
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver, own_names
 from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -35,6 +35,7 @@ from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
 ABANDONED_S = 5.0  # for which a place that is being abandoned may hang
+CLEARED = "moves/cleared"  # in a bucket: a move has sent deletions there
 
 
 class ArchiveMover:
@@ -63,7 +64,8 @@ class ArchiveMover:
     async def _advance(self, name: str, archive: Archive | None) -> None:
         move = self._snapshots.moves[name]
         stage, marker, failure = move.stage, f"moves/{name}", ""
-        new = [store for store in self._sites.at(move.target).stores if store not in self._sites.at().stores]
+        source, target = self._sites.at(), self._sites.at(move.target)
+        new = [store for store in target.stores if store not in source.stores]
         try:
             if stage == "copying":
                 await self._prepare(move, marker, archive)
@@ -71,11 +73,12 @@ class ArchiveMover:
                 async with unless_hung(new, marker):
                     await self._copy_the_rest(move, marker, archive)
             elif stage == "switching" and move.abandon:
-                await self._abandon_bundle(move)
+                async with unless_hung(target.stores, marker):
+                    await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
-                async with unless_hung(new, marker):
-                    await self._move_tail(self._sites.at(move.target), succession.move)
+                async with unless_hung([*new, source.bundle], marker):  # no pulse is written in this stage
+                    await self._move_tail(target, succession.move)
             elif stage == "clearing":
                 await self._clear(move, marker, archive)
         except ArchiveError as error:
@@ -98,10 +101,9 @@ class ArchiveMover:
             await self._require_vacant(target, archive)
         for store in (store for store in target.stores if store not in source.stores):
             await self._require_unused(store)
+            await _require_uncleared(store)
         for store in (store for store in target.stores if archive and store not in source.stores):
-            if earlier := set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
-                if _takes_any_writer(store):
-                    self._require_none_revoked(store, earlier)
+            if set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
                 await self._copies.await_all()  # as the files come back under the same names
                 await store.claim()  # which also stops a node that was revoked while it cleared a folder
         if archive and target.content is not source.content:
@@ -114,22 +116,14 @@ class ArchiveMover:
         await self._election.prove_shared(marker, move.target)
         if not move.abandon:
             await self._move_tail(target, succession.prepare_move)
+            if self._moves_tail(target):
+                await source.leave_marker(marker, source.bundle)  # by which `switching` notices that it hangs
         if archive:
             await archive.beat(self._snapshots.marker)
             await source.leave_marker(marker)
             if target.content is not source.content and sealed:
                 await target.content.claim()
                 self._copied.update(await self._copies.copy(source.content, target.content, sorted(sealed)))
-
-    def _require_none_revoked(self, bucket: ObjectStore, markers: set[str]) -> None:
-        """Since the moves of these markers began. Nobody waits for such a node, and nothing stops its deletions."""
-        began = {f"moves/{name}": move.position for name, move in self._snapshots.moves.items()}
-        since = min(began.get(marker, 0) for marker in markers)
-        if revoked := [name for name, node in self._state.nodes.items() if node.revoked_at > since]:
-            raise ArchiveError(
-                f"{revoked[0]} was revoked after an earlier move used {bucket.place}, and could still be clearing it;"
-                " give another prefix"
-            )
 
     async def _require_unclaimed(self, store: ObjectStore) -> None:
         await succession.require_unclaimed(store, [self._snapshots.marker, *self._snapshots.abandoned])
@@ -164,9 +158,12 @@ class ArchiveMover:
         """It may hold an old copy of this bundle, or one that has moved away, and nothing else."""
         (head, _), known = await target.head(), self._state.bundle
         tail = await Bundle.of(self._env.config, target.bundle).read()
-        in_use = tail and not tail.moved_to and (tail.origin != known.origin or tail.generation > known.generation)
-        if archive and head and not head.moved_to:
-            in_use = in_use or not head.opens_with(archive.secret)
+        is_ours = tail and tail.origin == known.origin and tail.generation <= known.generation
+        in_use = tail and not tail.moved_to and not is_ours
+        if archive and head and not head.moved_to and not head.opens_with(archive.secret):
+            # No head from before a restore opens. A tail that is ours, and read after it, shows that it is no later.
+            is_abandoned = not self._snapshots.abandoned.keys().isdisjoint(await target.bundle.names(MARKERS))
+            in_use = not (tail and is_ours and (tail.moved_to or is_abandoned))
         if in_use:
             raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
 
@@ -178,8 +175,7 @@ class ArchiveMover:
             raise ArchiveError(f"{store.place} holds another cluster's backups; give a place of its own")
 
     async def _require_tail(self, source: Site, target: Site) -> None:
-        moves_tail = self._state.bundle.shared and target.bundle is not source.bundle
-        if moves_tail and await Bundle.of(self._env.config, source.bundle).read() is None:
+        if self._moves_tail(target) and await Bundle.of(self._env.config, source.bundle).read() is None:
             raise ArchiveError(f"the bundle is missing from {source.bundle.place}; if it is destroyed, add --abandon")
 
     async def _require_distinct(self, source: Site, target: Site) -> None:
@@ -219,6 +215,9 @@ class ArchiveMover:
         await target.delete(sorted(present - names))
 
     async def _discard(self, move: ArchiveMove, store: ObjectStore, names: list[str]) -> None:
+        if _takes_any_writer(store) and not await store.get(CLEARED):
+            with contextlib.suppress(Conflict):
+                await store.swap(CLEARED, b"efface-cleared-1\n", None)
         await self._require_stage(move, "clearing")
         await self._copies.discard(store, names)
 
@@ -228,9 +227,12 @@ class ArchiveMover:
         if move.stage != stage:
             raise Unavailable("the move has gone on")
 
+    def _moves_tail(self, target: Site) -> bool:
+        return self._state.bundle.shared and target.bundle is not self._sites.at().bundle
+
     async def _move_tail(self, target: Site, step: Callable[[Bundle, ObjectStore], Awaitable[object]]) -> None:
-        if self._state.bundle.shared and target.bundle is not (source := self._sites.at().bundle):
-            await step(Bundle.of(self._env.config, source), target.bundle)
+        if self._moves_tail(target):
+            await step(Bundle.of(self._env.config, self._sites.at().bundle), target.bundle)
 
     async def _abandon_bundle(self, move: ArchiveMove) -> None:
         """The old one may come back, so each place that answers learns of it first. The nodes fill the new tail."""
@@ -308,6 +310,14 @@ async def _if_it_answers() -> AsyncIterator[None]:
         raise
     except (ArchiveError, TimeoutError):
         pass
+
+
+async def _require_uncleared(store: ObjectStore) -> None:
+    """A deletion may outlive its sender, nothing in a bucket stops it, and the files come back under the same names."""
+    if _takes_any_writer(store) and await store.get(CLEARED):
+        raise ArchiveError(
+            f"an earlier move has cleared {store.place}, and a late deletion could still arrive; give another prefix"
+        )
 
 
 async def _require_no_history(store: ObjectStore, prefix: str) -> None:

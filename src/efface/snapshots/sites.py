@@ -74,9 +74,9 @@ class Site:
     def is_own_marker(self, name: str) -> bool:
         return name.startswith(f"{MARKERS}/{self.cluster}-")
 
-    async def leave_marker(self, marker: str) -> None:
+    async def leave_marker(self, marker: str, only: ObjectStore | None = None) -> None:
         """Whoever finds it in both places has the archive's own storage before it, and no empty mount point."""
-        for store in self.stores:
+        for store in self.stores if only is None else [only]:
             if await store.get(marker) is None:
                 await store.swap(marker, b"efface-marker-1\n", None)
 

@@ -50,7 +50,6 @@ class ArchiveMove(Struct):
     at_ms: int
     stage: c.MoveStage = "copying"
     failure: str = ""
-    position: int = 0  # at which it began
 
     @property
     def left(self) -> dict[str, str]:
@@ -175,7 +174,7 @@ class Snapshots(Struct):
             self.trouble = ""
 
     def steer_move(
-        self, command: c.MoveArchive | c.AdvanceArchiveMove, settings: Mapping[str, object], position: int
+        self, command: c.MoveArchive | c.AdvanceArchiveMove, settings: Mapping[str, object]
     ) -> dict[str, str] | None:
         """Returns the new places, if this command puts them in force."""
         move = self.moves[name] if (name := self.moving) else None
@@ -191,9 +190,7 @@ class Snapshots(Struct):
                 move.failure, move = "it was abandoned", None
         if not move:
             source = {setting: str(settings.get(setting, "")) for setting in command.places}
-            self.moves[command.id] = ArchiveMove(
-                source, command.places, command.abandon, command.at_ms, position=position
-            )
+            self.moves[command.id] = ArchiveMove(source, command.places, command.abandon, command.at_ms)
         self.moves = dict(list(self.moves.items())[-MOVES_KEPT:])
         return None
 

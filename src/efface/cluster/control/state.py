@@ -185,7 +185,7 @@ class ClusterState(Keyring, Struct):
                 if any(len(shard.wanted) < REPLICAS for shard in self.shards):
                     self.snapshots.apply(c.EndRebuild(command.id, "too few nodes are left to spare a replica"))
             case c.MoveArchive() | c.AdvanceArchiveMove():
-                if places := self.snapshots.steer_move(command, self.settings.values, self.position):
+                if places := self.snapshots.steer_move(command, self.settings.values):
                     self.settings.change(places, self.position)
             case _ if isinstance(command, c.SnapshotCommand):
                 self.snapshots.apply(command)
