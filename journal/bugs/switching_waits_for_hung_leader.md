@@ -10,6 +10,9 @@
 **Fix.** The switch also watches the old bundle, and with `--abandon` both places that will be in force. The move's marker is now
 left in the old bundle even with no snapshots, so that there is something to write again.
 
-**Test.** `test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hangs`.
+A move with `--abandon` had the same gap while it tried the new places. That step is a few small calls, so it now fails after 25 s,
+and the role passes on.
 
-**Cost.** Erasures wait about 30 s for the role to pass on.
+**Tests.** `tests/simulation/test_hung_moves.py`.
+
+**Cost.** Erasures wait about 30 s for the role to pass on. An `--abandon` that fails so must be repeated.

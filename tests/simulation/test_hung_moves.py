@@ -51,3 +51,16 @@ async def test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hang
     with impaired(leader, place, hangs=True):
         assert await within(60, lambda: not known(shop.world).moving)
         assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"
+
+
+@pytest.mark.parametrize("hung", ["the new bundle", "the snapshots"])
+@simulated()
+async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_as_it_begins_to_abandon_a_place(shop, hung):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    await shop.snapshot()
+    leader = await leader_at(shop, "ended", snapshot_dir="/new")
+    shop.world.stores["/other"] = SlowStore("/other", shop.world.random)
+    with impaired(leader, "/other" if hung == "the new bundle" else "/new", hangs=True):
+        await shop.ask("move_snapshots", s.Places(None, "/other", abandon=True))
+        status = await shop.status_after(90, await shop.erase("ada"))
+        assert status.state == "complete" and not known(shop.world).moving

@@ -29,14 +29,21 @@ async def unless_hung(stores: Sequence[ObjectStore], marker: str) -> AsyncIterat
             await asyncio.sleep(PROBE_S)
             await attempt_all(map(rewrite, stores))
 
+    async with limited(stores, None) as limit:
+        probing = asyncio.create_task(probe()) if stores else None
+        try:
+            yield
+        finally:
+            if probing:
+                probing.cancel()
+
+
+@contextlib.asynccontextmanager
+async def limited(stores: Sequence[ObjectStore], limit_s: float | None = HUNG_S) -> AsyncIterator[asyncio.Timeout]:
+    """For a few small calls, where there is no marker yet."""
     try:
-        async with (limit := asyncio.timeout(None)):
-            probing = asyncio.create_task(probe()) if stores else None
-            try:
-                yield
-            finally:
-                if probing:
-                    probing.cancel()
+        async with (limit := asyncio.timeout(limit_s)):
+            yield limit
     except TimeoutError:
         if not limit.expired():
             raise

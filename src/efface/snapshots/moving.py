@@ -30,7 +30,7 @@ from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
 from efface.snapshots.copying import Copies
 from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
-from efface.snapshots.hanging import Hung, unless_hung
+from efface.snapshots.hanging import Hung, limited, unless_hung
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
@@ -67,7 +67,10 @@ class ArchiveMover:
         source, target = self._sites.at(), self._sites.at(move.target)
         new = [store for store in target.stores if store not in source.stores]
         try:
-            if stage == "copying":
+            if stage == "copying" and move.abandon:  # erasures wait, and no pulse is written
+                async with limited(target.stores):
+                    await self._prepare(move, marker, archive)
+            elif stage == "copying":
                 await self._prepare(move, marker, archive)
             elif stage == "frozen" and archive:
                 async with unless_hung(new, marker):
