@@ -15,7 +15,7 @@ from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
-from efface.base.room import Room, room_on
+from efface.base.room import Room, room_on, too_many_short
 from efface.base.tasks import Signal, every, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
@@ -353,10 +353,10 @@ class Primary:
         return sorted(node for node, room in self._rooms().items() if room.spare_bytes <= self._uncommitted_bytes)
 
     def short_of_memory(self) -> list[str]:
-        """The members that are, if they are half or more. The shard can go on without fewer, should they end."""
+        """The members that are, if they are too many."""
         rooms = self._rooms()
         short = sorted(node for node, room in rooms.items() if room.is_short_of_memory)
-        return short if 2 * len(short) >= len(rooms) else []
+        return short if too_many_short(len(short), len(rooms)) else []
 
     @property
     def may_grow(self) -> bool:
