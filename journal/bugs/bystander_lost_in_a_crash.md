@@ -1,5 +1,7 @@
 # A stub was made before its other people were listed
 
+The list and its tests are gone: [the ledger now decides](found_from_the_log.md).
+
 - **Found by** a developer (a model), with [the list](shared_record_not_found.md). A tester (a model) showed it with a spread
   and one clean restart. Script: `spread_loses_bystanders`.
 - **How it showed.** Ben's only record went with Ada's erasure. His own erasure later said `found: false`.

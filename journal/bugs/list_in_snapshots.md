@@ -1,5 +1,7 @@
 # An erased person's digest stayed in the saved list of bystanders
 
+The list and its tests are gone: [the ledger now decides](found_from_the_log.md).
+
 - **Found by** a tester (a model), with `restore_lists_erased_person_again.py` and `list_outlives_deleted_snapshot.py`.
 - **How it showed.** Ada's erasure lists Ben, a snapshot is taken, and Ben is erased. A restore or a `give-up` put his digest
   back in every replica, until the tenant's next erasure. And it stayed in a content file that a later snapshot shared,

@@ -1,5 +1,7 @@
 # Old data folders listed an erased person again
 
+The list and its tests are gone: [the ledger now decides](found_from_the_log.md).
+
 - **Found by** a developer (a model), in the simulation, in a search for more of [the list's leaks](list_in_snapshots.md).
 - **How it showed.** Ada's erasure lists Ben as a bystander, all data folders are copied, and Ben is erased. The nodes start from
   the copies with `--trust-disk`. Ben's keyed digest was in the replicas' list again, until the tenant's next erasure.

@@ -1,5 +1,7 @@
 # A person whose only record went with another's erasure was reported as not found
 
+The list and its tests are gone: [the ledger now decides](found_from_the_log.md).
+
 Known from the first work on [reports](../reports.md) (K15).
 
 **How it showed.** A ticket names Ada and Ben. Ada's erasure takes it, or the ticket's own does. Ben's later erasure said

@@ -8,7 +8,6 @@ import pytest
 
 from efface.cli.exits import Exit
 from efface.client import Artifact, Chunk, Client, Parent, Record, Refused
-from efface.engine.bystanders import MOST_LISTED
 
 INPUTS = Path(__file__).parent / "inputs"
 RENEE = "ren\u00e9e@example.com"
@@ -102,7 +101,7 @@ def test_a_hash_of_an_address_is_said_to_have_found_nothing(efface, client, tena
 
 
 def test_the_command_does_not_say_that_nothing_was_found_where_nobody_can_tell(efface, client, tenant):
-    mailings = range(MOST_LISTED // 999 + 1)
+    mailings = range(33)
     client.put_records(tenant, [Record(f"m{m}", ["ada", *(f"p{m}_{at}" for at in range(999))]) for m in mailings])
     client.erase(tenant, "ada").wait()
     for words in ["p0_1"], ["p0_2", "--wait"]:

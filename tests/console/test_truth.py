@@ -7,7 +7,6 @@ import pytest
 from playwright.sync_api import expect
 
 from efface.client import Client, Record
-from efface.engine.bystanders import MOST_LISTED
 from tests.console.test_console import path, sign_in, total
 from tests.http.live import PATIENCE_S
 from tests.proxies import proxy
@@ -103,7 +102,7 @@ def test_a_typo_that_is_blocked_is_said_to_have_found_nothing(erasing, tenant):
 
 
 def test_the_form_does_not_say_that_nothing_was_found_where_nobody_can_tell(page, cluster, tenant):
-    mailings = [["ada", *(f"p{m}_{at}" for at in range(999))] for m in range(MOST_LISTED // 999 + 1)]
+    mailings = [["ada", *(f"p{m}_{at}" for at in range(999))] for m in range(33)]
     with Client(cluster.client_toml) as client:
         client.put_records(tenant, [Record(f"m{m}", people) for m, people in enumerate([*mailings, ["cy"]])])
         client.erase(tenant, "ada").wait()

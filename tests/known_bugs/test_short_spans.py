@@ -1,4 +1,4 @@
-"""What goes wrong only in the moments after a start, during a sweep, or while a very large person is hidden."""
+"""What goes wrong only in the moments after a start, or while a very large person is hidden."""
 
 import asyncio
 
@@ -8,49 +8,12 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.engine import traces
 from efface.engine.untagged import Addresses
-from efface.shard.calls import LogReached
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import simulated
 from tests.simulation.steps import calls_by_step
-from tests.simulation.test_bystanders import UNKNOWN, is_purged, restart
-from tests.simulation.test_counts import no_purge, told
-from tests.simulation.test_large_erasures import NAMES, held, under_way
-
-__all__ = ["held", "under_way"]  # fixtures
-
-
-@known_bug("bystander_lost_in_a_crash")
-@simulated(purge_interval_s=120.0)
-async def test_a_person_is_listed_though_all_replicas_crash_after_a_sweep_that_reached_no_primary(shop):
-    def cut(_, __, call):
-        return 1e6 if isinstance(call, LogReached) else None
-
-    await shop.store(s.Record("shared", ["ada", "ben"]))
-    with no_purge():
-        shop.world.wires.taps.append(cut)
-        erasure = await shop.erase("ada")
-        need(await within(300, lambda: is_purged(shop)), "a sweep")
-        await restart(shop)
-        shop.world.wires.taps.remove(cut)
-    await shop.certificate(erasure)
-    assert await told(shop, await shop.erase("ben")) == UNKNOWN
-
-
-@known_bug("bystander_lost_in_a_crash")
-@simulated(nodes=1)
-async def test_a_person_is_listed_though_all_replicas_crash_after_a_call_has_made_a_stub(shop, held, under_way):
-    await shop.store(*(s.Record(name, ["ann", f"with {name}"], [s.Chunk("canary")]) for name in NAMES))
-    jobs = await shop.lease("embed", lease_s=600)
-    with no_purge():
-        erasure = await shop.erase("ann")
-        await asyncio.sleep(0.1)
-        await shop.complete(*jobs)
-        held.clear()
-        await restart(shop)
-    await shop.certificate(erasure)
-    assert {await told(shop, await shop.erase(f"with {name}")) for name in NAMES} == {UNKNOWN}
+from tests.simulation.test_bystanders import restart
 
 
 @known_bug("flip_hides_in_one_step")

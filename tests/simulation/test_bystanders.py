@@ -6,33 +6,22 @@ import msgspec
 import pytest
 
 from efface.api import schemas as s
-from efface.base.digests import unpack
-from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
-from efface.engine import bystanders
 from efface.erasure import reached
-from efface.shard.calls import TakeRecords
+from efface.shard.calls import LogReached, TakeRecords
 from efface.snapshots.format import content
 from tests.set_up import need
-from tests.simulation import inspection
 from tests.simulation.bundling import Backup, running_on
 from tests.simulation.scripted import Tenant, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_counts import no_purge, told
 from tests.simulation.test_forgetting import named
+from tests.simulation.test_large_erasures import NAMES, held, under_way
 from tests.simulation.test_old_storage import start_bare
 
+__all__ = ["held", "under_way"]  # fixtures
+
 UNKNOWN, NOTHING = (None, 0, True), (False, 0, False)
-
-
-def listed(shop):
-    """On the disks of the first shard's replicas, which must agree."""
-    world, tenant = shop.world, shop.world.digests.tenant(shop.name)
-    items = (
-        inspection.items_on(world.machines[node], 0, tenant).get(bystanders.KEY) for node in shop.shards[0].members
-    )
-    [packed] = {item.body.detail if item else b"" for item in items}
-    return set(unpack(packed))
 
 
 async def restart(shop):
@@ -60,106 +49,141 @@ async def test_a_person_whose_record_went_with_another_is_not_reported_as_unknow
     if between:
         await between(shop)
     ben, typo = (await shop.ask("erase", s.Erase([s.Target("ben"), s.Target("bne")]))).erasures
-    assert ben.found is not False and typo.found is not True
-    assert [await told(shop, ben.id), await told(shop, typo.id)] == [
-        UNKNOWN,
-        UNKNOWN if between is restore else NOTHING,  # a restore may have lost anybody's record
-    ]
+    assert (ben.found, typo.found) == (None, None)
+    assert [await told(shop, ben.id), await told(shop, typo.id)] == [UNKNOWN, UNKNOWN]
+    assert (await shop.ask("preview", s.Preview([s.Target("ben")]))).results[0].found is None
     assert (await shop.ask("erase", s.Erase([s.Target("ben")]))).erasures[0].found is None
 
 
-@simulated()
-async def test_only_those_with_no_record_left_are_listed_and_only_until_their_own_erasure(shop):
-    await shop.store(s.Record("shared", ["ada", "ben", "cy", "dee"]), s.Record("other", ["cy"]))
+async def answers(shop, **target):
+    """What the reply and the status say."""
+    [reply] = (await shop.ask("erase", s.Erase([s.Target(**target)]))).erasures
+    return reply.found, await told(shop, reply.id)
+
+
+@pytest.mark.parametrize("between", [None, restart, spread])
+@simulated(shards=2)
+async def test_a_typing_error_is_reported_while_no_erasure_has_taken_a_shared_record(shop, between):
+    await shop.store(s.Record("own", ["ada"]), s.Record("shared", ["ben", "cy"]))
     await shop.certificate(await shop.erase("ada"))
-    tenant = shop.world.digests.tenant(shop.name)
-    ben, dee = (shop.world.digests.of(tenant, "subject", name) for name in ("ben", "dee"))
-    assert (listed(shop), named(shop, "shared")) == ({ben, dee}, {b""})
-    await shop.certificate(await shop.erase("ben"))
-    assert listed(shop) == {dee}
-    await shop.store(s.Record("new", ["dee"]))
-    assert [await told(shop, await shop.erase(name)) for name in ("cy", "dee")] == [(True, 1, False)] * 2
-    assert not listed(shop)
+    if between:
+        await between(shop)
+    assert await answers(shop, subject="bne") == (False, NOTHING)
 
 
-async def list_ben_and_cy(shop):
-    """Returns Ben's digest."""
+@simulated()
+async def test_a_shared_record_casts_doubt_only_on_later_erasures_of_people(shop):
+    await shop.store(s.Record("shared", ["ada", "ben", "cy"]), s.Record("other", ["cy"]))
+    with no_purge():
+        before = await shop.erase("bne")
+        await shop.erase("ada")
+    assert await told(shop, before) == NOTHING
+    assert await answers(shop, record="shraed") == (False, NOTHING)
+    assert await answers(shop, subject="cy") == (True, (True, 1, False))
+    assert named(shop, "shared") == {b""}
+
+
+@simulated()
+async def test_an_erasure_that_no_witness_has_vouched_for_casts_doubt(shop):
+    await shop.store(s.Record("own", ["ada"]))
+    with no_purge():
+        erasure = await shop.erase("ada")
+        [early] = (await shop.ask("erase", s.Erase([s.Target("bne")]))).erasures
+        await restart(shop)
+    await shop.certificate(erasure)
+    assert (early.found, await answers(shop, subject="ben")) == (None, (None, UNKNOWN))
+
+
+@simulated()
+async def test_a_person_is_not_reported_as_unknown_by_a_replica_that_caught_up_with_a_stub(shop):
+    await shop.store(s.Record("other", ["cy"]))
+    first, second, _ = shop.shards[0].members
+    with no_purge():
+        shop.world.machines[first].kill(power=True)
+        await shop.through(second).store(s.Record("shared", ["ada", "ben"]))
+        erasure = await shop.through(second).erase("ada")
+        shop.world.machines[first].start()
+        await shop.settle()
+        await restart(shop)
+    await shop.certificate(erasure)
+    assert await answers(shop, subject="ben") == (None, UNKNOWN)
+
+
+async def take_the_record_of_ben_and_cy(shop):
     await shop.store(s.Record("shared", ["ada", "ben", "cy"]), *(s.Record(f"r{at}", ["dee"]) for at in range(8)))
     await shop.certificate(await shop.erase("ada"))
-    return shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ben")
 
 
 @pytest.mark.parametrize("loss", ["give-up", "restore"])
 @simulated(nodes=7, evict_after_s=10.0)
-async def test_a_snapshot_does_not_list_an_erased_person_again(shop, loss):
-    ben, snapshot = await list_ben_and_cy(shop), await shop.snapshot()
+async def test_the_doubt_outlives_a_loss(shop, loss):
+    await take_the_record_of_ben_and_cy(shop)
+    snapshot = await shop.snapshot()
     await shop.certificate(await shop.erase("ben"))
     if loss == "give-up":
         await lose_and_give_up(shop)
     else:
         await shop.restore(snapshot)
         await shop.settle()
-    assert ben not in listed(shop)
     assert await told(shop, await shop.erase("cy")) == UNKNOWN
 
 
 @simulated()
-async def test_no_snapshot_holds_the_list(shop, monkeypatch):
+async def test_neither_a_snapshot_nor_the_log_names_the_other_people(shop, monkeypatch):
     pack, saved = content.pack, []
     monkeypatch.setattr(content, "pack", lambda name, items, plain: saved.extend(items) or pack(name, items, plain))
-    ben = await list_ben_and_cy(shop)
+    await take_the_record_of_ben_and_cy(shop)
     await shop.snapshot()
-    assert ben in listed(shop) and saved
-    assert ben not in msgspec.msgpack.encode(saved)
+    ben = shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ben")
+    assert saved and ben not in msgspec.msgpack.encode(saved)
+    assert not any(ben in raw for raw in shop.world.etcd.entries.raw)
 
 
 async def erase_ada_during_another_purge(shop, then):
     """That purge meets her record before the primary has looked at it. Once it is gone, something happens."""
     await shop.store(s.Record("first", ["cy"]), s.Record("shared", ["ada", "ben"]))
-    listing, calls = reached._list_bystanders, []
+    listing, calls = reached._reached, []
 
     async def hold_all_but_the_first(*arguments):
         calls.append(arguments)
         if len(calls) == 1:
-            await listing(*arguments)
             await shop.erase("ada")
         else:
             await asyncio.sleep(8)
-            await listing(*arguments)
+        return await listing(*arguments)
 
-    reached._list_bystanders = hold_all_but_the_first
+    reached._reached = hold_all_but_the_first
     try:
         await shop.erase("cy")
         await reach("the record to be purged", lambda: is_purged(shop), 0.1)
         await then(shop)
         await shop.certificate(await shop.erase("ada"))
     finally:
-        reached._list_bystanders = listing
+        reached._reached = listing
 
 
 @pytest.mark.parametrize(
     "then", [Tenant.settle, lambda shop: shop.fail_over(0), restart], ids=["nothing", "a failover", "a crash of all"]
 )
 @simulated()
-async def test_a_person_is_listed_though_the_purge_of_an_earlier_erasure_takes_the_record(shop, then):
+async def test_a_person_is_not_called_unknown_though_the_purge_of_an_earlier_erasure_takes_the_record(shop, then):
     await erase_ada_during_another_purge(shop, then)
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
 
 
 @simulated(purge_interval_s=120.0)
-async def test_a_person_is_listed_though_all_replicas_crash_after_a_sweep_has_taken_the_record(shop):
+async def test_a_person_is_not_called_unknown_though_all_replicas_crash_after_a_sweep_has_taken_the_record(shop):
     await shop.store(s.Record("shared", ["ada", "ben"]))
     with no_purge():
         await shop.erase("ada")
         need(await within(200, lambda: is_purged(shop)), "a sweep")
-        assert len(listed(shop)) == 1
         await restart(shop)
     await shop.certificate(await shop.erase("ada"))
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
 
 
 @simulated(shards=3)
-async def test_a_person_is_listed_though_the_record_is_erased_as_it_moves(shop):
+async def test_a_person_is_not_called_unknown_though_the_record_is_erased_as_it_moves(shop):
     people = [f"with {at}" for at in range(24)]
     await shop.store(*(s.Record(name, ["ada", name]) for name in people))
     copies = []
@@ -179,18 +203,39 @@ async def test_a_person_is_listed_though_the_record_is_erased_as_it_moves(shop):
     assert {await told(shop, await shop.erase(name)) for name in people} == {UNKNOWN}
 
 
-@simulated()
-async def test_the_log_does_not_say_that_a_person_was_listed_if_a_record_of_hers_is_counted(shop):
-    ben = await list_ben_and_cy(shop)
-    await shop.store(s.Record("new", ["ben"]))
-    assert await told(shop, await shop.erase("ben")) == (True, 1, False)
-    commands = [each for raw in shop.world.etcd.entries.raw for each in c.decode(raw).commands]
-    assert ben not in listed(shop) and not any(isinstance(each, c.LogBystanders) for each in commands)
+@simulated(purge_interval_s=120.0)
+async def test_a_person_is_not_called_unknown_though_all_replicas_crash_after_a_sweep_that_reached_no_primary(shop):
+    def cut(_, __, call):
+        return 1e6 if isinstance(call, LogReached) else None
+
+    await shop.store(s.Record("shared", ["ada", "ben"]))
+    with no_purge():
+        shop.world.wires.taps.append(cut)
+        erasure = await shop.erase("ada")
+        need(await within(300, lambda: is_purged(shop)), "a sweep")
+        await restart(shop)
+        shop.world.wires.taps.remove(cut)
+    await shop.certificate(erasure)
+    assert await told(shop, await shop.erase("ben")) == UNKNOWN
+
+
+@simulated(nodes=1)
+async def test_nobody_is_called_unknown_though_all_replicas_crash_after_a_call_has_made_a_stub(shop, held, under_way):
+    await shop.store(*(s.Record(name, ["ann", f"with {name}"], [s.Chunk("canary")]) for name in NAMES))
+    jobs = await shop.lease("embed", lease_s=600)
+    with no_purge():
+        erasure = await shop.erase("ann")
+        await asyncio.sleep(0.1)
+        await shop.complete(*jobs)
+        held.clear()
+        await restart(shop)
+    await shop.certificate(erasure)
+    assert {await told(shop, await shop.erase(f"with {name}")) for name in NAMES} == {UNKNOWN}
 
 
 @simulated()
-async def test_a_listed_person_is_not_reported_as_unknown_if_the_tenant_is_erased_next(shop):
-    await list_ben_and_cy(shop)
+async def test_a_bystander_is_not_reported_as_unknown_if_the_tenant_is_erased_next(shop):
+    await take_the_record_of_ben_and_cy(shop)
     with no_purge():
         erasures = await shop.erase("ben"), await shop.erase("dee"), await shop.erase(everything=True)
     assert [await told(shop, erasure) for erasure in erasures[:2]] == [UNKNOWN, (True, 8, False)]
@@ -200,16 +245,6 @@ def trust_old_folders(shop, backup):
     for machine in shop.world.machines.values():
         machine.standing = Standing(trusted=True)
     running_on(shop.world, backup).__enter__()
-
-
-@simulated()
-async def test_old_folders_that_are_trusted_list_no_erased_person_again(shop):
-    ben, backup = await list_ben_and_cy(shop), Backup(shop.world)
-    await shop.certificate(await shop.erase("ben"))
-    trust_old_folders(shop, backup)
-    await shop.ask("get_record", id="r0")
-    assert await within(300, lambda: ben not in listed(shop), 10)
-    assert len(listed(shop)) == 1
 
 
 @simulated()
@@ -240,16 +275,7 @@ def is_purged(shop):
 
 
 @simulated()
-async def test_past_the_longest_list_nobody_is_reported_as_unknown(shop, monkeypatch):
-    monkeypatch.setattr(bystanders, "MOST_LISTED", 2)
-    await shop.store(s.Record("shared", ["ada", "ben", "cy", "dee"]), s.Record("other", ["eve"]))
-    await shop.certificate(await shop.erase("ada"))
-    assert len(listed(shop)) == 1
-    assert [await told(shop, await shop.erase(name)) for name in ("ben", "eve")] == [UNKNOWN, (True, 1, False)]
-
-
-@simulated()
-async def test_a_person_is_listed_again_after_a_restore_from_before_the_other_erasure(shop):
+async def test_a_person_is_not_called_unknown_after_a_restore_from_before_the_other_erasure(shop):
     await shop.store(s.Record("shared", ["ada", "ben"]))
     snapshot = await shop.snapshot()
     await shop.certificate(await shop.erase("ada"))

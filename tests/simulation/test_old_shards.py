@@ -242,7 +242,7 @@ def test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she
         await asyncio.sleep(130)
         assert await state_of(world, erasure) == "complete" and stored() == 3 * [b""]
         repeat = await world.ask("erase", "t", s.Erase([s.Target(subject="ada"), s.Target(subject="nobody")]))
-        assert [each.found for each in repeat.erasures] == [True, False]
+        assert [each.found for each in repeat.erasures] == [True, None]  # the ticket was shared
         again = s.WriteRecords([s.Record("ticket", ["bob"], [s.Chunk(KEPT)])])
         assert (await insist(lambda: world.ask("write_records", "t", again))).results[0].status == "erased"
 

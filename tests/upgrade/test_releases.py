@@ -121,6 +121,8 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert (old.found, old.records, old.references) == (True, None if is_early else 1, ["CASE-1"])
         (job,) = until(lambda: client.lease_jobs(["outside"]))
         assert len(job.inputs) == 2
+        [stranger] = client.erase(old.tenant, "stranger").wait()
+        assert stranger.found is None  # that release did not say whose records its erasures took
 
         for tenant in ("plain", "spread"):
             version = client.get_record(tenant, "r4").version

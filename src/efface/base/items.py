@@ -16,7 +16,7 @@ class Kind(IntEnum):
     RECORD = 1
     ARTIFACT = 2
     REMOTE_RECORD = 3  # stands for a record of another shard, so that artifacts here can name it
-    WATERMARK = 4  # a slice's own note: how far the nightly job has come, or its bystanders
+    WATERMARK = 4  # a slice's own note: how far the nightly job has come
 
 
 class Head(Struct, array_like=True, frozen=True, gc=False):

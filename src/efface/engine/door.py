@@ -44,15 +44,15 @@ class Door:
         self._state, self.logged = state, tombstones
         self.has_old_files = False  # then a record may lack the subject by which it was erased, as after a restore
 
-    def tombstones(self, tenant: bytes, heads: Sequence[Head], by: int | None = None) -> set[bytes]:
-        """The erased ones among these records and their subjects. `by` leaves out the targets of later erasures."""
+    def tombstones(self, tenant: bytes, heads: Sequence[Head]) -> set[bytes]:
+        """The erased ones among these records and their subjects."""
         known = self._state.tenants[tenant]
         if not known.erased_at:
             return set()
         digests = {digest for head in heads for digest in digests_of(head)}
         if known.gone:
             return digests
-        erased = self.logged.among(list(digests), self._state.position if by is None else by)
+        erased = self.logged.among(list(digests), self._state.position)
         links = self._state.links.get(tenant)
         if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
             erased |= self.logged.reached([head.key for head in heads], through)

@@ -2,14 +2,13 @@
 
 import asyncio
 from collections.abc import Set
-from itertools import filterfalse, islice
+from itertools import islice
 
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
-from efface.base.items import Item, Kind
+from efface.base.items import Item
 from efface.base.tasks import paced, paced_by
-from efface.engine.coverage import covers
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.segment_store import SegmentStore
 
@@ -52,35 +51,16 @@ def _without(stub: Item, subjects: Set[bytes]) -> Item:
 
 async def _write_stubs(slice_: Slice, forgotten: Set[bytes]) -> None:
     hidden, metrics = slice_.catalog.hidden, slice_.context.env.metrics
-    left: set[bytes] = set()
-    # From a copy: each look at the front of a dict walks past all that has been deleted there.
-    while not slice_.closed and (waiting := list(filterfalse(left.__contains__, hidden))):
-        due = filter(hidden.__contains__, waiting)
+    while hidden and not slice_.closed:
+        # From a copy: each look at the front of a dict walks past all that has been deleted there.
+        due = filter(hidden.__contains__, list(hidden))
         while not slice_.closed and (keys := list(islice(due, STEP_ITEMS // 2))):
-            left |= with_unlisted_people(slice_, keys)
-            keys = list(filterfalse(left.__contains__, keys))
             before = sum(map(slice_.segment_store.stored_bytes, keys))
             slice_.admit([_without(stub, forgotten) for stub in slice_.copies(keys)])
             stubs = sum(map(slice_.segment_store.stored_bytes, keys))
             metrics["efface_purge_bytes_erased_total"] += before
             metrics["efface_purge_bytes_written_total"] += stubs
             await asyncio.sleep(0)
-
-
-def with_unlisted_people(slice_: Slice, keys: list[bytes]) -> set[bytes]:
-    """Those hidden records that name people whom the primary may have yet to list (bystanders.py).
-
-    They keep their heads, which alone say so after a crash. Their own erasure's purge comes later, and takes them.
-    """
-    catalog, door, through = slice_.catalog, slice_.context.door, slice_.bystanders.listed_through
-    if slice_.context.state.tenants[slice_.tenant].erased_at <= through:
-        return set()
-    hidden = map(catalog.heads.__getitem__, filter(catalog.hidden.__contains__, keys))
-    heads = [head for head in hidden if head.kind is Kind.RECORD and not head.purged]
-    owed = door.tombstones(slice_.tenant, heads, through) | door.lost_with_a_subject(slice_, heads)
-    later = [head for head in heads if not covers(owed, head)]
-    erased = door.tombstones(slice_.tenant, later)
-    return {head.key for head in later if covers(erased, head) and not erased.issuperset(unpack(head.subjects))}
 
 
 def needs_purge(slice_: Slice) -> bool:
@@ -108,8 +88,6 @@ async def _empty_sparse_files(slice_: Slice) -> None:
         while not slice_.closed and (sparse := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
             async for keys in paced_by(filter(is_known, sparse), STEP_BYTES, weight_of):
                 async with slice_.parsing(keys):
-                    if with_unlisted_people(slice_, keys):  # of an erasure that has just come
-                        return
                     slice_.admit(slice_.copies(list(filter(is_known, keys))))
             await asyncio.sleep(0)
 

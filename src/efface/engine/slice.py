@@ -17,7 +17,6 @@ from efface.base.tasks import paced, paced_by
 from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
-from efface.engine.bystanders import Bystanders, subjects_of
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.effort import STEP_US, parsing_us
@@ -115,7 +114,6 @@ class Slice:
         self.phrases = Phrases()
         self.untagged = Untagged()
         self.unconfirmed = Unconfirmed()
-        self.bystanders = Bystanders(lambda key: self.catalog.heads.get(key), self.stored)
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
@@ -185,9 +183,6 @@ class Slice:
                 kept.update(zip(part, self.admit([items[at] for at in part], new), strict=True))
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, items)
-        if self.is_hiding:  # a write that is under way may make a stub of a record before its turn
-            replaced = (self.catalog.heads.get(item.head.key) for item in screened if item.head.purged)
-            self._note_bystanders([head for head in replaced if head and head.kind is Kind.RECORD])
         try:
             self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, new)
         except Exception as error:
@@ -437,7 +432,7 @@ class Slice:
         hidden = [
             head for key in keys if key in catalog.hidden and (head := catalog.heads[key]).kind is not Kind.ARTIFACT
         ]
-        erased = self._note_bystanders(hidden)
+        erased = self.context.door.tombstones(self.tenant, hidden) if hidden else set()
         stubs = {head.key: record_stub(head, erased) for head in hidden}
         read = (self.stored(key) for key in keys if key not in stubs)
         items = [stubs.get(key) or next(read) for key in keys]
@@ -445,13 +440,6 @@ class Slice:
             artifact_stub(self, item) if item.head.kind is Kind.ARTIFACT and item.head.key in catalog.hidden else item
             for item in items
         ]
-
-    def _note_bystanders(self, heads: list[Head]) -> set[bytes]:
-        """Of records that are about to become stubs. Returns the tombstones that cover them."""
-        erased = self.context.door.tombstones(self.tenant, heads) if heads else set()
-        if erased and (others := subjects_of(heads) - erased):
-            self.bystanders.note_dropped(others, self.context.door.logged.newest(list(erased)))
-        return erased
 
     def is_erased(self, head: Head) -> bool:
         """Of a stored record: whether it is dead, or only waits for its step."""

@@ -18,7 +18,6 @@ class PeerView:
         self._slice = slice_
         self.context, self.shard, self.tenant = slice_.context, slice_.shard, slice_.tenant
         self.catalog = slice_.catalog  # heads and lineage, which hold no content
-        self.bystanders = slice_.bystanders
 
     def export(self, keys: list[bytes]) -> tuple[list[Item], int]:
         """The items of as many of the first keys as make a batch, the dead as stubs, and how many keys that used."""

@@ -46,8 +46,8 @@ class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
     erasures: list[bytes]
 
 
-class MayHaveLost(ToLedger[bool]):
-    """Whether the tenant may have lost records, of which no trace is left."""
+class MayHaveLost(ToLedger[tuple[bool, int | None]]):
+    """Whether the tenant may have lost anybody's records with no trace, and `Ledger.doubted_after`."""
 
 
 class TookRecords(ToLedger[dict[bytes, bool | None]]):

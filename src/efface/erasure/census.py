@@ -5,6 +5,8 @@ The ledger keeps those ranges, so every replica goes by the same ones, and no re
 
 A replica that is in sync at that entry is a *witness*: it counts then, and its count is exact. Any other counts what
 is left when it purges. That may be less, since records move, and a start destroys an erased tenant's files unread.
+
+With its count, a witness vouches that the erasure took no record of another person, unless it logs it as *shared*.
 """
 
 import asyncio
@@ -36,12 +38,13 @@ class _Due(NamedTuple):
     slice: Slice
     target: bytes
     position: int
-    steps: Iterator[list[int] | None]
+    steps: Iterator["_Count | None"]
 
 
 class _Count(NamedTuple):
     position: int
     copies: list[int]  # in the order of REMOVED. Empty for a record that had been purged before it was asked for
+    is_shared: bool = False  # a record names another person, or is a stub that no longer says
 
 
 class Census:
@@ -63,7 +66,7 @@ class Census:
 
     async def report(self, replica: Replica, debt: Debt) -> None:
         """Before the purge, after which no stub says whose it was. So the log has the counts if this process ends."""
-        copies, records = await self._copies(replica, debt), await self._records(replica, debt)
+        copies, (records, shared) = await self._copies(replica, debt), await self._records(replica, debt)
         (position, logged), counts, fresh = self._logged.get(debt.shard, (0, {})), Counts(), Counts()
         async for some in paced(copies | records, HEADS_A_STEP):
             counts |= {one: [records.get(one, 0), *copies.get(one, [0] * len(REMOVED))] for one in some}
@@ -71,7 +74,7 @@ class Census:
         if fresh or position != debt.position:  # a purge that fails is tried again every second
             first = min((asked[0].position for asked in debt.asked.values()), default=debt.position + 1)
             exact = max(first - 1, self._witness_after[debt.shard]), debt.position
-            await log_counts(self._store.mirror, self._me, debt.shard, fresh, exact)
+            await log_counts(self._store.mirror, self._me, debt.shard, fresh, exact, shared)
             self._logged[debt.shard] = debt.position, counts
 
     async def _copies(self, replica: Replica, debt: Debt) -> dict[bytes, list[int]]:
@@ -93,20 +96,26 @@ class Census:
             del counted[target]
         return removed
 
-    async def _records(self, replica: Replica, debt: Debt) -> dict[bytes, int]:
-        """Stubs count too: a write that met the tombstone on its way here left only that."""
-        found: dict[bytes, int] = {}
+    async def _records(self, replica: Replica, debt: Debt) -> tuple[dict[bytes, int], dict[bytes, int]]:
+        """By erasure, and then `Counted.shared`.
+
+        Stubs count too: a write that met the tombstone on its way here left only that.
+        """
+        found, shared = dict[bytes, int](), dict[bytes, int]()
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
             for tenant, target, asked in some:
                 copies, slice_ = self._kept(debt.shard, target, asked), replica.find(tenant)
                 keys, count, stubs = _covered(slice_, debt, target) if slice_ else [], copies[0] if copies else 0, 0
+                is_shared = bool(copies) and self._counted[debt.shard][target].is_shared
                 if keys == [target] and (copies == [] or asked.position <= self._witness_after[debt.shard]):
                     keys = []  # the stub does not say which erasure made it
                 async for part in paced(keys if len(keys) > count else (), HEADS_A_STEP):
                     stubs += sum(ranges.holds(asked.owned, key) for key in part)
                 if most := max(count, stubs):
                     found[target] = most
-        return found
+                if is_shared or (stubs > count and asked.position > self._witness_after[debt.shard]):
+                    shared.setdefault(tenant, asked.position)
+        return found, shared
 
     def _kept(self, shard: int, target: bytes, asked: Asked) -> list[int] | None:
         """Not the count of a repeat, which went by the ranges of its own time."""
@@ -150,9 +159,11 @@ class Census:
         counted = self._counted[due.slice.shard]
         if due.target in counted and counted[due.target].position <= due.position:
             return True
-        if copies := next(due.steps, []):
-            counted[due.target] = _Count(due.position, copies)
-        return copies is not None
+        for count in due.steps:
+            if count:
+                counted[due.target] = count
+            return count is not None
+        return True
 
 
 def _erasures(debt: Debt) -> Iterator[tuple[bytes, bytes, Asked]]:
@@ -171,14 +182,14 @@ def _covered(slice_: Slice, debt: Debt, target: bytes) -> list[bytes]:
     return list(dict.fromkeys(keys)) if target in debt.struck else keys
 
 
-def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) -> Iterator[list[int] | None]:
-    """None after each step, and last the counts. With `stubs`, what is purged had content at the erasure's entry."""
+def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) -> Iterator[_Count | None]:
+    """None after each step, and last the count. With `stubs`, what is purged had content at the erasure's entry."""
     catalog = slice_.catalog
     if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
         others = (key for span in ranges.outside(asked.owned) for key in catalog.heads.records_between(*span))
         guests = [head.chunks for head in map(catalog.readable, others) if head]
         own = catalog.records - len(guests), catalog.chunks - sum(guests)
-        yield [*own, slice_.phrases.total(), len(catalog.waiting), catalog.artifacts, 0, 0]
+        yield _Count(asked.position, [*own, slice_.phrases.total(), len(catalog.waiting), catalog.artifacts, 0, 0])
         return
     while slice_.is_hiding:  # which notes the phrases and jobs that go with each record
         with suppress(Unavailable):
@@ -186,6 +197,7 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
         yield None
     keys, numbers, reached = _covered(slice_, debt, target), list[int](), set[bytes]()
     records = chunks = phrases = jobs = 0
+    is_shared = target in debt.struck  # by a write that may have named others too
     for at in range(0, len(keys), HEADS_A_STEP):
         if at:
             if len(numbers) >= STEP_HIDDEN:
@@ -196,6 +208,7 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
             if head and (stubs or not head.purged):
                 numbers.append(head.number)
                 if head.kind is Kind.RECORD and ranges.holds(asked.owned, head.key):
+                    is_shared = is_shared or head.purged or head.subjects not in (b"", target)
                     lost = slice_.lost_with.get(head.key, (0, 0))
                     records, chunks, phrases, jobs = (
                         records + 1,
@@ -205,4 +218,5 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
                     )
     reached |= catalog.ancestry.reached(numbers) if numbers else set()
     built = [key for key in reached if (head := catalog.heads.get(key)) and head.version]
-    yield [records, chunks, phrases, jobs, len(built), sum(key in catalog.recipes for key in built), 0]
+    copies = [records, chunks, phrases, jobs, len(built), sum(key in catalog.recipes for key in built), 0]
+    yield _Count(asked.position, copies, is_shared)

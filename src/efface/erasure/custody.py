@@ -80,9 +80,8 @@ class ReplicaCustodian:
         return replica
 
     async def mark(self, debt: Debt) -> _Mark:
-        held = filter(None, map(self._replica(debt.shard).find, debt.erasures))
-        dropped = {one.tenant: b"".join(sorted(one.bystanders.dropped)) for one in held if one.bystanders.dropped}
-        await self._preparation.prepare(debt, dropped)
+        self._replica(debt.shard)  # one that cannot vouch asks nothing of the primary
+        await self._preparation.prepare(debt)
         replica, tenants = self._replica(debt.shard), self._state.tenants
         slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
         return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
@@ -93,9 +92,7 @@ class ReplicaCustodian:
         for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
                 forgotten = set(() if snapshots_need_stubs(slice_) else unpack(erasures))
-                slice_.bystanders.note_listed(debt.position)
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
-                slice_.bystanders.settle(debt.position)
             await replica.context.heap.wipe_closed(debt.shard, tenant)
 
     async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:

@@ -70,10 +70,15 @@ def sign(
 
 
 async def log_counts(
-    mirror: StateFollower, custodian: str, shard: int, counts: Counts, exact: tuple[int, int] = (0, 0)
+    mirror: StateFollower,
+    custodian: str,
+    shard: int,
+    counts: Counts,
+    exact: tuple[int, int] = (0, 0),
+    shared: dict[bytes, int] | None = None,
 ) -> None:
     """Any number of them."""
     *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
     for part in ahead:
         await mirror.propose(c.Counted(custodian, shard, dict(part)))
-    await mirror.propose(c.Counted(custodian, shard, dict(last), exact))
+    await mirror.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}))

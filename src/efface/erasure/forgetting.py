@@ -2,20 +2,15 @@
 
 A replica does so in the purge that it signs for, since the log can tell the snapshots which records she had gained.
 Where it cannot, they learn that from the stubs, which therefore name her until her erasure is complete.
-The list of bystanders in an old data folder may name her too.
 """
-
-from weakref import WeakKeyDictionary
 
 from efface.base.digests import unpack
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, paced
-from efface.engine import bystanders
 from efface.engine.purge import forget
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.erasure import calls
 from efface.shard.replica import Replica
-from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
 
 FORGET_S = 20.0
@@ -37,38 +32,16 @@ def snapshots_need_stubs(slice_: Slice) -> bool:
 async def forget_erased_people(store: Store) -> None:
     """For the stubs that are left. The sweep, or the next purge, shreds those that this replaces."""
     env = store.env
-    checked: WeakKeyDictionary[Slice, int] = WeakKeyDictionary()  # the seqno of a list that named nobody erased
-
-    def has_unchecked_list(slice_: Slice) -> bool:
-        return slice_.shard in store.primaries and slice_.bystanders.seqno != checked.get(slice_, 0)
 
     async def step() -> None:
-        if due := [
-            (replica, one) for replica, one in store.slices() if one.catalog.naming_stubs or has_unchecked_list(one)
-        ]:
+        if due := [(replica, one) for replica, one in store.slices() if one.catalog.naming_stubs]:
             position = store.state.position
             call = calls.ListIncomplete(position, list({slice_.tenant: None for _, slice_ in due}))
             incomplete = set(unpack(await env.net.call(Address(env.node, "steward"), call, ASK_S)))
             for replica, slice_ in due:
                 await attempt(env.pace.run(_forget(replica, slice_, position, incomplete)))
-                if has_unchecked_list(slice_):
-                    seqno, primary = slice_.bystanders.seqno, store.primaries[slice_.shard]
-                    if await attempt(env.pace.run(_unlist(primary, slice_, position, incomplete))):
-                        checked[slice_] = seqno
 
     await every(FORGET_S, step)
-
-
-async def _unlist(primary: Primary, slice_: Slice, position: int, incomplete: set[bytes]) -> bool:
-    """Returns whether the list named nobody erased. An open erasure's target stays until its purge has seen it."""
-    known, erased = slice_.bystanders, set[bytes]()
-    async for some in paced(known.listed, 16 * STEP_ITEMS):
-        erased |= slice_.context.door.logged.among(some, position)
-    if done := erased - incomplete:
-        await primary.writable()
-        if primary.replica.find(slice_.tenant) is slice_:
-            primary.put(slice_, [bystanders.listing(known.listed - done, primary.last_seqno(slice_) + 1)])
-    return not erased
 
 
 async def _forget(replica: Replica, slice_: Slice, position: int, incomplete: set[bytes]) -> None:

@@ -7,6 +7,9 @@ holders are read from the same log, so none can be added between the check and t
 
 Where the nodes share a recovery bundle, each step is decided at its entry and shown only once the log says that the
 bundle holds that entry. A restored cluster therefore repeats every step that anybody has seen, leaf for leaf.
+
+A person may have lost her last record to another erasure, and nothing of her is left. So her erasure says that it found
+nothing only if witnesses have vouched, for every earlier one in her tenant, that it took no shared record (census.py).
 """
 
 from bisect import bisect_right
@@ -86,6 +89,7 @@ class Tally(Struct):
     has_witnesses: bool = False  # from the first entry of format 3 on (census.py)
     bystanders: dict[bytes, None] = {}  # erasures that must not say that they found nothing
     bereft: dict[bytes, None] = {}  # tenants that may have lost records, and nobody can tell whose
+    shared: dict[bytes, int] = {}  # by tenant: the position of the first erasure that may have taken a shared record
 
 
 class Ledger:
@@ -130,6 +134,12 @@ class Ledger:
         then = known[at - 1] if at else self.state.tenants[batch.tenant]
         return ranges.edges_of(shard, then.starts, then.owners)
 
+    def doubted_after(self, tenant: bytes) -> int | None:
+        """The position after which an erasure of a person cannot say that it found nothing, as far as is known now."""
+        unvouched = [batch.position for batch in self.tally.open.get(tenant, ()) if batch.uncounted]
+        shared = [self.tally.shared[tenant]] if tenant in self.tally.shared else []
+        return min(shared + unvouched, default=None)
+
     def custodians_of(self, tenant: bytes) -> Iterator[tuple[str, int]]:
         """Each custodian that must sign for the tenant's erasures, with the shard that it must sign for."""
         for shard in self.state.tenants[tenant].shards:
@@ -161,9 +171,6 @@ class Ledger:
                 return
             case c.Counted():
                 self._counted(command)
-                return
-            case c.LogBystanders():
-                tally.bystanders |= dict.fromkeys(unpack(command.erasures))
                 return
             case c.Receipted():
                 self._receipted(command)
@@ -219,8 +226,9 @@ class Ledger:
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
 
     def _begin_exact_counts(self) -> None:
-        """No replica was a witness of the erasures that an earlier release has left open."""
+        """No replica was a witness of the erasures that an earlier release has left open, or has vouched for any."""
         self.tally.has_witnesses = True
+        self.tally.shared = dict.fromkeys(self.book.tenants(), 0)
         for tenant, batches in self.tally.open.items():
             for batch in batches if self.state.tenants[tenant].shards else ():
                 batch.uncounted = (_NO_SHARD,)
@@ -254,15 +262,25 @@ class Ledger:
         if batch.tenant in self.tally.bereft:
             self.tally.bystanders |= dict.fromkeys(unpack(batch.digests))
         if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
-            if _EVERYTHING in batch.kinds:  # the lists of bystanders go with the tenant, perhaps unread
-                self._doubt_open_people(batch.tenant)
+            if _EVERYTHING in batch.kinds:  # its slices go, perhaps unread
+                for earlier in self.tally.open[batch.tenant]:
+                    self._doubt_people(earlier)
             is_beyond_telling = tenant.gone and _EVERYTHING not in batch.kinds
             batch.uncounted = (_NO_SHARD,) if is_beyond_telling else tuple(dict.fromkeys(tenant.owners))
 
-    def _doubt_open_people(self, tenant: bytes) -> None:
-        for batch in self.tally.open[tenant]:
-            targets = zip(unpack(batch.digests), batch.kinds, strict=True)
-            self.tally.bystanders |= {digest: None for digest, kind in targets if kind == _SUBJECT}
+    def _doubt_people(self, batch: Batch) -> None:
+        targets = zip(unpack(batch.digests), batch.kinds, strict=True)
+        self.tally.bystanders |= {digest: None for digest, kind in targets if kind == _SUBJECT}
+
+    def _note_shared(self, tenant: bytes, position: int) -> None:
+        self.tally.shared[tenant] = min(position, self.tally.shared.get(tenant, position))
+
+    def _close(self, batch: Batch) -> None:
+        """Every earlier one of its tenant is closed, so no witness is still to speak."""
+        if batch.uncounted:
+            self._note_shared(batch.tenant, batch.position)
+        if batch.position > self.tally.shared.get(batch.tenant, batch.position):
+            self._doubt_people(batch)
 
     def _progress(self, entry: c.Entry, command: c.Progress) -> None:
         if command.position > self.tally.stages.get(command.stage, 0):
@@ -293,6 +311,8 @@ class Ledger:
         for erasure, counts in command.counts.items():
             known = self.tally.counts.setdefault(erasure, {})
             known[holder] = list(map(max, counts, known[holder])) if holder in known else counts
+        for tenant, position in command.shared.items():
+            self._note_shared(tenant, position)
         for batches in self.tally.open.values() if after < through else ():
             for batch in batches:
                 if command.shard in batch.uncounted and after < batch.position <= through:
@@ -350,6 +370,7 @@ class Ledger:
             through = min((self.signed_through(*each) for each in self.custodians_of(tenant)), default=entry.position)
             batches = tally.open[tenant]
             while batches and batches[0].position <= through:
+                self._close(batches[0])
                 departed = sum(departure.through >= batches[0].position for departure in tally.departures)
                 groups.setdefault((self.state.tenants[tenant].shards, departed), []).append(batches.pop(0))
             if not batches:

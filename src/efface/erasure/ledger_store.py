@@ -111,6 +111,11 @@ class LedgerStore:
         count: int = self.db.execute("SELECT coalesce(max(number), 0) FROM erasures").get
         return count
 
+    def tenants(self) -> list[bytes]:
+        """Those that have had an erasure."""
+        rows: list[Any] = self.db.execute("SELECT DISTINCT tenant FROM batches ORDER BY tenant").fetchall()
+        return [tenant for (tenant,) in rows]
+
     def between(self, after: int, through: int) -> list[tuple[int, bytes, bytes]]:
         """The batch, tenant and digest of the erasures with these numbers."""
         query = f"SELECT id, tenant, digest FROM erasures JOIN {ITS_BATCH} WHERE number > ? AND number <= ?"

@@ -16,7 +16,6 @@ class PrepareFor(Call[int]):
 
     position: int
     debt: Debt
-    dropped: dict[bytes, bytes]
 
 
 class Preparation:
@@ -24,21 +23,21 @@ class Preparation:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._env.net.handle(PrepareFor, self._prepare_for)
 
-    async def prepare(self, debt: Debt, dropped: dict[bytes, bytes]) -> None:
+    async def prepare(self, debt: Debt) -> None:
         try:
-            await self._ask_primary(debt, dropped)
+            await self._ask_primary(debt)
         except Unavailable:
             shard, env = self._state.shards[debt.shard], self._env
             if not (others := [node for node in shard.trusted if node not in (env.node, shard.primary)]):
                 raise
-            call = PrepareFor(self._state.position, debt, dropped)
+            call = PrepareFor(self._state.position, debt)
             await self._mirror.reach(await env.net.call(env.store_of(others[0], debt.shard), call, PRIMARY_S))
 
     async def _prepare_for(self, call: PrepareFor) -> int:
         await self._mirror.reach(call.position)
-        await self._ask_primary(call.debt, call.dropped)
+        await self._ask_primary(call.debt)
         return self._state.position
 
-    async def _ask_primary(self, debt: Debt, dropped: dict[bytes, bytes]) -> None:
+    async def _ask_primary(self, debt: Debt) -> None:
         await flush(self._mirror, debt.shard)
-        await ask_primary(self._mirror, debt.shard, LogReached, b"", debt.position, debt.erasures, dropped)
+        await ask_primary(self._mirror, debt.shard, LogReached, b"", debt.position, debt.erasures)

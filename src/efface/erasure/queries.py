@@ -145,9 +145,10 @@ class StatusQueries:
     def _tenant_name(self, tenant: bytes) -> str:
         return self._env.sealer.open_name(self._state.tenants[tenant].sealed_name)
 
-    async def _may_have_lost(self, call: calls.MayHaveLost) -> bool:
+    async def _may_have_lost(self, call: calls.MayHaveLost) -> tuple[bool, int | None]:
         await self._mirror.reach(call.position)
-        return call.tenant in self._ledger.tally.bereft
+        assert call.tenant
+        return call.tenant in self._ledger.tally.bereft, self._ledger.doubted_after(call.tenant)
 
     def _states(self, call: calls.GetStates) -> list[tuple[s.State, bool | None]]:
         rows = (self._find(erasure, None) for erasure in call.erasures)

@@ -44,27 +44,20 @@ class Erasing(Previewing, Noting):
             await self.refuse_if_erased(grant)
         kinds = bytes(c.TARGET_KINDS.index(target.kind) for target in request.targets)
         fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
-        matching = asyncio.ensure_future(self._found(key, digests))
+        matching = asyncio.ensure_future(self.matched(key, digests))
         try:
             position = await self.decide(c.Erase(*fields, subject_match=self.names.match(key)))
             earlier = await self._earlier(digests, position)
             await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
-            found = matching.result() if matching.done() else [None] * len(digests)
+            matches = matching.result() if matching.done() else [None] * len(digests)
         finally:
             matching.cancel()
+        found = await self.doubted(key, request.targets, digests, matches)
         erasures = []
         for digest, matched in zip(digests, found, strict=True):
             state, removed = earlier.get(digest, ("blocked", None))
             erasures.append(s.Accepted(digest.hex(), state, matched if removed is None else removed))
         return s.Blocked(erasures, unknown_tenant=not self.state.tenants[key].shards)
-
-    async def _found(self, key: bytes, digests: list[bytes]) -> list[bool | None]:
-        found = await self.matched(key, digests)
-        if False in found and self.state.losses.latest_at:
-            call = calls.MayHaveLost(self.state.position, key)
-            if await attempt(self.ask_steward(call)) is not False:
-                return [each or None for each in found]
-        return found
 
     async def _digests_of(self, key: bytes, request: s.Erase) -> list[bytes]:
         digests: list[bytes] = []

@@ -8,12 +8,12 @@ from efface.api import schemas as s
 from efface.api.limits import LEFT_LISTED
 from efface.base.digests import DIGEST_BYTES, Named
 from efface.base.errors import Refused, Unavailable
-from efface.base.net.rpc import Call
+from efface.base.net.rpc import Address, Call
 from efface.base.read_index import ReadIndex
 from efface.base.spellings import address_of, near_forms
 from efface.base.tasks import attempt, attempt_all_for_client, paced
 from efface.cluster.control.model import Tenant
-from efface.erasure.calls import TookRecords
+from efface.erasure.calls import MayHaveLost, TookRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
 from efface.server.front import Front
 from efface.server.other_subjects import count_other_subjects
@@ -25,6 +25,7 @@ T = TypeVar("T")
 
 PREVIEW_S = 30.0
 MATCHED_S = 3.0
+DOUBTED_S = 0.5  # an acknowledgement waits for it
 TARGETS_A_STEP = 256
 _MARK_BYTES = 4  # of the target's digest, which differs between clusters
 
@@ -38,12 +39,12 @@ class Previewing(Front):
                 self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
                 questions.append(self._question(key, target))
         reaches = await self.survey(at, key, questions, lists=grant.role != "audit")
-        pairs = zip(questions, reaches.results, strict=True)
-        if erased := [(question.target, reach) for question, reach in pairs if reach.erased]:
-            found = await self.matched(key, [target for target, _ in erased])
-            for (_, reach), matched in zip(erased, found, strict=True):
-                reach.found = matched
-            shown = [self.names.digest(key, "everything"), *(target for target, _ in erased)]
+        if erased := [place for place, reach in enumerate(reaches.results) if reach.erased]:
+            asked, digests = [request.targets[place] for place in erased], [questions[place].target for place in erased]
+            found = await self.doubted(key, asked, digests, await self.matched(key, digests))
+            for place, matched in zip(erased, found, strict=True):
+                reaches.results[place].found = matched
+            shown = [self.names.digest(key, "everything"), *digests]
             await self.mirror.bundled(self.tombstones.newest(shown))
         return reaches
 
@@ -107,6 +108,25 @@ class Previewing(Front):
                 for target, each in zip(targets, found, strict=True)
             ]
         return found
+
+    async def doubted(
+        self, key: bytes, targets: list[s.Target], digests: list[bytes], found: Sequence[bool | None]
+    ) -> Sequence[bool | None]:
+        """What erased targets have `matched`, with None where the ledger cannot rule out that they had records."""
+        if False not in found or not (self.state.tenants[key].shards or self.state.losses.latest_at):
+            return found
+        call = MayHaveLost(self.state.position, key)
+        answer = await attempt(self.env.net.call(Address(self.env.node, "steward"), call, DOUBTED_S))
+        is_bereft, after = answer or (True, None)
+        if is_bereft:
+            return [each or None for each in found]
+        if after is None:
+            return found
+        earlier = self.tombstones.among(digests, min(after, self.state.position))
+        return [
+            (each or None) if target.subject and digest not in earlier else each
+            for target, digest, each in zip(targets, digests, found, strict=True)
+        ]
 
     async def lineage(self, tenant: str, request: s.LineageQuery, at: ReadIndex) -> s.Lineage:
         key = self.tenant_key(tenant)

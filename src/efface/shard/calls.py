@@ -188,9 +188,8 @@ class FindSources(ToPrimary[list[bytes]]):
 class LogReached(ToPrimary[None]):
     """Returns once the log has the records that these erasures reach in the shard. Any tenant."""
 
-    through: int  # they are all up to this position that the asker has not signed for. 0: only list bystanders
+    through: int  # they are all up to this position that the asker has not signed for
     erasures: dict[bytes, bytes]  # by tenant
-    dropped: dict[bytes, bytes]  # by tenant: the bystanders whom the asker's stubs have dropped already
 
 
 class Flush(ToPrimary[int]):

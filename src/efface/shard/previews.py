@@ -62,10 +62,9 @@ async def matched(view: View, call: calls.Matched) -> list[bool | None]:
     def matches(target: bytes) -> bool | None:
         if (head := heads.get(target)) and (head.purged or head.kind is Kind.REMOTE_RECORD):
             return None  # neither says whether this erasure takes the record, or another one took it
-        return bool(heads.covered(target, True)) or view.bystanders.has(target) or unlisted
+        return bool(heads.covered(target, True))
 
     heads, found = view.catalog.heads, list[bool | None]()
-    unlisted = None if view.bystanders.may_be_anybody else False
     async for targets in paced(call.targets, HEADS_A_STEP):
         found += map(matches, targets)
     return found

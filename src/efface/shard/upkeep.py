@@ -3,11 +3,9 @@
 import asyncio
 from typing import NoReturn
 
-from efface.base.tasks import attempt, every, paced, together
+from efface.base.tasks import attempt, every, together
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.purge import compact, is_sparse, needs_purge, purge, with_unlisted_people
-from efface.engine.slice import STEP_ITEMS, Slice
-from efface.shard.listing import have_listed
+from efface.engine.purge import compact, is_sparse, needs_purge, purge
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
@@ -54,7 +52,6 @@ async def sweep(store: Store) -> NoReturn:
             erased_since = store.state.tenants[slice_.tenant].erased_at > positions[0]  # then its erasure will purge
             is_evidence = slice_ in replica.damaged  # after a compaction, a restart would find no damage
             if replica.open and not is_evidence and (is_sparse(slice_) or (needs_purge(slice_) and not erased_since)):
-                await attempt(store.env.pace.run(_try_to_have_listed(store, slice_)))
                 await attempt(store.env.pace.run(compact(slice_)))
         for replica in store.replicas.values():
             for tenant in replica.tenants(departed=True):
@@ -74,17 +71,6 @@ async def sweep(store: Store) -> NoReturn:
     await asyncio.sleep(1.0)
     await together(every(SWEEP_S, step), every(MENDED_S, forget_damage))
     raise AssertionError("unreachable")
-
-
-async def _try_to_have_listed(store: Store, slice_: Slice) -> None:
-    """With no primary to ask, the purge goes ahead."""
-    position = store.state.position
-    await slice_.hide_rest()
-    async for keys in paced(list(slice_.catalog.hidden), STEP_ITEMS):
-        if with_unlisted_people(slice_, keys):
-            await attempt(have_listed(store.mirror, slice_))
-            break
-    slice_.bystanders.note_listed(position)
 
 
 def gauges(store: Store) -> dict[str, float]:

@@ -3,7 +3,6 @@
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
 from efface.base.tasks import paced
-from efface.engine import bystanders
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import Slice, steps
 from efface.engine.view import View
@@ -70,8 +69,6 @@ async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.StatePage:
     end, states = _page_end(call.first_bucket, size), dict[bytes, int]()
     async for buckets in paced(range(call.first_bucket, end), max(1, SCAN_HEADS * BUCKETS // size)):
         states |= view.catalog.states(buckets)
-    # No purge could take one person out of a saved list. Nor is it missed: after a loss nobody is reported as unknown.
-    states.pop(bystanders.KEY, None)
     if view.context.state.size == 2:  # nothing is committed there while one is away
         for key in view.unacknowledged():
             states.pop(key, None)

@@ -134,6 +134,7 @@ class Counted(Base):
     shard: int
     counts: dict[bytes, list[int]]  # by erasure: the shard's distinct records, and then shard.calls.REMOVED
     exact: tuple[int, int] = (0, 0)  # the records are exact for erasures after the first position, through the second
+    shared: dict[bytes, int] = {}  # by tenant: the position of the first of them that may have taken another's record
 
 
 # Shards
@@ -506,12 +507,6 @@ class LogReached(Base):
     records: bytes
 
 
-class LogBystanders(Base):
-    """Erasures of people who have lost a record to another erasure, which their counts cannot show."""
-
-    erasures: bytes
-
-
 class Uncompared(Base):
     """A replica goes on after its start without these peers, which may have writes that its disk has lost."""
 
@@ -741,7 +736,6 @@ Command = (
     | LogSubjects
     | RetractSubjects
     | LogReached
-    | LogBystanders
     | Uncompared
     | Outdated
     | Salvage

@@ -19,11 +19,9 @@ from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
 from efface.engine.catalog import WATERMARK_KEY
-from efface.engine.purge import with_unlisted_people
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.gate.witness import Announcer
 from efface.shard import calls
-from efface.shard.listing import have_listed
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread import taking
@@ -137,9 +135,7 @@ async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> 
     with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
     async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
         await primary.writable()
-        while slice_.is_hiding or with_unlisted_people(slice_, keys):  # the target's copies may be stubs too
-            await slice_.hide_rest()
-            await have_listed(primary.mirror, slice_)
+        await slice_.hide_rest()
         if with_lineage:
             remote_records = [_remote_record(primary.slice(slice_.tenant), key) for key in keys]
         else:
