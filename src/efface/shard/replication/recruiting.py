@@ -9,6 +9,7 @@ from efface.shard import calls
 from efface.shard.replica import Replica
 
 PROBE_S = 0.4
+FEW = 4
 
 
 async def available(
@@ -20,9 +21,14 @@ async def available(
     considered = nodes if answering < state.min_disks else needed
     outside = [n for n in considered if n not in shard.members and state.usable(n) and not nodes[n].stopping]
     candidates = [name for name in needed if name in outside]
+    rest: list[str] = []
     if answering < state.min_disks:
-        candidates += _spares(replica, [name for name in outside if name not in candidates])
+        best, rest = _spares(replica, [name for name in outside if name not in candidates])
+        candidates += best
     found = await probed(replica, candidates, replica.nbytes) if candidates else []
+    if rest and answering + len(found) < state.min_disks:  # not sooner, since each that agrees sets room aside
+        found += await probed(replica, rest, replica.nbytes)
+        candidates += rest
     for node in probations.keys() & candidates:
         probations[node].note(node in found)
     # Those that keep dropping out are left out, unless the shard cannot do without them.
@@ -42,8 +48,8 @@ async def probed(replica: Replica, nodes: list[str], nbytes: int = 0) -> list[st
     return [node for node in await attempt_all(map(probe, nodes)) if node] if nodes else []
 
 
-def _spares(replica: Replica, outside: list[str]) -> list[str]:
-    """The best few of each zone."""
+def _spares(replica: Replica, outside: list[str]) -> tuple[list[str], list[str]]:
+    """The best few of each zone, and the rest."""
     state, shard, nodes = replica.state, replica.shard, replica.state.nodes
     order = spare_order(replica.number, outside)
     if state.size >= 3 * len(state.control):  # every search and erasure waits for these few
@@ -53,4 +59,5 @@ def _spares(replica: Replica, outside: list[str]) -> list[str]:
     by_zone: dict[str, list[str]] = {}
     for member in ranked(spares, [nodes[name].member for name in shard.members], order):
         by_zone.setdefault(member.zone, []).append(member.name)
-    return [name for names in by_zone.values() for name in names[:4]]
+    zones = by_zone.values()
+    return [name for names in zones for name in names[:FEW]], [name for names in zones for name in names[FEW:]]
