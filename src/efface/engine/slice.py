@@ -424,7 +424,8 @@ class Slice:
 
     @property
     def nbytes(self) -> int:
-        return self.segment_store.nbytes
+        """What a copy would take of a disk."""
+        return self.segment_store.nbytes - self.segment_store.dead_bytes
 
     def copies(self, keys: Sequence[bytes]) -> list[Item]:
         """The items as they may be admitted again, here or elsewhere: the dead in their purged form."""

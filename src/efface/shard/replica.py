@@ -75,7 +75,7 @@ class Replica:
 
     @property
     def nbytes(self) -> int:
-        """The size of its files, as it was within the last second."""
+        """What a copy would take of a disk, as it was within the last second."""
         if now_s() >= self._remeasure_s:
             self._nbytes, self._remeasure_s = sum(slice_.nbytes for slice_ in self._slices.values()), now_s() + 1.0
         return self._nbytes

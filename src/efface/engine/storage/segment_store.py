@@ -93,6 +93,11 @@ class SegmentStore:
         return sum(segment.end for segment in self._segments.values())
 
     @property
+    def dead_bytes(self) -> int:
+        """What replaced and dropped items take of that."""
+        return sum(segment.end - segment.start - segment.live_bytes for segment in self._segments.values())
+
+    @property
     def dirty(self) -> bool:
         """Whether anything awaits `shred`."""
         waiting = self._replaced or self._dropped or self._strays or self._emptied or self._listed
