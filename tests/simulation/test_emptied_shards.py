@@ -139,6 +139,26 @@ async def test_a_disk_is_whole_no_longer_once_its_replacement_has_taken_a_write(
     assert await within(60, lambda: shop.has_text("early", "word"))
 
 
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_writes_to_a_shard_that_was_empty_when_a_folder_was_lost_add_nothing_to_the_log(nodes):
+    @simulated(nodes=nodes, shards=2)
+    async def script(shop):
+        await shop.store(record("early", "word"))
+        for machine in shop.world.machines.values():
+            machine.kill()
+        shop.world.machines["n2"].disk.remove_tree(FOLDER)
+        for machine in shop.world.machines.values():
+            machine.start()
+        await shop.settle()
+        await (later := shop.other("later")).store(record("first", "word"))
+        position = shop.world.etcd.state.position
+        for number in range(30):
+            await later.store(record(f"r{number}", "word"))
+        assert shop.world.etcd.state.position < position + 10
+
+    script()
+
+
 @pytest.mark.parametrize("is_heard", [True, False])
 @simulated(nodes=7, encrypt=False)
 async def test_a_disk_that_was_put_back_is_known_when_it_is_put_back_again(shop, is_heard):

@@ -498,6 +498,7 @@ class Primary:
 
     async def _outdate_lost_disks(self) -> None:
         """A write has counted on the disks that took their place, so none may come back and pass for whole."""
-        if nodes := self.state.losses.may_return(self.replica.number):
+        trusted = self.replica.shard.trusted
+        if nodes := tuple(node for node in self.state.losses.may_return(self.replica.number) if node not in trusted):
             await self.mirror.published(await self.mirror.propose(c.Outdated(self.replica.number, nodes)))
             self.check()
