@@ -27,4 +27,4 @@ and `test_a_vote_goes_to_a_nearly_full_disk_only_if_its_voter_is_gone_and_no_oth
 **Cost.** If no node has room, a shard stays at two replicas. From five nodes up its writes then stop, and a lost holder is not revoked.
 A nearly full node that tries to leave in vain holds up its shards' erasures for about 20 s in ten minutes.
 
-**Left.** A node that holds a copy already may catch up out of its reserve. Room that is set aside is forgotten at a restart.
+**Left.** A node that holds a copy already may catch up out of its reserve.

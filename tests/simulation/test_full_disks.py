@@ -7,12 +7,13 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import insist
+from efface.cluster.control.placement import spare_order
 from efface.shard.jobs import nightly
 from tests.set_up import need
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import record
-from tests.simulation.scenarios import TENANT, scenario, write
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, write
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.settling import unwhole
 
 BALLAST_BYTES = 2 << 20
@@ -207,3 +208,67 @@ async def test_evening_out_sends_no_replica_to_a_node_with_little_room(shop):
     await asyncio.sleep(30)
     assert not (await shop.ask("cluster")).changes
     assert not any(new.name in shard.holders for shard in shop.world.etcd.state.shards)
+
+
+@pytest.mark.parametrize("fault", ["lost", "full"])
+@simulated(nodes=18, evict_after_s=3600.0)
+async def test_the_last_of_many_spares_takes_the_replica_if_it_alone_has_room(shop, fault):
+    await store_a_megabyte(shop)
+    members, control = shop.shards[0].members, shop.world.etcd.state.control
+    order = spare_order(0, [name for name in shop.world.machines if name not in members])
+    *small, taker = sorted(order, key=lambda name: (name in control, order[name]))
+    for name in small:
+        leave_room(shop, name, 400_000)
+    going = min(members[1:], key=lambda name: name in control)
+    (shop.lose if fault == "lost" else shop.nearly_fill)(going)
+    assert await within(120, lambda: taker in shop.shards[0].trusted)
+    assert await within(10, lambda: shop.is_stored(record("c", "text")))
+
+
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_spares_that_lack_room_for_a_shard_which_needs_one_say_so(shop):
+    await store_a_megabyte(shop)
+    for name in sorted(set(shop.world.machines) - set(shop.shards[0].members)):
+        leave_room(shop, name, 400_000)
+    shop.lose(shop.shards[0].members[-1])
+    await asyncio.sleep(30)
+    assert any("no room for a replica" in warning for warning in (await shop.ask("cluster")).warnings)
+
+
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_a_copy_needs_no_room_for_what_has_been_erased(shop):
+    people = ["ann", "ada", "bob", "ada", "cy"] * 4
+    await shop.store(*(record(f"r{number}", "text " * 10_000, who=who) for number, who in enumerate(people)))
+    await shop.certificate(await shop.erase("ada"))
+    for name in sorted(set(shop.world.machines) - set(shop.shards[0].members)):
+        leave_room(shop, name, 850_000)
+    shop.lose(shop.shards[0].members[-1])
+    assert await within(60, lambda: shop.is_stored(record("c", "text")))
+
+
+@pytest.mark.parametrize("down_s", [0, 5])
+@pytest.mark.parametrize("stores", [1, 2])
+def test_a_copy_that_a_restart_interrupts_keeps_its_room(stores, down_s):
+    @simulated(shards=2, stores=stores)
+    async def script(shop):
+        def held():
+            return sum(new.name in shard.holders for shard in shop.world.etcd.state.shards)
+
+        for tenant in shop, shop.other("other"):
+            await store_a_megabyte(tenant)
+        new = await shop.admit(replaces="n3")
+        leave_room(shop, new.name, 1_600_000)
+        delay(shop.clients, NEVER_S, lambda _, to, call: to.node == new.name and is_a(call, "Fingerprints"))
+        new.start()
+        await reach("a copy to begin", held)
+        new.kill()
+        await asyncio.sleep(down_s)
+        new.start()
+        await asyncio.sleep(30)
+        shop.world.wires.taps.clear()
+        await asyncio.sleep(60)
+        assert held() == 1
+        for tenant in shop, shop.other("other"):
+            assert await tenant.is_stored(record("c", "text"))
+
+    script()

@@ -148,5 +148,8 @@ class SharedCounters:
         """What the replicas that are being copied to this node have yet to take of its disk."""
         return sum(self._cells[_INCOMING])
 
+    def is_incoming(self, shard: int) -> bool:
+        return self._cells[_INCOMING.start + shard] > 0
+
     def set_incoming_bytes(self, shard: int, nbytes: int) -> None:
         self._cells[_INCOMING.start + shard] = nbytes

@@ -85,6 +85,7 @@ class Store:
         net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
         net.handle(mending.Lend, lambda call: mending.lend(self.replicas[call.shard], call))
         net.handle(calls.Probe, self._intake.probe)
+        net.handle(calls.Measure, self._intake.measure)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
