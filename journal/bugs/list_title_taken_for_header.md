@@ -16,5 +16,6 @@ unless the cluster knows its id, since `ada,customer` under `customer,role` is a
 **Cost.** A valid row of that shape is refused, with its line. `--literal-ids` takes it in an import.
 
 The next tester got past it with the headings `Parent1` and `E-mail` (`list_title_with_digit_heading.py`), and saw it stop an import
-at the country `ID`. A list now takes any word that is no address for a heading, and compares only letters and digits. An import
-stops only if the row before had ids of another kind.
+at the country `ID`. A list now takes any word that is no address for a heading, and compares only letters and digits. To let the
+country pass, an import stopped only if the row before had ids of another kind. That let a true header below a title pass too
+(`import_title_taken_for_header.py`), so it was undone, and the message names `--literal-ids`.

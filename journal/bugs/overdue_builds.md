@@ -17,3 +17,7 @@ sources are exactly those that it read. After an erasure they are not, so erased
 
 **Cost.** One more flag in an artifact's detail. A recipe that needs every vector still waits for a moment at which no edited
 record lacks one.
+
+At first no failure of a build counted if it had gone on without any embedding. The next tester saw that a bad build over a busy
+chat was then never set aside (`hasty_bad_build_never_set_aside.py`). Now a failure is excused only if a record had no vector
+at all: `test_a_bad_build_is_set_aside_though_its_other_records_keep_gaining_replies`.

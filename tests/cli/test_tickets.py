@@ -57,7 +57,10 @@ def test_a_row_of_totals_is_no_ticket(row):
 def test_a_second_table_is_seen_by_its_one_heading_in_common():
     text = "id,subjects,text\nT-1,ada,id\n"
     assert [record.id for _, record in read(read_csv, text)] == ["T-1"]
-    assert len(read(read_csv, "id,subjects,text,country\nabc,ada,hi,FR\nxyz,ben,hi,ID\n")) == 2
+    assert len(read(read_csv, "id,subjects,text,country\nxyz,ben,hi,ID\n", literal_ids=True)) == 1
+    for above in "", "abc,ada,hi\n":
+        with pytest.raises(BadFile, match=r"second header.*--literal-ids"):
+            read(read_csv, f"id,subjects,text\n{above}requester,ID,body\nben,T-2,help\n")
     with pytest.raises(BadFile, match="line 3: it looks like a second header"):
         read(read_csv, f"{text}requester,ID,body\nben,T-2,help\n")
 

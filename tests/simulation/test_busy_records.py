@@ -131,6 +131,32 @@ async def test_an_overdue_build_is_not_set_aside_for_want_of_a_vector(shop):
     assert await within(120, lambda: shop.text("week"))
 
 
+@simulated()
+async def test_a_bad_build_is_set_aside_though_its_other_records_keep_gaining_replies(shop):
+    texts = {name: ["hello"] for name in NAMES}
+
+    def write(turn):
+        texts[name := NAMES[turn % 12]].append(f"reply {turn}")
+        return record(name, *texts[name], embedded=False)
+
+    async def build():
+        while True:
+            for job in await shop.lease("summary"):
+                if any(given.text == "poison" for given in job.inputs):
+                    await shop.ask("fail_jobs", s.FailJobs([job.token]))
+                else:
+                    await shop.complete(job)
+            await asyncio.sleep(0.25)
+
+    await shop.store(record("bad", "poison"), *(record(name, "hello") for name in NAMES))
+    keep_writing(shop, write)
+    start_slow_worker(shop, "embed", 1)
+    await asyncio.sleep(1)
+    await shop.store(summary("week", ["bad", *NAMES]))
+    shop.world.spawn(build())
+    assert await within(300, lambda: shop.is_set_aside("week"))
+
+
 @pytest.mark.parametrize("last", ["the same records", "other records", "an erasure"])
 @simulated()
 async def test_an_overdue_roll_up_is_stored_only_if_its_parent_has_kept_its_records(shop, last):

@@ -102,13 +102,9 @@ class Sheet:
         has_key = _letters(self._headings[self._key]) in [_letters(name) for name in names if name]
         return bool(self._named) and has_key and own[:1].isalpha() and _kind(own) != "address"
 
-    def is_only_words(self, row: Row, before: Row, people: Sequence[int]) -> bool:
-        """Whether it has only words where the row before has ids that are none."""
-
-        def has_words(one: Row) -> bool:
-            return all(_kind(cell) == "name" for at, cell in enumerate(one.cells) if at == self._key or at in people)
-
-        return has_words(row) and not has_words(before)
+    def is_only_words(self, row: Row, people: Sequence[int]) -> bool:
+        """Where its ids should be."""
+        return all(_kind(cell) == "name" for at, cell in enumerate(row.cells) if at == self._key or at in people)
 
     def inner_rows(self, row: Row) -> Iterator[list[str]]:
         """What the lines of a row's cells hold if the quotes around them are only text, but for the row's own cells."""

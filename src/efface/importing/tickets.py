@@ -99,16 +99,9 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     for row in sheet.title:
         if _may_be_a_ticket(row.cells, parts):
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
-    before = None
     for row in sheet.rows(last, people=parts[1]):
-        if (
-            before
-            and sheet.is_only_words(row, before, parts[1])
-            and sheet.may_be_header(row)
-            and not layout.literal_ids
-        ):
-            raise BadFile(f"line {row.line}: {SECOND_HEADER}")
-        before = row
+        if not layout.literal_ids and sheet.is_only_words(row, parts[1]) and sheet.may_be_header(row):
+            raise BadFile(f"line {row.line}: {SECOND_HEADER}", "If the row is a ticket, pass --literal-ids.")
         yield row.line, row.problem or _attempt(parse, row.cells)
 
 

@@ -81,6 +81,7 @@ class Lease:
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
     is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
+    lacks_vector: bool = False  # one of those records has none at all
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
 
@@ -224,7 +225,7 @@ class Jobs:
         if lease.course is Course.PROBE:
             self.failures.failed_probe(lease.job, lease.worker)
             return RETRY_S
-        if lease.is_hasty:  # a vector may have been missing, so it waits for them again
+        if lease.lacks_vector:  # that may be why, so it waits for them again
             self._setbacks.forget(lease.job)
             return RETRY_S
         was_alone, counts = lease.course is Course.ALONE, lease.is_fair_trial
@@ -478,6 +479,7 @@ class Jobs:
         if inputs.unembedded and not awaited:
             unembedded = list(filter(inputs.unembedded.__contains__, draft.records))
             awaited = self._to_await(lease, unembedded, inputs.version_of, is_read=True)
+            lease.lacks_vector = any(one and not one.vector for one in map(inputs.found.get, unembedded))
         if awaited:
             lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
             return None
