@@ -21,3 +21,4 @@ record lacks one.
 At first no failure of a build counted if it had gone on without any embedding. The next tester saw that a bad build over a busy
 chat was then never set aside (`hasty_bad_build_never_set_aside.py`). Now a failure is excused only if a record had no vector
 at all: `test_a_bad_build_is_set_aside_though_its_other_records_keep_gaining_replies`.
+That test also showed that the strikes began again when an appended chunk got its vector, so such a build's vectors are not compared.

@@ -70,7 +70,7 @@ def test_enter_ticks_a_box_and_erases_nobody(erasing, api, tenant):
 
 def test_a_click_that_was_meant_for_include_them_erases_nobody(erasing, api, tenant):
     page, sent = erasing, []
-    page.on("request", lambda request: "/erasures" in request.url and sent.append(request))
+    page.on("request", lambda sends: sends.method == "POST" and "/erasures" in sends.url and sent.append(sends))
     page.clock.install()
     preview(page, tenant, "u7")
     page.clock.pause_at(time.time() + PATIENCE_S)
@@ -83,6 +83,7 @@ def test_a_click_that_was_meant_for_include_them_erases_nobody(erasing, api, ten
     assert not sent
     erase.click()
     expect(page.get_by_text("Blocked 2 targets")).to_be_visible()
+    assert len(sent) == 1
 
 
 def test_a_typo_that_is_blocked_is_said_to_have_found_nothing(erasing, tenant):

@@ -36,6 +36,7 @@ LONGEST_PAUSE_S = 60.0
 DOUBT_A_MISTAKE, MOST_DOUBT = 8, 64  # in successes
 BROKEN_AFTER = 3  # failures in a row
 STANDINGS_KEPT = 4096  # a worker that is forgotten has only to show itself sound again
+_ANY = -1  # no hash is this
 _INPUT = struct.Struct("3q")
 
 
@@ -53,8 +54,11 @@ class Attempt(NamedTuple):
     content: bytes = b""  # of each input: the length and the hash of its text, and the hash of its vector
 
     @staticmethod
-    def of(places: Sequence[int], inputs: Sequence[Input]) -> "Attempt":
-        content = b"".join(_INPUT.pack(len(one.text), hash(one.text), hash(one.vector)) for one in inputs)
+    def of(places: Sequence[int], inputs: Sequence[Input], is_hasty: bool = False) -> "Attempt":
+        """A hasty build has not waited for appended chunks' vectors, so their coming makes no other input."""
+        content = b"".join(
+            _INPUT.pack(len(one.text), hash(one.text), _ANY if is_hasty else hash(one.vector)) for one in inputs
+        )
         return Attempt(tuple(places or [0]), content)
 
     def is_within(self, parents: Sequence[Input]) -> bool:
@@ -63,7 +67,9 @@ class Attempt(NamedTuple):
             return False
         return all(
             hash(one.text[:length]) == text
-            and (hash(one.vector) == vector if len(one.text) == length else one.text[length : length + 1] == "\n")
+            and (
+                vector in (_ANY, hash(one.vector)) if len(one.text) == length else one.text[length : length + 1] == "\n"
+            )
             for one, (length, text, vector) in zip(parents, _INPUT.iter_unpack(self.content), strict=True)
         )
 
@@ -227,10 +233,10 @@ class Failures:
         """The most chunks that the job's next lease may have."""
         return trouble.width if (trouble := self._troubles.get(job)) else CHUNKS
 
-    def attempt(self, job: JobId, places: Sequence[int], inputs: Sequence[Input]) -> Attempt:
+    def attempt(self, job: JobId, places: Sequence[int], inputs: Sequence[Input], is_hasty: bool = False) -> Attempt:
         """A build has no `places`."""
         struck = trouble.struck if (trouble := self._troubles.get(job)) else None
-        return struck if struck and not places and struck.is_within(inputs) else Attempt.of(places, inputs)
+        return struck if struck and not places and struck.is_within(inputs) else Attempt.of(places, inputs, is_hasty)
 
     def convict(self, job: JobId, attempt: Attempt) -> bool:
         """Whether this is what has struck out. Either way the job starts afresh, but stays a suspect."""

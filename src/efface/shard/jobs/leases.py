@@ -303,7 +303,7 @@ class Jobs:
         if work is None:
             return None
         if lease.holder:
-            lease.attempt = self.failures.attempt(lease.job, lease.places, work.inputs)
+            lease.attempt = self.failures.attempt(lease.job, lease.places, work.inputs, lease.is_hasty)
         if lease.course is Course.SET_ASIDE:
             if self.failures.convict(lease.job, lease.attempt):
                 self._set_aside(slice_, lease, lease.attempt.places[0])
