@@ -22,3 +22,7 @@ At first no failure of a build counted if it had gone on without any embedding. 
 chat was then never set aside (`hasty_bad_build_never_set_aside.py`). Now a failure is excused only if a record had no vector
 at all: `test_a_bad_build_is_set_aside_though_its_other_records_keep_gaining_replies`.
 That test also showed that the strikes began again when an appended chunk got its vector, so such a build's vectors are not compared.
+
+With the embedding between builds, some of 30 busy parents always awaited one, and their roll-up was never offered
+(`rollup_waits_for_embeddings_between.py`). That wait now counts as a setback too:
+`test_a_roll_up_comes_though_some_busy_parent_is_always_being_embedded`.

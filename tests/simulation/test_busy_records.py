@@ -105,6 +105,29 @@ async def test_a_busy_summary_that_is_built_as_text_gets_its_vector_and_its_last
 
 
 @simulated()
+async def test_a_roll_up_comes_though_some_busy_parent_is_always_being_embedded(shop):
+    async def build():
+        while True:
+            jobs = await shop.lease("summary")
+            await asyncio.sleep(2 if jobs else 0.25)
+            if results := [s.JobResult(job.token, [s.JobOutput("only text")]) for job in jobs]:
+                await shop.ask("complete_jobs", s.CompleteJobs(results))
+
+    names = NAMES[:3]
+    await shop.store(*(record(name, "first") for name in names))
+    keep_writing(shop, lambda turn: record(names[turn % 3], f"edit {turn}"))
+    shop.world.spawn(build())
+    for name in names:
+        start_slow_worker(shop, "embed", 25)
+        await shop.store(summary(f"day of {name}", [name]))
+        await asyncio.sleep(16)
+    await asyncio.sleep(30)
+    days = [await shop.ask("get_artifact", id=f"day of {name}") for name in names]
+    await shop.store(summary("month", [], None, *(s.Parent(artifact=day.id, version=day.version) for day in days)))
+    assert await within(150, lambda: shop.text("month"))
+
+
+@simulated()
 async def test_an_overdue_build_is_not_set_aside_for_want_of_a_vector(shop):
     async def build():
         while True:

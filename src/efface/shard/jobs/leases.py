@@ -81,7 +81,7 @@ class Lease:
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
     is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
-    lacks_vector: bool = False  # one of those records has none at all
+    lacks_vector: bool = False  # one of those parents has none at all
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
 
@@ -386,7 +386,7 @@ class Jobs:
             return False
         if catalog.heads[key].kind is Kind.RECORD:
             return True
-        if lease.recipe != EMBED and any(self._awaits(slice_, parent) for parent in catalog.parents.get(key, ())):
+        if lease.recipe != EMBED and self._awaits_artifacts(slice_, lease):
             lease.delay_s = PARENT_PENDING_S
             return False
         item = slice_.stored(key)
@@ -412,6 +412,20 @@ class Jobs:
             return unembedded
         lease.is_hasty |= bool(unembedded)
         return self._setbacks.still_awaited(lease.job, ((key, version_of(key)) for key in unembedded), is_read)
+
+    def _awaits_artifacts(self, slice_: Slice, lease: Lease) -> bool:
+        """Of many busy parents, some are always being embedded. An overdue build goes on without those vectors."""
+        has_busy_parent = False
+        for parent in slice_.catalog.parents.get(lease.job[1], ()):
+            if self._awaits(slice_, parent):
+                if (slice_.tenant, parent) not in self._setbacks.follow_ups or not slice_.catalog.readable(parent):
+                    return True
+                has_busy_parent = True
+        if has_busy_parent and not lease.is_overdue:
+            self._setbacks.note(lease.job)
+            return True
+        lease.is_hasty = lease.lacks_vector = has_busy_parent
+        return False
 
     def _awaits(self, slice_: Slice, parent: bytes) -> bool:
         """A parent that has content holds its children up only while there is a worker to improve it.
@@ -479,7 +493,7 @@ class Jobs:
         if inputs.unembedded and not awaited:
             unembedded = list(filter(inputs.unembedded.__contains__, draft.records))
             awaited = self._to_await(lease, unembedded, inputs.version_of, is_read=True)
-            lease.lacks_vector = any(one and not one.vector for one in map(inputs.found.get, unembedded))
+            lease.lacks_vector |= any(one and not one.vector for one in map(inputs.found.get, unembedded))
         if awaited:
             lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
             return None
