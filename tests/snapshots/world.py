@@ -127,7 +127,8 @@ class World:
         async def erased(_):
             return self.erased(*subjects) if subjects else None
 
-        ticket = replace(self.ticket(), manifest=await verify.committed(self.site, SECRET, SLICE.shard))
+        manifest = await verify.committed(self.site, SECRET, SLICE.shard, self.archive.catalog.turn)
+        ticket = replace(self.ticket(), manifest=manifest)
         return await verify.leftovers(self.site, ticket, [TENANT], erased)
 
     async def scrub(self):

@@ -130,7 +130,7 @@ class ArchiveCustodian:
 
     async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
         site, shard = self._archive.site, debt.shard
-        manifest = await verify.committed(site, self._archive.secret, shard)
+        manifest = await verify.committed(site, self._archive.secret, shard, self._archive.catalog.turn)
         if manifest is None and not site.holds_plain:  # whatever files there are have no keys
             await site.require_no_history()
             return verdict(debt, {})

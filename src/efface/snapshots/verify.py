@@ -6,7 +6,7 @@ Everything is read again from the stores, starting at the bundle's head: every r
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterable
 
-from efface.bundle.stores.objects import OWN_NAME, ArchiveError, fetch
+from efface.bundle.stores.objects import OWN_NAME, ArchiveError, TakenOver, fetch
 from efface.engine.lineage.encoding import decode
 from efface.snapshots.bundle import (
     Catalog,
@@ -27,9 +27,14 @@ from efface.snapshots.sites import Site, for_each
 BROWSER_FILES = ("/.DS_Store", "/Thumbs.db", "/desktop.ini")
 
 
-async def committed(site: Site, secret: bytes, shard: int) -> ManifestRef | None:
-    """The shard's manifest, according to the head that is in the bundle now."""
-    return (await _catalog(site, secret)).manifests.get(shard)
+async def committed(site: Site, secret: bytes, shard: int, turn: int) -> ManifestRef | None:
+    """The shard's manifest, according to the head that is in the bundle now.
+
+    The head must still be of the asker's turn. A later leader may be saving rows that it read before the erasure.
+    """
+    if (catalog := await _catalog(site, secret)).turn > turn:
+        raise TakenOver(site.bundle.place)
+    return catalog.manifests.get(shard)
 
 
 async def leftovers(
