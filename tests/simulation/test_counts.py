@@ -18,6 +18,7 @@ from efface.erasure import census
 from efface.erasure.custodian import NodeCustodian
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
+from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import SlowLog, Tenant, reach, simulated
 
@@ -226,6 +227,18 @@ async def test_a_restore_does_not_certify_that_records_since_the_snapshot_were_n
         erasure = await shop.erase("ada")
         await shop.restore(taken)
     assert await told(shop, erasure) == (None, 0, True)
+
+
+@simulated()
+async def test_a_restore_does_not_certify_that_a_person_of_a_tenant_that_it_lacked_was_not_found(shop):
+    await shop.store(record("other", "text"))
+    taken = await shop.snapshot()
+    await shop.other("young").store(*ADAS)
+    await shop.restore(taken)
+    young = shop.other("young")
+    need(young.world.digests.tenant("young") not in young.world.etcd.state.tenants, "a bundle that lacks the tenant")
+    await young.store(record("later", "text"))
+    assert await told(young, await young.erase("ada")) == (None, 0, True)
 
 
 @simulated()

@@ -236,7 +236,7 @@ class Ledger:
     def _note_loss(self, entry: c.Entry, command: c.Command) -> None:
         state, tally, losses = self.state, self.tally, self.state.losses
         match command:
-            case c.Restored() | c.Restarted(trusted=True):
+            case c.Restarted(trusted=True):
                 tally.bereft |= dict.fromkeys(state.tenants)
             case c.Salvage():
                 self._bereave({command.shard})
@@ -249,6 +249,10 @@ class Ledger:
                         for batch in tally.open.get(tenant, ()):
                             tally.bystanders |= dict.fromkeys(unpack(batch.digests))
 
+    def is_bereft(self, tenant: bytes) -> bool:
+        """A restore may lack a whole tenant, whose name then looks new. An earlier release noted none of its own."""
+        return tenant in self.tally.bereft or bool(self.tally.has_witnesses and self.state.snapshots.restored_at)
+
     def _bereave(self, shards: set[int]) -> list[bytes]:
         tenants = [key for key, tenant in self.state.tenants.items() if not shards.isdisjoint(tenant.shards)]
         self.tally.bereft |= dict.fromkeys(tenants)
@@ -259,7 +263,7 @@ class Ledger:
         self.tally.open.setdefault(batch.tenant, []).append(batch)
         if not known or (known[-1].starts, known[-1].owners) != (tenant.starts, tenant.owners):
             known.append(Ranges(batch.id, tenant.starts, tenant.owners))
-        if batch.tenant in self.tally.bereft:
+        if self.is_bereft(batch.tenant):
             self.tally.bystanders |= dict.fromkeys(unpack(batch.digests))
         if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
             if _EVERYTHING in batch.kinds:  # its slices go, perhaps unread

@@ -148,7 +148,7 @@ class StatusQueries:
     async def _may_have_lost(self, call: calls.MayHaveLost) -> tuple[bool, int | None]:
         await self._mirror.reach(call.position)
         assert call.tenant
-        return call.tenant in self._ledger.tally.bereft, self._ledger.doubted_after(call.tenant)
+        return self._ledger.is_bereft(call.tenant), self._ledger.doubted_after(call.tenant)
 
     def _states(self, call: calls.GetStates) -> list[tuple[s.State, bool | None]]:
         rows = (self._find(erasure, None) for erasure in call.erasures)
