@@ -57,7 +57,8 @@ async def test_a_person_whose_record_was_lost_is_not_reported_as_unknown(shop, l
     assert await report(shop, "of lost") == ("complete", None, 0, True)
     assert await report(shop, "of kept") == ("complete", True, 1, False)
     await (later := shop.other("later")).store(record("r", "text"))
-    assert await report(later, "nobody") == ("complete", False, 0, False)
+    is_unsure = loss == "restore"  # which may have lacked a tenant of that name
+    assert await report(later, "nobody") == ("complete", None if is_unsure else False, 0, is_unsure)
 
 
 async def condense(shop):
