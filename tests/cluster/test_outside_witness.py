@@ -106,5 +106,6 @@ def test_a_restore_keeps_every_acknowledged_erasure_and_shuts_out_a_cluster_that
             ) * 2:
                 with pytest.raises(Unavailable):
                     call()
-            assert b"has taken over the recovery bundle" in cluster.log_path(0).read_bytes()
+            said = cluster.log_path(0).read_bytes()  # of the place whose claim it has read first
+            assert b"has taken over the recovery bundle" in said or b"a restore has replaced this cluster" in said
             assert heir.erase("acme", "kept").wait(60)[0].state == "complete"
