@@ -1,6 +1,7 @@
 """Disks that writes fill: the writes are refused in time, and everything else goes on."""
 
 import asyncio
+import re
 
 import pytest
 
@@ -233,6 +234,25 @@ async def test_spares_that_lack_room_for_a_shard_which_needs_one_say_so(shop):
     shop.lose(shop.shards[0].members[-1])
     await asyncio.sleep(30)
     assert any("no room for a replica" in warning for warning in (await shop.ask("cluster")).warnings)
+
+
+@pytest.mark.parametrize("fault", ["lost", "full"])
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_a_shard_that_takes_no_write_for_want_of_room_is_a_problem(shop, fault):
+    async def is_listed():
+        return any(re.fullmatch(r"no writes.*room.*\(shards 0\)", one) for one in (await shop.ask("cluster")).problems)
+
+    await store_a_megabyte(shop)
+    for name in (outsiders := sorted(set(shop.world.machines) - set(shop.shards[0].members))):
+        leave_room(shop, name, 400_000)
+    going = shop.shards[0].members[-1]
+    shop.lose(going) if fault == "lost" else shop.world.machines[going].disk.fill()
+    await asyncio.sleep(30)
+    need(not await shop.is_stored(record("c", "text")), "a write to be refused")
+    assert await is_listed()
+    shop.world.machines[outsiders[0]].disk.remove("ballast")
+    await shop.store(record("c", "text"))
+    assert not await is_listed()
 
 
 @simulated(nodes=5, evict_after_s=3600.0)

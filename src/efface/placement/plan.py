@@ -11,6 +11,7 @@ from efface.cluster.control.state import ClusterState
 from efface.placement.balance import node_loads
 
 LOST = "lost: no replica in sync is up. Bring one back, or see `efface cluster give-up`"
+TOO_FEW_DISKS = "no writes, until more nodes are up and have room for a replica"
 COMPARING = "the nodes' load is being compared"
 
 
@@ -111,13 +112,16 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
     A sick node gives its own reason, and no replica is blamed for what its primary may have caused.
     """
     found: dict[str, list[int]] = {}
+    silent = [name for name in away if name not in sick]
     for number, shard in enumerate(state.shards):
         whole = sum(name not in away for name in shard.trusted) >= REPLICAS
-        if is_lost(state, number, [name for name in away if name not in sick]):
+        if is_lost(state, number, silent):
             found.setdefault(LOST, []).append(number)
         elif number in state.snapshots.refills:
             found.setdefault("being refilled after it was given up", []).append(number)
             continue
+        elif sum(name not in silent for name in shard.members) < state.min_disks:
+            found.setdefault(TOO_FEW_DISKS, []).append(number)
         is_led = shard.primary not in away and shard.primary not in sick
         for name in (name for name in shard.wanted if name not in sick):
             if name in away or state.nodes[name].stopping:
