@@ -159,6 +159,34 @@ def test_reembed_embeds_an_artifact_whose_rebuild_keeps_failing(rebuild):
     script()
 
 
+@pytest.mark.parametrize("event", ["reembed", "post"])
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_build_that_waits_to_be_set_aside_is_tried_again(event, is_mended):
+    @alone
+    async def script(clients):
+        plain = Plain(clients)
+        await plain.store(record("r", BAD))
+        await plain.store(summary("s", ["r"], "posted"))
+        await plain.reembed(rebuild=True)
+
+        def can_do(jobs):
+            return all(job.recipe == "embed" or job.inputs[0].text != BAD for job in jobs)
+
+        await plain.complete(*await plain.lease("embed"))
+        while not await plain.lease("embed", lease_s=2):  # the embedding in place of the build
+            if (jobs := await plain.lease("summary", lease_s=2)) and can_do(jobs):
+                await plain.complete(*jobs)
+            await asyncio.sleep(0.25)
+        await (plain.reembed() if event == "reembed" else plain.store(summary("s", ["r"], "posted")))
+        await plain.work(60, lambda jobs: is_mended or can_do(jobs))
+        assert (await plain.text("s"), await plain.set_aside()) == ((BAD, set()) if is_mended else ("posted", {"s"}))
+        assert not (await plain.ask("list_jobs", s.JobsQuery())).waiting
+        await plain.ask("retry_jobs", s.RetryJobs())
+        await plain.serve()
+
+    script()
+
+
 @pytest.mark.parametrize("change", ["meta", "appended"])
 def test_the_same_post_again_keeps_a_summary_until_it_is_rebuilt(change):
     @alone

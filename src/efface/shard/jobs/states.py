@@ -16,7 +16,7 @@ After an overdue build another is due. If the result is only text and a worker e
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
 With reembed that holds only for those with no text, since it embeds the others anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
-when that ends either way.
+when that ends either way. After another reembed or the same post meanwhile, it is due then.
 For a roll-up with no parent left, reembed queues an embedding whatever the state.
 An erasure queues a build whatever the state, in engine/door.py. A record's update is in writes/updates.py.
 """
@@ -89,6 +89,8 @@ def set_aside(item: Item, place: int) -> Item:
 def taken_back(item: Item) -> Item:
     """With all that was set aside in it queued again. A record is marked, so that what descends from it follows."""
     if item.head.kind is Kind.ARTIFACT:
+        if item.head.job == EMBED and artifact_detail(body_of(item).detail).outdated:  # its build has struck out
+            return _marked(item, behind=True)
         marked = _marked(item, retried=True) if item.head.job == SET_ASIDE + EMBED else item
         return _with_job(marked, item.head.job.removeprefix(SET_ASIDE))
     body = body_of(item)
