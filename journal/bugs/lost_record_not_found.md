@@ -10,6 +10,7 @@
 - **Test.** `test_a_person_whose_record_was_lost_is_not_reported_as_unknown` in `tests/simulation/test_after_give_ups.py`.
 - **Cost.** Those tenants' erasures never again report a typing error. A preview still says what is stored now.
 - **Left.** Losses under an earlier release, and a tenant whose very first write was lost with the cluster, before the bundle knew of it.
+  Both were [fixed](young_tenant_lost_not_found.md) [later](trusted_start_not_found.md).
 
 ## Disks in doubt
 

@@ -7,8 +7,8 @@ written again, and that record's person was `found: false`. So was one whose rec
 
 **Cause.** A restore marked only the tenants that its log had, and only if this release ran it.
 
-**Fix.** In a cluster that was ever restored, no new erasure is `found: false`. A `give-up` under an earlier release still
-leaves no mark.
+**Fix.** In a cluster that was ever restored, no new erasure is `found: false`. A `give-up` under an earlier release was
+[marked later](trusted_start_not_found.md).
 
 **Test.** `test_a_restore_does_not_certify_that_a_person_of_a_tenant_that_it_lacked_was_not_found`.
 

@@ -16,7 +16,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.net.tcp import open_network
 from efface.cluster.control.store import Tip
-from efface.cluster.etcd.calls import DiskRecovered, GetStanding, SetControl
+from efface.cluster.etcd.calls import BootWitnessed, DiskRecovered, GetStanding, SetControl
 from efface.cluster.etcd.client import EtcdStore
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.member import EtcdMember
@@ -81,7 +81,7 @@ class Node:
         self.wipe()
         (self.config.folder / "copy").rename(self.config.data)
 
-    async def tell(self, call: SetControl | DiskRecovered | GetStanding) -> object:
+    async def tell(self, call: SetControl | DiskRecovered | GetStanding | BootWitnessed) -> object:
         return await self.net.call(Address(self.config.me.name, "supervisor"), call, 5)
 
 

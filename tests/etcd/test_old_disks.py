@@ -9,7 +9,7 @@ import pytest
 
 from efface.base.era import Era
 from efface.cluster.etcd import process, upkeep
-from efface.cluster.etcd.calls import ControlSet, DiskRecovered, EnterEra, GetStanding
+from efface.cluster.etcd.calls import BootWitnessed, ControlSet, DiskRecovered, EnterEra, GetStanding
 from efface.cluster.etcd.member import DiskWentBack, EraEnded
 from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
 from efface.cluster.etcd.process import Folder
@@ -174,6 +174,26 @@ async def test_the_operator_can_overrule_a_wait_and_a_verdict(three, caplog):
     assert await restart(restored, trust=True)
     await three.append()
     await three.check_holds_everything(restored)
+
+
+async def test_the_operators_word_is_remembered_until_the_log_has_heard_of_it(make_rig):
+    [node] = make_rig(1).nodes
+
+    async def standing_at_next_start(trust=False):
+        await node.kill()
+        assert await restart(node, trust)
+        standing = await node.tell(GetStanding())
+        return standing.trusted, standing.was_trusted
+
+    async def is_forgotten():
+        return not read_notes(node.config).was_trusted
+
+    assert await standing_at_next_start() == (False, False)
+    assert await standing_at_next_start(trust=True) == (True, True)
+    assert await standing_at_next_start() == (False, True)
+    await node.tell(BootWitnessed())
+    await eventually(is_forgotten)
+    assert await standing_at_next_start() == (False, False)
 
 
 async def test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it(three):

@@ -7,6 +7,7 @@ import pytest
 from efface.api import schemas as s
 from tests.simulation.plain import record
 from tests.simulation.scripted import PATIENCE_S, simulated
+from tests.simulation.test_counts import lower_bounds_after_upgrade
 from tests.simulation.test_given_up_moves import NAMES, SHAPE, first_whole_search, give_up
 
 
@@ -59,6 +60,19 @@ async def test_a_person_whose_record_was_lost_is_not_reported_as_unknown(shop, l
     await (later := shop.other("later")).store(record("r", "text"))
     is_unsure = loss == "restore"  # which may have lacked a tenant of that name
     assert await report(later, "nobody") == ("complete", None if is_unsure else False, 0, is_unsure)
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+@simulated(nodes=7, evict_after_s=5.0)
+async def test_a_person_whose_record_an_earlier_release_gave_up_is_not_reported_as_unknown(shop, is_lost):
+    await store_and_save(shop, "kept")
+    if is_lost:
+        await shop.store(record("lost", "canary"))
+        await lose_and_give_up(shop)
+    await shop.settle()
+    upgraded_after = len(shop.world.etcd.entries.raw)
+    await report(shop, "of lost")
+    assert lower_bounds_after_upgrade(shop, upgraded_after) == [is_lost]
 
 
 async def condense(shop):

@@ -241,9 +241,9 @@ async def test_a_bystander_is_not_reported_as_unknown_if_the_tenant_is_erased_ne
     assert [await told(shop, erasure) for erasure in erasures[:2]] == [UNKNOWN, (True, 8, False)]
 
 
-def trust_old_folders(shop, backup):
+def trust_old_folders(shop, backup, grounds="trusted"):
     for machine in shop.world.machines.values():
-        machine.standing = Standing(trusted=True)
+        machine.standing = Standing(**{grounds: True})
     running_on(shop.world, backup).__enter__()
 
 
@@ -253,6 +253,26 @@ async def test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown
     backup = Backup(shop.world)
     await shop.store(s.Record("late", ["ben"]))
     trust_old_folders(shop, backup)
+    assert await told(shop, await shop.erase("ben")) == UNKNOWN
+
+
+@simulated(shares_bundle=False)
+async def test_a_person_whose_tenant_old_folders_lack_is_not_reported_as_unknown(shop):
+    await shop.store(s.Record("early", ["ada"]))
+    backup, young = Backup(shop.world), shop.other("young")
+    await young.store(s.Record("late", ["ben"]))
+    trust_old_folders(shop, backup)
+    await young.store(s.Record("later", ["cy"]))
+    assert await told(young, await young.erase("ben")) == UNKNOWN
+
+
+@simulated(shares_bundle=False)
+async def test_old_folders_that_an_interrupted_start_trusted_report_nobody_as_unknown(shop):
+    await shop.store(s.Record("early", ["ada"]))
+    backup = Backup(shop.world)
+    await shop.store(s.Record("late", ["ben"]))
+    trust_old_folders(shop, backup, "was_trusted")
+    await shop.store(s.Record("later", ["cy"]))  # so that the replicas count exactly
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
 
 

@@ -256,18 +256,24 @@ async def test_a_person_whose_tenant_has_gone_is_not_reported_as_unknown(shop):
     assert await told(shop, await shop.erase("ada")) == (None, 0, True)
 
 
+def lower_bounds_after_upgrade(shop: Tenant, earlier: int) -> list[bool]:
+    """Each erasure's `at_least`, had an earlier release written this many of the log's entries."""
+    entries = [c.decode(raw) for raw in shop.world.etcd.entries.raw]
+    ledger = Ledger(state := ClusterState(), Tally(), LedgerStore(apsw.Connection(""), "cluster"))
+    for entry in [*(replace(entry, format=2) for entry in entries[:earlier]), *entries[earlier:]]:
+        state.position = entry.position
+        for command in entry.commands:
+            state.apply(command)
+            ledger.apply(entry, command)
+    need(not ledger.tally.open and not ledger.tally.proven, "erasures that are complete")
+    return [bool(at_least) for (at_least,) in ledger.book.db.execute("SELECT at_least FROM erasures")]
+
+
 @simulated()
 async def test_the_count_of_an_erasure_that_was_open_at_the_upgrade_is_a_lower_bound(shop):
     await shop.store(*ADAS)
     with no_purge():
         erasure = await shop.erase("ada")
-    entries = [c.decode(raw) for raw in shop.world.etcd.entries.raw]
+    upgraded_after = len(shop.world.etcd.entries.raw)
     await shop.certificate(erasure)
-    later = [c.decode(raw) for raw in shop.world.etcd.entries.raw][len(entries) :]
-    ledger = Ledger(state := ClusterState(), Tally(), LedgerStore(apsw.Connection(""), "cluster"))
-    for entry in [*(replace(entry, format=2) for entry in entries), *later]:
-        state.position = entry.position
-        for command in entry.commands:
-            state.apply(command)
-            ledger.apply(entry, command)
-    assert list(ledger.book.db.execute("SELECT at_least FROM erasures")) == [(1,)]
+    assert lower_bounds_after_upgrade(shop, upgraded_after) == [True]

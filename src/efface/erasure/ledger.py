@@ -89,6 +89,7 @@ class Tally(Struct):
     has_witnesses: bool = False  # from the first entry of format 3 on (census.py)
     bystanders: dict[bytes, None] = {}  # erasures that must not say that they found nothing
     bereft: dict[bytes, None] = {}  # tenants that may have lost records, and nobody can tell whose
+    are_all_bereft: bool = False  # also those yet to come: a loss may have taken a whole tenant, whose name looks new
     shared: dict[bytes, int] = {}  # by tenant: the position of the first erasure that may have taken a shared record
 
 
@@ -226,8 +227,12 @@ class Ledger:
         tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
 
     def _begin_exact_counts(self) -> None:
-        """No replica was a witness of the erasures that an earlier release has left open, or has vouched for any."""
+        """No replica was a witness of the erasures that an earlier release has left open, or has vouched for any.
+
+        Nor did that release note which tenants a loss touched, or whether it came from a start on the operator's word.
+        """
         self.tally.has_witnesses = True
+        self.tally.are_all_bereft = bool(self.state.losses.latest_at)
         self.tally.shared = dict.fromkeys(self.book.tenants(), 0)
         for tenant, batches in self.tally.open.items():
             for batch in batches if self.state.tenants[tenant].shards else ():
@@ -237,7 +242,7 @@ class Ledger:
         state, tally, losses = self.state, self.tally, self.state.losses
         match command:
             case c.Restarted(trusted=True):
-                tally.bereft |= dict.fromkeys(state.tenants)
+                tally.are_all_bereft = True
             case c.Salvage():
                 self._bereave({command.shard})
             case c.GiveUp() if losses.reloaded_at.get(command.shard) == entry.position:
@@ -250,8 +255,10 @@ class Ledger:
                             tally.bystanders |= dict.fromkeys(unpack(batch.digests))
 
     def is_bereft(self, tenant: bytes) -> bool:
-        """A restore may lack a whole tenant, whose name then looks new. An earlier release noted none of its own."""
-        return tenant in self.tally.bereft or bool(self.tally.has_witnesses and self.state.snapshots.restored_at)
+        """A restore may lack a whole tenant too, under whichever release it ran."""
+        tally = self.tally
+        was_restored = tally.has_witnesses and self.state.snapshots.restored_at
+        return tally.are_all_bereft or tenant in tally.bereft or bool(was_restored)
 
     def _bereave(self, shards: set[int]) -> list[bytes]:
         tenants = [key for key, tenant in self.state.tenants.items() if not shards.isdisjoint(tenant.shards)]

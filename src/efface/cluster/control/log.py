@@ -378,12 +378,13 @@ class Log:
             await insist(partial(self.propose, [erase], here=True))
         replaced = not self._disk_is_current
         old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
-        doubted = standing.unvouched or standing.trusted
+        trusted = standing.trusted or standing.was_trusted
+        doubted = standing.unvouched or trusted
         is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
         lacks = replica_keys.missing_replicas(env.disk, config.shards)
         disk = is_blank, lacks, standing.stamp, standing.lost_stamp
         restarted = c.Restarted(
-            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted=standing.trusted
+            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted=trusted
         )
 
         async def announce() -> int:

@@ -98,6 +98,7 @@ class Standing(Struct, array_like=True):
     trusted: bool = False  # the operator accepts it
     stamp: int = 0  # that the disk came with
     lost_stamp: int = 0  # if it is old: the highest that anyone has heard from the disk whose place it has taken
+    was_trusted: bool = False  # the operator accepted it, perhaps at a start that ended before the log knew
 
 
 class GetStanding(Call[Standing]):

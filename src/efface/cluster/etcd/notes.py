@@ -47,6 +47,7 @@ class Notes(Struct):
     bundle_moved_to: str = ""
     found_stamp: int = 0  # that the disk came with. While it is old, this and the next stay as they are
     lost_stamp: int = 0  # the highest that was shown against it
+    was_trusted: bool = False  # it was taken on the operator's word, and the log does not know yet
 
 
 def notes_path(config: NodeConfig) -> Path:

@@ -85,7 +85,7 @@ class Stamper:
             log.warning("taking the disk as current on the operator's word (the check found it %s)", verdict.value)
             if notes.is_old:
                 notes.is_old, notes.seat = False, Seat.TRUSTED
-            self._trusted = True
+            self._trusted = notes.was_trusted = True
             await self._save(highest + LEAP)
         elif verdict is Verdict.OLD:
             await self._record_old(highest)
@@ -214,7 +214,7 @@ class Stamper:
     def _on_get_standing(self, _: calls.GetStanding) -> calls.Standing:
         notes = self._notes
         lost_stamp = max(notes.lost_stamp, self._own_stamp_heard) if notes.is_old else 0
-        return calls.Standing(notes.unvouched, self._trusted, notes.found_stamp, lost_stamp)
+        return calls.Standing(notes.unvouched, self._trusted, notes.found_stamp, lost_stamp, notes.was_trusted)
 
     async def _on_recovered(self, _: DiskRecovered) -> None:
         if self._notes.is_old:
@@ -223,7 +223,7 @@ class Stamper:
             await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))  # before it stores anything
 
     async def _on_witnessed(self, _: calls.BootWitnessed) -> None:
-        self._trusted = self._notes.unvouched = False
+        self._trusted = self._notes.unvouched = self._notes.was_trusted = False
         await asyncio.to_thread(history.note_data, self._config)
 
     def _on_bundle_shown(self, call: calls.ShowBundle) -> dict[str, int]:
