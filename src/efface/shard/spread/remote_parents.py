@@ -91,21 +91,20 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
     """The sources are a shard's answer, and `dead` has the seqnos of those that were dead before it was asked.
 
     A remote record may outlive its record in a restore, since the first shard is saved last. That then comes back,
-    unless anything has been said of it since: the answer might lack a subject.
+    unless anything has been said of it since: the answer might lack a subject. It gets a new number: what was made from
+    the dead one may not be purged yet, and would be alive again at the next load.
     """
     catalog = slice_.catalog
     seqno, last_number = primary.last_seqno(slice_), primary.last_number(slice_)
     changed: list[Item] = []
     for source in sources:
         key, version, subjects = source.head.key, source.head.version, source.head.subjects
-        if (old := catalog.heads.get(key)) is None:
-            number = last_number = last_number + 1
-        elif old.kind is not Kind.REMOTE_RECORD:
+        if (old := catalog.heads.get(key)) and old.kind is not Kind.REMOTE_RECORD:
             continue
-        elif catalog.is_dead(old):
-            if dead.get(key) != old.seqno:
+        if old is None or catalog.is_dead(old):
+            if old and dead.get(key) != old.seqno:
                 continue
-            number = old.number
+            number = last_number = last_number + 1
         else:
             number, subjects = old.number, united(old.subjects, subjects)
             if (version, subjects) == (old.version, old.subjects):
