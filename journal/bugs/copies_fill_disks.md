@@ -22,7 +22,7 @@ for all its replicas. With disks of one size that never held, so its shards took
 - A vote does not pass from a sick node to a disk that etcd would fill.
 
 **Tests.** In `tests/simulation/test_full_disks.py`, from `test_a_nearly_full_node_whose_replicas_would_fill_another_disk_stays_in_its_shards` on,
-and `test_a_vote_goes_to_a_nearly_full_disk_only_if_its_voter_is_gone_and_no_other_has_room`.
+and `test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_need_it`.
 
 **Cost.** If no node has room, a shard stays at two replicas. From five nodes up its writes then stop, and a lost holder is not revoked.
 A nearly full node that tries to leave in vain holds up its shards' erasures for about 20 s in ten minutes.

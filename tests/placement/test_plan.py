@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from efface.cluster.control import commands as c
 from efface.placement import plan, voters
 from tests.placement.model import apply, carry_out, founded, join, member
@@ -86,9 +88,16 @@ def test_a_stopping_node_leaves_its_shards_unless_one_copy_would_be_left():
     assert plan.problems(state, ())
 
 
-def test_a_vote_goes_to_a_nearly_full_disk_only_if_its_voter_is_gone_and_no_other_has_room():
-    state = founded(4, 1)
-    [outsider], away = set(state.nodes) - set(state.control), {state.control[0]: voters.AWAY_S}
-    assert voters.next_change(state, away, (), away, {outsider: 1 << 20}) is None
-    assert outsider in voters.next_change(state, away, (), away, {outsider: 1 << 30}).after
-    assert outsider in voters.next_change(state, away, (), (), {outsider: 1 << 20}).after
+@pytest.mark.parametrize("nodes", [4, 6, 10, 11])
+def test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_need_it(nodes):
+    state = founded(nodes, 1)
+    outsiders, away = sorted(set(state.nodes) - set(state.control)), {state.control[0]: voters.AWAY_S}
+    full = dict.fromkeys(outsiders, 1 << 20)
+    assert voters.next_change(state, away, (), away, full) is None
+    for sick in (), away:
+        assert outsiders[-1] in voters.next_change(state, away, (), sick, full | {outsiders[-1]: 1 << 30}).after
+    for lost in (), away:
+        for reported in full, {}:
+            assert bool(voters.next_change(state, away, lost, (), reported)) == (nodes > 10)
+    apply(state, c.Retire(state.control[0], "admin"))
+    assert set(outsiders) & set(voters.next_change(state, away, away, (), full).after)

@@ -9,6 +9,7 @@ from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.cluster.control.placement import spare_order
+from efface.cluster.etcd.process import ROOM_BYTES
 from efface.shard.jobs import nightly
 from tests.set_up import need
 from tests.simulation.clients import vector_of
@@ -292,3 +293,36 @@ def test_a_copy_that_a_restart_interrupts_keeps_its_room(stores, down_s):
             assert await tenant.is_stored(record("c", "text"))
 
     script()
+
+
+@simulated(nodes=4, evict_after_s=60.0)
+async def test_a_dead_voter_of_four_nodes_keeps_its_vote_until_another_has_room_for_etcd(shop):
+    await shop.store(record("a", "canary", who="ada"))
+    control = shop.world.etcd.state.control
+    [outsider] = set(shop.world.machines) - set(control)
+    leave_room(shop, outsider, ROOM_BYTES // 2)
+    await asyncio.sleep(10)
+    shop.lose(dead := control[-1])
+    assert (await shop.status_after(200, await shop.erase("ada"))).state == "complete"
+    assert await within(200, lambda: not shop.world.etcd.state.usable(dead))
+    (leader := shop.world.machines[control[0]]).kill()
+    leader.start()
+    await asyncio.sleep(60)
+    assert shop.world.etcd.state.control == control and await shop.is_stored(record("b", "text"))
+    shop.world.machines[outsider].disk.capacity_bytes = None
+    assert await within(30, lambda: outsider in shop.world.etcd.state.control)
+
+
+@simulated(nodes=6, evict_after_s=3600.0)
+async def test_a_vote_does_not_take_the_room_of_a_copy(shop):
+    await store_a_megabyte(shop)
+    control, members = shop.world.etcd.state.control, shop.shards[0].members
+    [outsider] = set(shop.world.machines) - set(control)
+    need(outsider not in members, "a node with neither a vote nor a replica")
+    for name in sorted(set(shop.world.machines) - set(members)):
+        leave_room(shop, name, 400_000 + ROOM_BYTES * (name == outsider))
+    delay(shop.clients, NEVER_S, lambda _, to, call: to.node == outsider and is_a(call, "Fingerprints"))
+    shop.lose(members[-1])
+    await reach("a copy to begin", lambda: outsider in shop.shards[0].joining)
+    await asyncio.sleep(60)
+    assert shop.world.etcd.state.control == control

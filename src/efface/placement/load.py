@@ -44,6 +44,7 @@ class Report(Call[None]):
     shards: dict[int, Load]
     large: list[tuple[SliceId, Load]]
     spare_bytes: int
+    incoming_bytes: int = 0  # of those, what copies under way have yet to take
 
     def may_come_from(self, node: str) -> bool:
         return node == self.node
@@ -90,7 +91,7 @@ class Meter:
             for n in sorted({*chunks, *self._shard_rates})
         }
         named = [(name, Load(count, self._slice_rates.get(name, 0))) for name, count in large.items()]
-        report = Report(env.node, position, shards, named, room_on(env.disk).spare_bytes)
+        report = Report(env.node, position, shards, named, room_on(env.disk).spare_bytes, env.board.incoming_bytes())
         await env.net.call(Address(leader, "steward"), report, CALL_S)
 
     async def _update_rates(self, large: Collection[SliceId]) -> None:
@@ -109,9 +110,9 @@ class Meter:
         self._reports[report.node] = now_s(), report
 
     @property
-    def spare_bytes(self) -> dict[str, int]:
-        """By node, as it last reported."""
-        return {node: report.spare_bytes for node, (_, report) in self._reports.items()}
+    def unclaimed_bytes(self) -> dict[str, int]:
+        """What each node has to spare once its copies have ended, as it last reported."""
+        return {node: report.spare_bytes - report.incoming_bytes for node, (_, report) in self._reports.items()}
 
     def survey(self) -> Survey | None:
         """None until every shard has been weighed lately, as just after a change of leader."""
@@ -126,7 +127,8 @@ class Meter:
             _add(large, (each for each in known if report.position >= state.tenants[each[0][1]].shaped_at))
         if len(shards) < len(state.shards):
             return None
-        return Survey([shards[number] for number in range(len(shards))], large, self.spare_bytes)
+        spare_bytes = {node: report.spare_bytes for node, (_, report) in self._reports.items()}
+        return Survey([shards[number] for number in range(len(shards))], large, spare_bytes)
 
 
 def _add(totals: dict[K, Load], loads: Iterable[tuple[K, Load]]) -> None:

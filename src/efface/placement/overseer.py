@@ -140,7 +140,7 @@ class Overseer:
             changed_at = state.control_changed_at
             await self._announcer.announce(changed_at)
             commands.append(c.SettleControl(changed_at))
-        elif change := voters.next_change(state, away, lost, self._health.sick_s, self._meter.spare_bytes):
+        elif change := voters.next_change(state, away, lost, self._health.sick_s, self._meter.unclaimed_bytes):
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)

@@ -22,16 +22,20 @@ def next_change(
 ) -> c.ChangeControl | None:
     """One step towards the right number of voters, all of them staying, and evenly over the zones.
 
-    A node whose disk etcd would fill is the last choice, and does not relieve a voter that is only sick.
+    A node whose disk etcd would fill is the last choice, since its shards would then take no writes. It votes only if
+    a majority of all nodes might otherwise hold no majority of the voters.
     """
     count, control = voter_count(state.size), state.control
     stay = [name for name in state.members if state.usable(name) and name not in lost and away_s.get(name, 0) < AWAY_S]
     going = [name for name in control if name not in stay]
     beside = [state.nodes[name].member for name in control if name in stay]
     others = [state.nodes[name].member for name in stay if name not in (*control, *away_s, *state.awaited)]
-    full = {name for name, spare in (spare_bytes or {}).items() if spare < ROOM_BYTES}
-    is_needed = len(control) < count or any(name in lost or name not in sick for name in going)
-    others = [member for member in others if member.name not in full] or others * is_needed
+    is_needed = len(control) < count or any(
+        name not in state.members or (state.outnumbers_voters and (name in lost or name not in sick)) for name in going
+    )
+    if spare_bytes is not None:
+        unreported = 0 if going and not is_needed else ROOM_BYTES  # a new leader has yet to hear from all
+        others = [one for one in others if spare_bytes.get(one.name, unreported) >= ROOM_BYTES] or others * is_needed
     best = tuple(member.name for member in ranked(others, beside, {})[:1])
     zones = Counter(member.zone for member in beside)
     crowded = sorted(beside, key=lambda member: zones[member.zone])[-1:]
