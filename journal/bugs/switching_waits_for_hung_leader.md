@@ -10,8 +10,8 @@
 **Fix.** The switch also watches the old bundle, and with `--abandon` both places that will be in force. The move's marker is now
 left in the old bundle even with no snapshots, so that there is something to write again.
 
-A move with `--abandon` had the same gap while it tried the new places. That step is a few small calls, so it now fails after 25 s,
-and the role passes on.
+A move with `--abandon` had the same gap while it tried the new places. [Each step of that](abandon_fails_on_slow_bucket.md) now fails
+after 25 s, and the role passes on.
 
 **Tests.** `tests/simulation/test_hung_moves.py`.
 

@@ -1,5 +1,7 @@
 """The leader's own mount of a place hangs during a move, and the others can use that place."""
 
+import asyncio
+
 import pytest
 
 from efface.api import schemas as s
@@ -64,3 +66,33 @@ async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_as_it_begins_to_a
         await shop.ask("move_snapshots", s.Places(None, "/other", abandon=True))
         status = await shop.status_after(90, await shop.erase("ada"))
         assert status.state == "complete" and not known(shop.world).moving
+
+
+class SlowBucket(SlowStore):
+    """Each write takes two seconds. As in a real bucket, a process makes seven to try it before its first."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._probed = set()
+
+    async def claim(self):
+        if current() not in self._probed:
+            await asyncio.sleep(7 * 2)
+            self._probed.add(current())
+
+    async def replace(self, name, data, tag):
+        await self.claim()
+        await asyncio.sleep(2)
+        return await super().replace(name, data, tag)
+
+
+@simulated()
+async def test_both_places_are_abandoned_for_buckets_that_are_only_slow(shop):
+    world, places = shop.world, ["s3://slow/snapshots", "s3://slow/bundle"]
+    await shop.store(record("a", "text", who="ada"))
+    await shop.snapshot()
+    world.stores |= {place: SlowBucket(place, world.random) for place in places}
+    operation = (await shop.ask("move_snapshots", s.Places(*places, abandon=True))).operation
+    await reach("the move to end", lambda: not known(world).moving)
+    assert not known(world).moves[operation].failure
+    await shop.certificate(await shop.erase("ada"))

@@ -169,7 +169,7 @@ async def test_the_nodes_finish_a_move_whose_leader_stops_just_after_the_mark(cl
     [new] = add_places(world, SlowStore("/second", world.random))
     prepare = succession.prepare_move
 
-    async def mark_and_hang(bundle, target):
+    async def mark_and_hang(bundle, target, _):
         await prepare(bundle, target)
         await clients.erase(record)
         await succession._change(bundle, lambda tail: replace(tail, moved_to=target.place))

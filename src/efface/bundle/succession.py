@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import hashlib
 import secrets
-from collections.abc import AsyncIterable, Callable, Iterable
+from collections.abc import AsyncIterable, Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -22,6 +22,8 @@ WATCH_S = 4 * BEAT_S  # long enough for another node to take over from an append
 POSITION = "bundle-position"  # among the snapshots: how far the bundle had come
 CLAIMS = "claims"  # among the snapshots: the markers of the clusters that restores have replaced
 _MOVES_FOLLOWED = 32
+
+Confirm = Callable[[Tail], Awaitable[None]]
 
 
 async def advances(bundle: Bundle) -> bool:
@@ -141,8 +143,11 @@ async def prepare_move(bundle: Bundle, target: ObjectStore) -> Tail:
     return tail
 
 
-async def move(bundle: Bundle, target: ObjectStore) -> None:
-    """Once the old place is marked, whoever comes to the new one finishes it. It can be repeated, as after a crash."""
+async def move(bundle: Bundle, target: ObjectStore, confirm: Confirm | None = None) -> None:
+    """Once the old place is marked, whoever comes to the new one finishes it. It can be repeated, as after a crash.
+
+    `confirm` may refuse the tail that is about to be marked: during a pause it may have gone and come back.
+    """
     tail = await prepare_move(bundle, target)
 
     def mark(latest: Tail) -> Tail:
@@ -151,7 +156,7 @@ async def move(bundle: Bundle, target: ObjectStore) -> None:
         return replace(latest, moved_to=target.place, writer="")
 
     if not tail.moved_to:
-        await _change(bundle, mark)
+        await _change(bundle, mark, confirm)
     if (incoming := await (copy := bundle.at(target)).require()).is_incoming:
         await finish_move(bundle, copy, incoming)
 
@@ -194,7 +199,10 @@ async def follow_moves(bundle: Bundle, open_store: Callable[[str], ObjectStore])
     raise ArchiveError(f"the recovery bundle has moved in a circle through {bundle.store.place}")
 
 
-async def _change(bundle: Bundle, change: Callable[[Tail], Tail]) -> Tail:
+async def _change(bundle: Bundle, change: Callable[[Tail], Tail], confirm: Confirm | None = None) -> Tail:
     while True:
         with contextlib.suppress(Conflict):
-            return await bundle.swap(change(await bundle.require()))
+            changed = change(latest := await bundle.require())
+            if confirm:
+                await confirm(latest)
+            return await bundle.swap(changed)

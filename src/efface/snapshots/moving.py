@@ -12,7 +12,7 @@ that abandons the old places has only `copying`, which tries the new ones, and `
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from dataclasses import replace
 from typing import NoReturn
 
@@ -20,7 +20,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver, own_names
-from efface.bundle.tail import PARTS, Bundle
+from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
@@ -67,9 +67,8 @@ class ArchiveMover:
         source, target = self._sites.at(), self._sites.at(move.target)
         new = [store for store in target.stores if store not in source.stores]
         try:
-            if stage == "copying" and move.abandon:  # erasures wait, and no pulse is written
-                async with limited(target.stores):
-                    await self._prepare(move, marker, archive)
+            if stage == "copying" and move.abandon:
+                await self._try_places(move, marker)
             elif stage == "copying":
                 await self._prepare(move, marker, archive)
             elif stage == "frozen" and archive:
@@ -81,7 +80,7 @@ class ArchiveMover:
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
                 async with unless_hung([*new, source.bundle], marker):  # no pulse is written in this stage
-                    await self._move_tail(target, succession.move)
+                    await self._move_tail(move, target)
             elif stage == "clearing":
                 await self._clear(move, marker, archive)
         except ArchiveError as error:
@@ -92,19 +91,33 @@ class ArchiveMover:
             failure = str(error)
         await self._mirror.propose(c.AdvanceArchiveMove(name, stage, failure, switches=True))
 
-    async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
-        source, target = self._sites.at(), self._sites.at(move.target)
-        self._copied.clear()
-        await self._require_unclaimed(target.content)
-        if move.abandon:
+    async def _try_places(self, move: ArchiveMove, marker: str) -> None:
+        """Of a move that abandons. Erasures wait, and no pulse is written, so each step has a limit."""
+        target = self._sites.at(move.target)
+        async with limited(target.stores):
             await self._require_unreplaced()
-        sealed, has_plain = await self._sealed_files(archive)
-        await replace(target, plain=has_plain).require_no_history()
+            await self._require_usable(target, None)
+        for store in target.stores:
+            async with limited([store]):
+                await store.claim()  # many writes in a bucket. In a folder it stops a node that is still clearing it
+        async with limited(target.stores):
+            await self._election.prove_shared(marker, move.target)
+
+    async def _require_usable(self, target: Site, archive: Archive | None) -> None:
+        source = self._sites.at()
+        await self._require_unclaimed(target.content)
+        await target.require_no_history()
         if target.bundle is not source.bundle:
             await self._require_vacant(target, archive)
         for store in (store for store in target.stores if store not in source.stores):
             await self._require_unused(store)
             await _require_uncleared(store)
+
+    async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
+        source, target = self._sites.at(), self._sites.at(move.target)
+        self._copied.clear()
+        sealed, has_plain = await self._sealed_files(archive)
+        await self._require_usable(replace(target, plain=has_plain), archive)
         for store in (store for store in target.stores if archive and store not in source.stores):
             if set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
                 await self._copies.await_all()  # as the files come back under the same names
@@ -113,14 +126,12 @@ class ArchiveMover:
             if has_plain and any(map(_takes_any_writer, (source.content, target.content))):
                 await self._copies.await_all()  # now, while erasures go on
             await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
-        if not move.abandon:
-            await self._require_tail(source, target)
-            await self._require_distinct(source, target)
+        await self._require_tail(source, target)
+        await self._require_distinct(source, target)
         await self._election.prove_shared(marker, move.target)
-        if not move.abandon:
-            await self._move_tail(target, succession.prepare_move)
-            if self._moves_tail(target):
-                await source.leave_marker(marker, source.bundle)  # by which `switching` notices that it hangs
+        if self._moves_tail(target):
+            await succession.prepare_move(Bundle.of(self._env.config, source.bundle), target.bundle)
+            await source.leave_marker(marker, source.bundle)  # by which `switching` notices that it hangs
         if archive:
             await archive.beat(self._snapshots.marker)
             await source.leave_marker(marker)
@@ -233,9 +244,19 @@ class ArchiveMover:
     def _moves_tail(self, target: Site) -> bool:
         return self._state.bundle.shared and target.bundle is not self._sites.at().bundle
 
-    async def _move_tail(self, target: Site, step: Callable[[Bundle, ObjectStore], Awaitable[object]]) -> None:
+    async def _move_tail(self, move: ArchiveMove, target: Site) -> None:
+        began = self._state.position
+
+        async def confirm(tail: Tail) -> None:
+            """A tail that a later move has brought back is ahead of that stage, or is yet to be filled.
+
+            The log is not asked of any other, since under load the nodes would always write to it meanwhile.
+            """
+            if move.stage != "switching" or not began <= tail.position <= self._state.position:
+                await self._require_stage(move, "switching")
+
         if self._moves_tail(target):
-            await step(Bundle.of(self._env.config, self._sites.at().bundle), target.bundle)
+            await succession.move(Bundle.of(self._env.config, self._sites.at().bundle), target.bundle, confirm)
 
     async def _abandon_bundle(self, move: ArchiveMove) -> None:
         """The old one may come back, so each place that answers learns of it first. The nodes fill the new tail."""
@@ -247,7 +268,7 @@ class ArchiveMover:
             async with contextlib.nullcontext() if is_kept else _if_it_answers():
                 await disown(store, marker)
         async with _if_it_answers():
-            await self._move_tail(target, succession.move)
+            await self._move_tail(move, target)
         bundle = Bundle.of(self._env.config, target.bundle)
         if (tail := await bundle.read()) is None or tail.moved_to:
             await succession.begin(bundle, None, known.origin, known.generation)
