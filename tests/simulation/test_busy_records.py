@@ -127,6 +127,50 @@ async def test_a_roll_up_comes_though_some_busy_parent_is_always_being_embedded(
     assert await within(150, lambda: shop.text("month"))
 
 
+@pytest.mark.parametrize("days_get_vectors", [False, True])
+@simulated()
+async def test_a_roll_up_gets_its_vector_though_its_busy_parents_keep_being_rebuilt(shop, days_get_vectors):
+    async def build():
+        while True:
+            jobs = (await shop.ask("lease_jobs", s.Lease(["summary"], 1))).jobs
+            await asyncio.sleep(1 if jobs else 0.25)
+            for job in jobs:
+                text = " ".join(given.text for given in job.inputs)
+                vector = vector_of(text) if days_get_vectors and len(job.inputs) == 1 else None
+                await shop.ask("complete_jobs", s.CompleteJobs([s.JobResult(job.token, [s.JobOutput(text, vector)])]))
+
+    async def has_vector():
+        return (await shop.ask("get_artifact", id="month")).vector
+
+    async def lacks_vector():
+        return not await has_vector()
+
+    async def is_current():
+        return await shop.text("month") == " ".join(["last"] * len(NAMES)) and await has_vector()
+
+    await shop.store(*(record(name, "first") for name in NAMES))
+    days = [s.Parent(artifact=f"day of {name}", version=1) for name in NAMES]
+    writing = []
+    for name in NAMES:
+        shop.world.spawn(build())
+        start_slow_worker(shop, "embed", 6)
+        await shop.store(summary(f"day of {name}", [name], "first"))
+    await shop.store(summary("month", [], "first", *days))
+    for name in NAMES:
+        writing.append(keep_writing(shop, lambda turn, name=name: record(name, f"edit {turn}")))
+        await asyncio.sleep(2.5)
+        await shop.ask("condense")
+    for _ in range(2):
+        assert await within(90, lacks_vector)
+        assert await within(15, has_vector)
+
+    for task in writing:
+        task.cancel()
+    await shop.store(*(record(name, "last") for name in NAMES))
+    await shop.ask("condense")
+    assert await within(120, is_current)
+
+
 @simulated()
 async def test_an_overdue_build_is_not_set_aside_for_want_of_a_vector(shop):
     async def build():

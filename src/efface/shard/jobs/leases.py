@@ -658,10 +658,10 @@ class Jobs:
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.inheritance, lease.versions)
-        children = states.children_to_refresh(slice_, key, is_posted=False)
         next_build = lease.recipe if lease.is_behind or lease.is_hasty else ""
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self.is_served(slice_.tenant, EMBED)
+        children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)
         return [*children, states.built(built, next_build, embeds_first)]
 
 

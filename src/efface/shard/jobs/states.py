@@ -13,6 +13,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
 
 After an overdue build another is due. If the result is only text and a worker embeds, it comes when that has ended.
+So does the build of a child that waits for its embedding, or busy parents would never leave time for one.
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
 With reembed that holds only for those with no text, since it embeds the others anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
@@ -151,13 +152,19 @@ def to_refresh(slice_: Slice, artifact: Item) -> Item | None:
     return _with_job(artifact, catalog.recipes[key]) if can_refresh(catalog, key) else None
 
 
-def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool) -> list[Item]:
+def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool, embeds_first: bool = False) -> list[Item]:
     """Of an artifact that is about to get new content. Any of them may have gone on without it, if it has none now.
 
     A child that was made from the content that a post replaces stays as it is.
+    With `embeds_first`, one that waits for its embedding is built when that has ended.
     """
     catalog = slice_.catalog
     children = [child for child in catalog.children.get(artifact, ()) if can_refresh(catalog, child)]
     if is_posted and catalog.readable(artifact):
         children = [child for child in children if catalog.set_aside.get(child) == catalog.recipes[child]]
-    return [_with_job(slice_.stored(child), catalog.recipes[child]) for child in children]
+    return [
+        _marked(slice_.stored(child), behind=True)
+        if embeds_first and catalog.waiting.get(child) == EMBED
+        else _with_job(slice_.stored(child), catalog.recipes[child])
+        for child in children
+    ]
