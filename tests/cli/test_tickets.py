@@ -54,6 +54,29 @@ def test_a_row_of_totals_is_no_ticket(row):
     assert all(isinstance(record, Record) for _, record in read(read_csv, text, literal_ids=True))
 
 
+@pytest.mark.parametrize("person", ["2", "17.5"])
+@pytest.mark.parametrize(
+    "label",
+    [
+        *(f"{group} {name}" for group in ("T-1", "Grand") for name in ("Sum", "Count", "Average", "Max", "StDev")),
+        *("Average", "Min:", "Total (2)", "Grand Totals (2 records)", "Total: 2", "Sub-total"),
+    ],
+)
+def test_a_footer_with_another_label_is_no_ticket(label, person):
+    text = f"id,subjects,text\nT-1,17,help\n{label},{person},\n"
+    _, (line, problem) = read(read_csv, text)
+    assert line == 3 and "row of totals" in problem and "--literal-ids" in problem
+    assert read(read_csv, text, literal_ids=True)[1][1].id == label
+
+
+@pytest.mark.parametrize(
+    "row", ["MAX-12,17,", "SUM2,17,", "Lee Min,lee@example.com,", "Average,17,too slow", "admin,17,"]
+)
+def test_a_ticket_that_only_resembles_a_footer_is_taken(row):
+    [(_, record)] = read(read_csv, f"id,subjects,text\n{row}\n")
+    assert record.id == row.partition(",")[0]
+
+
 def test_a_second_table_is_seen_by_its_one_heading_in_common():
     text = "id,subjects,text\nT-1,ada,id\n"
     assert [record.id for _, record in read(read_csv, text)] == ["T-1"]

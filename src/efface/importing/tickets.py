@@ -24,6 +24,8 @@ _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-col
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
 _ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"(?:=[0-9A-F]{2})?(?:[\w.%+@-]|=\r?\n|=40)*", re.ASCII), 256
 _TOTALS = re.compile(r"((.+ |sub)?totals?|sum|count):?", re.IGNORECASE)
+_STATISTIC = r"(sub-?)?totals?|sum|count|average|avg|mean|median|max(imum)?|min(imum)?|product|std?devp?|varp?"
+_FOOTER = re.compile(rf"(.+ )?({_STATISTIC})( ?\(\d[^()]*\))?(:( ?\d+)?)?", re.IGNORECASE)
 _MISSING = object()
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
@@ -91,8 +93,9 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
         if layout.vector and values[layout.vector].startswith("["):
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
         record = _record(values, layout)
-        if _TOTALS.fullmatch(record.id) and not layout.literal_ids and not _has_words(_texts(values, layout.text)):
-            raise ValueError(f"{record.id!r} looks like a spreadsheet's row of totals, not a ticket; delete that row")
+        if _has_footers_label(record) and not layout.literal_ids and not _has_words(_texts(values, layout.text)):
+            cure = "delete that row, or pass --literal-ids"
+            raise ValueError(f"{record.id!r} looks like a spreadsheet's row of totals, not a ticket; {cure}")
         return record
 
     parts = [[at for name in names for at in indexes[name]] for names in ((layout.id,), layout.subjects, layout.text)]
@@ -103,6 +106,11 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
         if not layout.literal_ids and sheet.is_only_words(row, parts[1]) and sheet.may_be_header(row):
             raise BadFile(f"line {row.line}: {SECOND_HEADER}", "If the row is a ticket, pass --literal-ids.")
         yield row.line, row.problem or _attempt(parse, row.cells)
+
+
+def _has_footers_label(record: Record) -> bool:
+    """A word such as `Max` may be a name, so it counts only beside a figure."""
+    return bool(_TOTALS.fullmatch(record.id) or (_FOOTER.fullmatch(record.id) and not _has_words(record.subjects)))
 
 
 def _has_words(texts: list[str]) -> bool:
