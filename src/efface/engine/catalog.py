@@ -23,6 +23,7 @@ BUCKETS = 256
 TERM_SHIFT = 32
 WATERMARK_KEY = bytes(16)
 RECHECKED_KEY = bytes(15) + b"\2"  # its version is the position of the last loss that the nightly job has made up for
+REFRESHED_KEY = bytes(15) + b"\3"  # the same of the last reload after which the artifacts were checked against edits
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096

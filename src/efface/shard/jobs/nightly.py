@@ -14,15 +14,15 @@ import numpy as np
 
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
-from efface.base.items import Head, Item, Kind
+from efface.base.items import Head, Kind
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
 from efface.engine.lineage.encoding import decode
-from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.jobs.calls import FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
+from efface.shard.jobs.watermarks import mark_of, raise_mark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 
@@ -42,8 +42,8 @@ async def condense(primary: Primary, tenant: bytes) -> int:
     catalog, seen = slice_.catalog, 0
     async with slice_.condensing:
         lost_at = primary.state.losses.latest_at
-        rechecks = _mark(slice_, RECHECKED_KEY) < lost_at
-        keys = catalog.numbered_after(0 if rechecks else _mark(slice_, WATERMARK_KEY), summarised_too=rechecks)
+        rechecks = mark_of(slice_, RECHECKED_KEY) < lost_at
+        keys = catalog.numbered_after(0 if rechecks else mark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
         records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
         async for group in _groups(primary, tenant, records):
             name = f"{PREFIX}{primary.replica.number}/{group[0].number}"
@@ -62,19 +62,10 @@ async def condense(primary: Primary, tenant: bytes) -> int:
                 if status != "erased" or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
             own = (head.number for head in group if head.number < SUMMARISED)
-            _raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))
-        _raise_mark(primary, slice_, RECHECKED_KEY, lost_at)
+            raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))
+        raise_mark(primary, slice_, RECHECKED_KEY, lost_at)
         await primary.committed()
     return queued
-
-
-def _mark(slice_: Slice, key: bytes) -> int:
-    return head.version if (head := slice_.catalog.heads.get(key)) else 0
-
-
-def _raise_mark(primary: Primary, slice_: Slice, key: bytes, value: int) -> None:
-    if value > _mark(slice_, key):
-        primary.put(slice_, [Item(Head(key, Kind.WATERMARK, primary.last_seqno(slice_) + 1, value), None)])
 
 
 async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:

@@ -5,6 +5,7 @@ an embedding that they went on without has been taken back.
 
 Each step is stored before the next and may be repeated, so any primary goes on from what it finds. Marks are reported
 only now and then, by all shards at the same moments, so that many edits cost an artifact one rebuild.
+A first shard that begins again from a snapshot has lost the reports since, so it asks about all its remote records.
 """
 
 import asyncio
@@ -15,17 +16,18 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, artifact_detail, record_detail
+from efface.base.items import Item, Kind, artifact_detail, record_detail
 from efface.base.tasks import attempt_all, paced
-from efface.engine.catalog import Catalog
-from efface.engine.slice import Slice
+from efface.engine.catalog import REFRESHED_KEY, Catalog
+from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard.jobs import calls, changes, states
 from efface.shard.jobs.leases import Jobs
+from efface.shard.jobs.watermarks import mark_of, raise_mark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import parents_of, sum_of
-from efface.shard.writes.updates import body_of, revised
+from efface.shard.writes.updates import body_of, revised, rewritten_in
 
 CHECK_S = 1.0
 RECORDS_A_CALL = 4096
@@ -40,7 +42,8 @@ async def run_refresh(primary: Primary) -> NoReturn:
     while True:
         if (period := env.wall_ms() // max(500 * env.settings.refresh_after_s, 1)) != last_period:
             last_period = period
-            due |= {slice_.tenant: None for slice_ in primary.replica.slices() if slice_.catalog.unreported}
+            slices = primary.replica.slices()
+            due |= {each.tenant: None for each in slices if each.catalog.unreported or _unchecked_reload(each)}
         async for tenants in paced(list(due), TENANTS_AT_ONCE):
             for tenant, queued in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
                 if queued is not None:
@@ -62,7 +65,39 @@ async def report(primary: Primary, tenant: bytes) -> int:
         taken_back = [key for key in retried if retried[key] > 0], [key for key in retried if retried[key] < 0]
         queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, changed, *taken_back)
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
+    if slice_ and (reloaded_at := _unchecked_reload(slice_)):
+        queued += await _report_remote_records(primary, tenant)
+        raise_mark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
     return queued
+
+
+def _unchecked_reload(slice_: Slice) -> int:
+    """The position at which a spread tenant's first shard began again, until it has made up for that. Otherwise 0."""
+    state = slice_.context.state
+    tenant, reloaded_at = state.tenants[slice_.tenant], state.losses.reloaded_at.get(slice_.shard, 0)
+    has_remote_records = len(tenant.shards) > 1 and tenant.shards[0] == slice_.shard and not tenant.gone
+    return reloaded_at if has_remote_records and reloaded_at > mark_of(slice_, REFRESHED_KEY) else 0
+
+
+async def _report_remote_records(primary: Primary, tenant: bytes) -> int:
+    """Those whose text was ever changed or dropped."""
+    catalog, queued = primary.slice(tenant).catalog, 0
+    async for keys in paced(catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
+        remote = [key for key in keys if (head := catalog.heads.get(key)) and head.kind is Kind.REMOTE_RECORD]
+        await _describe(primary, tenant, remote)
+        changed: list[bytes] = []
+        async for some in paced(remote, STEP_ITEMS):
+            slice_ = primary.slice(tenant)
+            changed += [key for key in some if slice_.catalog.readable(key) and rewritten_in(slice_.stored(key))]
+        if changed:
+            first = primary.replica.number
+            queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, changed, [], [])
+    return queued
+
+
+async def _describe(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
+    if (await RemoteParents(primary, tenant).describe(records)).unreachable:
+        raise Unavailable("a shard with a record that has changed cannot be reached")
 
 
 def _reported(versions: dict[bytes, int], retried: dict[bytes, int], _: Slice, record: Item) -> Item | None:
@@ -79,8 +114,7 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
     await primary.writable()
     catalog = primary.slice(call.tenant).catalog
     records = list(filter(catalog.heads.__contains__, call.records))
-    if (await RemoteParents(primary, call.tenant).describe(records)).unreachable:
-        raise Unavailable("a shard with a record that has changed cannot be reached")
+    await _describe(primary, call.tenant, records)
     reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
     textless: list[bytes] = []
     async for artifacts in paced(list(_descendants(catalog, call.reembedded)), ARTIFACTS_A_STEP):

@@ -1,0 +1,19 @@
+# After a give-up, summaries went back to text that an edit had removed
+
+Found by a tester (a model), on real nodes.
+
+**How it showed.** A spread tenant's first shard was given up. Its summaries came from the snapshot, with text that had since been
+edited out of records on the other shard. Sending the writes again and `condense` did not help, and no job was queued.
+
+**Cause.** An edit is reported once. The other shard had cleared its marks, and a write that is sent again changes nothing.
+
+**Fix.** Once after each reload, the first shard asks about all its remote records, and reports to itself those whose text was ever
+changed. A watermark says that it is done, so a failover or another loss begins it again. A restore is a reload too. The nightly
+job made up for a loss in this way already, and the two share `watermarks.py`.
+
+Asking at each term's start would need no watermark, but would read every remote record at each failover.
+
+**Test.** `test_summaries_follow_an_edit_again_once_their_shard_has_gone_back_to_a_snapshot`.
+
+**Cost.** One pass over a spread tenant's remote records after a restore or a give-up. A summary may be rebuilt once without need, if a
+parent was edited before its build and has only gained replies since.
