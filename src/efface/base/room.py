@@ -17,8 +17,18 @@ class Room(Struct, array_like=True, frozen=True):
 
 def room_on(disk: Disk, is_unfit: bool = False, is_short_of_memory: bool = False) -> Room:
     free, total = disk.space()
-    reserve = min(max(int(total * RESERVE_SHARE), LEAST_RESERVE_BYTES), MOST_RESERVE_BYTES, total // 3)
+    reserve = _reserve_of(total)
     return Room(free - reserve, free < reserve // 8 or (is_unfit and free <= reserve), is_short_of_memory)
+
+
+def may_compact(disk: Disk) -> bool:
+    """A compaction makes room, so it may borrow from the reserve. It stops well before the disk is exhausted."""
+    free, total = disk.space()
+    return free > _reserve_of(total) // 4
+
+
+def _reserve_of(total_bytes: int) -> int:
+    return min(max(int(total_bytes * RESERVE_SHARE), LEAST_RESERVE_BYTES), MOST_RESERVE_BYTES, total_bytes // 3)
 
 
 def too_many_short(short: int, members: int) -> bool:

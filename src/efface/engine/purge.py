@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from efface.base.digests import unpack
 from efface.base.items import Item
+from efface.base.room import may_compact, room_on
 from efface.base.tasks import paced, paced_by
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
-from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.storage.segment_store import SEGMENT_BYTES, SegmentStore
 
 
 async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
@@ -73,13 +74,15 @@ def is_sparse(slice_: Slice) -> bool:
 
 
 async def compact(slice_: Slice) -> None:
-    """A purge that first moves what lives out of files that are mostly dead."""
-    await _empty_sparse_files(slice_)
+    """A purge that first moves what lives out of files that are mostly dead, as far as the disk has room."""
+    while await _empty_sparse_files(slice_):
+        await purge(slice_)
     await purge(slice_)
 
 
-async def _empty_sparse_files(slice_: Slice) -> None:
-    is_known = slice_.catalog.heads.__contains__
+async def _empty_sparse_files(slice_: Slice) -> bool:
+    """True if it has stopped near the disk's reserve, and can go on once the emptied files are deleted."""
+    is_known, disk = slice_.catalog.heads.__contains__, slice_.context.env.disk
 
     def weight_of(key: bytes) -> int:
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
@@ -87,9 +90,14 @@ async def _empty_sparse_files(slice_: Slice) -> None:
     with slice_.closing_on_failure():
         while not slice_.closed and (sparse := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
             async for keys in paced_by(filter(is_known, sparse), STEP_BYTES, weight_of):
+                if room_on(disk).spare_bytes < SEGMENT_BYTES and slice_.segment_store.has_emptied_file:
+                    return True
+                if not may_compact(disk):
+                    return False
                 async with slice_.parsing(keys):
                     slice_.admit(slice_.copies(list(filter(is_known, keys))))
             await asyncio.sleep(0)
+    return False
 
 
 async def destroy(slice_: Slice) -> None:

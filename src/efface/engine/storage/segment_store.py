@@ -98,6 +98,11 @@ class SegmentStore:
         return sum(segment.end - segment.start - segment.live_bytes for segment in self._segments.values())
 
     @property
+    def has_emptied_file(self) -> bool:
+        """Whether `shred` would delete one."""
+        return not all(segment.live_bytes for segment in self._segments.values())
+
+    @property
     def dirty(self) -> bool:
         """Whether anything awaits `shred`."""
         waiting = self._replaced or self._dropped or self._strays or self._emptied or self._listed
