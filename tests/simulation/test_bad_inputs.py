@@ -203,8 +203,9 @@ async def test_a_result_with_only_text_is_served_and_then_embedded(clients):
     built = await plain.ask("get_artifact", id="s")
     await plain.store(summary("top", [], None, s.Parent(artifact="s", version=built.version)))
     assert await plain.complete(*await plain.lease("summary")) == ["stored"]  # no embedder runs, so it does not wait
-    [job] = await plain.work(1)
+    [job, rebuild] = await plain.work(1)
     assert job.inputs == [s.JobInput("only text", None, "summary", artifact="s", version=built.version)]
+    assert [(given.artifact, given.vector is not None) for given in rebuild.inputs] == [("s", True)]
     embedded = await plain.ask("get_artifact", id="s")
     assert (built.vector, embedded.version, len(embedded.vector)) == (None, built.version, 8)
 

@@ -86,6 +86,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     outdated: bool = False  # `reembed` has left its vector to a build, which has yet to succeed
     retried: bool = False  # its embedding was set aside and is due again, and its children's builds wait for that
     behind: bool = False  # another build is due once it has been embedded
+    early: bool = False  # its last build went on without a parent's first vector, so another is due when that comes
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

@@ -82,6 +82,7 @@ class Lease:
     is_behind: bool = False  # the artifact was posted again over newer records than were read
     is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
     lacks_vector: bool = False  # one of those parents has none at all
+    is_early: bool = False  # for want of an embedder, it has gone on without a parent artifact's first vector
     outcome: JobStatus | None = None  # once fenced or finished
     delay_s: float = RETRY_S  # until the job is looked at again, should this lease come to nothing
 
@@ -421,6 +422,8 @@ class Jobs:
                 if (slice_.tenant, parent) not in self._setbacks.follow_ups or not slice_.catalog.readable(parent):
                     return True
                 has_busy_parent = True
+            elif slice_.catalog.waiting.by_key.get(parent) == EMBED:
+                lease.is_early = True
         if has_busy_parent and not lease.is_overdue:
             self._setbacks.note(lease.job)
             return True
@@ -457,7 +460,7 @@ class Jobs:
         if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
             item = derive(self.primary, slice_, draft, lease.inheritance, lease.versions)
         lease.outcome = "expired"
-        changes.store(self.primary, slice_, [states.set_aside(item, place)])
+        changes.store(self.primary, slice_, [states.set_aside(states.early(item) if lease.is_early else item, place)])
 
     def _ticket(self, lease: Lease, outputs: int) -> Ticket:
         self._count += 1
@@ -653,7 +656,11 @@ class Jobs:
             return [states.embedded(item, {at: by_text[text].vector for at, text in due if text in by_text})]
         if lease.draft is None:
             vectors = {at: output.vector for at, output in zip(lease.places, outputs, strict=True)}
-            return [states.embedded(slice_.stored(key), vectors)]
+            for child in catalog.children.get(key, ()):
+                if (build := self._holder.get((slice_.tenant, child))) and build.is_early:
+                    self._end(build, "expired")
+            item = slice_.stored(key)
+            return [*states.early_children(slice_, item), states.embedded(item, vectors)]
         head, [content] = catalog.heads[key], outputs
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
@@ -662,7 +669,7 @@ class Jobs:
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)
-        return [*children, states.built(built, next_build, embeds_first)]
+        return [*children, states.built(states.early(built) if lease.is_early else built, next_build, embeds_first)]
 
 
 def _declared(item: Item) -> int:

@@ -14,6 +14,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
 
 After an overdue build another is due. If the result is only text and a worker embeds, it comes when that has ended.
 So does the build of a child that waits for its embedding, or busy parents would never leave time for one.
+A build that finds no embedder goes on without a parent's first vector. It is marked, and is due when that comes.
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
 With reembed that holds only for those with no text, since it embeds the others anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
@@ -46,6 +47,18 @@ def left_to_build(artifact: Item) -> Item:
     """After reembed. It is marked if its new vector depends on a build."""
     is_served = any(chunk.text and chunk.vector for chunk in body_of(artifact).chunks)
     return _marked(artifact, outdated=True) if is_served and artifact.head.job != EMBED else artifact
+
+
+def early(artifact: Item) -> Item:
+    return _marked(artifact, early=True)
+
+
+def early_children(slice_: Slice, item: Item) -> list[Item]:
+    """Those that went on without the vector that it is about to get, with their builds queued."""
+    if item.head.kind is not Kind.ARTIFACT or any(chunk.vector for chunk in body_of(item).chunks):
+        return []
+    children = children_to_refresh(slice_, item.head.key, is_posted=False, embeds_first=True)
+    return [child for child in children if artifact_detail(body_of(child).detail).early]
 
 
 def places_to_embed(item: Item) -> list[int]:

@@ -205,7 +205,7 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(was, read=now.read, outdated=False, retried=False, behind=False)
+    unmarked = replace(was, read=now.read, outdated=False, retried=False, behind=False, early=False)
     if (old.head.sources, before.label, unmarked) != (
         new.head.sources,
         after.label,
