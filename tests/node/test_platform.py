@@ -5,6 +5,8 @@ import gc
 import os
 import socket
 import ssl
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import apsw
@@ -106,6 +108,30 @@ def test_a_reset_that_was_raised_outside_the_loop_and_never_awaited_is_logged(ca
         raise ConnectionResetError
     logs.log_loop_error(None, {"message": "Future exception was never retrieved", "exception": raised.value})
     assert len(caplog.records) == 1
+
+
+FAILED_ACCEPT = """
+import asyncio, os, socket, sys
+from efface.node import child
+
+async def main():
+    def accept():
+        tried.set()
+        raise {error}
+
+    tried, listener = asyncio.Event(), socket.create_server(("127.0.0.1", 0))
+    await asyncio.get_running_loop().create_server(accept, sock=listener)
+    with socket.create_connection(listener.getsockname()):
+        await tried.wait()
+
+sys.exit(os.waitstatus_to_exitcode(os.waitpid(child.fork("n1", "store0", main), 0)[1]))
+"""
+
+
+@pytest.mark.parametrize(("error", "status"), [("MemoryError", 1), ("ValueError", 0)])
+def test_a_process_ends_if_it_lacks_the_memory_to_accept_a_connection(error, status):
+    ran = subprocess.run([sys.executable, "-c", FAILED_ACCEPT.format(error=error)], capture_output=True, text=True)
+    assert ran.returncode == status and f'"type": "{error}"' in ran.stderr and "KeyError" not in ran.stderr
 
 
 def test_a_node_reports_when_its_certificate_expires(cluster):

@@ -42,8 +42,17 @@ def fork(node: str, name: str, main: Main) -> int:
 
 async def _run_until_told(main: Main) -> None:
     loop, task = asyncio.get_running_loop(), asyncio.create_task(main())
-    loop.set_exception_handler(logs.log_loop_error)
+    loop.set_exception_handler(_on_loop_error)
     loop.add_signal_handler(signal.SIGTERM, lambda: task.cancelling() or task.cancel())
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     with contextlib.suppress(asyncio.CancelledError):
         await task
+
+
+def _on_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """What lacked memory is not tried again: a listener that fails to accept one connection accepts no other."""
+    try:
+        logs.log_loop_error(loop, context)
+    finally:
+        if isinstance(context.get("exception"), MemoryError):
+            os._exit(1)

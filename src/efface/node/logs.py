@@ -49,7 +49,7 @@ def configure(node: str, process: str) -> None:
 def log_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """An event loop's exception handler."""
     error = context.get("exception")
-    if _is_of_abandoned_handshake(context["message"], error):
+    if _is_of_abandoned_handshake(context.get("message", ""), error):
         return
     logger.error("the event loop met an unhandled error" if error else "a task was dropped unfinished", exc_info=error)
 
