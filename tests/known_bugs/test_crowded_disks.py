@@ -1,9 +1,10 @@
-"""A disk is promised to more than it can take."""
+"""A disk has no room for a replica that it should take."""
 
 import asyncio
 
 from efface.shard.intake import RECALL_S
 from tests.known_bugs.marks import known_bug
+from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import reach, simulated
@@ -30,3 +31,20 @@ async def test_a_copy_keeps_its_room_though_its_primary_is_silent_after_a_restar
     assert sum(new.name in shard.holders for shard in shop.world.etcd.state.shards) == 1
     for tenant in shop, shop.other("other"):
         assert await tenant.is_stored(record("c", "text"))
+
+
+@known_bug("leaving_node_deletes_before_the_copy")
+@simulated(nodes=4)
+async def test_a_leaving_node_that_restarts_keeps_its_replica_until_that_is_copied(shop):
+    await store_a_megabyte(shop)
+    [outsider] = set(shop.world.machines) - set(shop.shards[0].members)
+    leave_room(shop, outsider, 400_000)
+    leaving = shop.world.machines[shop.shards[0].members[-1]]
+    await shop.ask("remove_node", id=leaving.name)
+    await asyncio.sleep(20)
+    need(len(shop.shards[0].trusted) == 3, "a leaving node that stands in")
+    leaving.kill()
+    await asyncio.sleep(5)
+    leaving.start()
+    await asyncio.sleep(60)
+    assert len(shop.shards[0].trusted) == 3
