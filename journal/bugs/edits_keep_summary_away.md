@@ -22,3 +22,8 @@ was simpler, and would have given up the first promise where it costs nothing to
 **Cost.** While its records stay in use, such a summary is built again every 20 s or so.
 
 The first form of this fix had [three bugs of its own](overdue_builds.md).
+
+A later tester (a model) saw a summary away for 303 s over one chat that always had a reply to embed
+(`summary_over_a_live_chat_is_away_for_minutes.py`). Such a build is looked at once a minute, and needs five looks. The wait has a
+bound and breaks no promise, so the manual gives it, and no fix was tried. A shorter pause would plan every build behind a large import
+more often. Waking the build when the record's version changes needs a new reply from the other shards.
