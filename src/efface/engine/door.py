@@ -60,19 +60,23 @@ class Door:
 
     def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head]) -> set[bytes]:
         """Those of the records that had a subject before a restore who is erased now."""
-        subjects = self._logged_subjects(heads, self._state.losses.reloaded_at.get(inside.shard, 0))
+        subjects = self.gained_subjects(inside, [head.key for head in heads])
         erased = self._erased_among(subjects)
         return {key for key, packed in subjects.items() if not erased.isdisjoint(unpack(packed))}
 
     def forgotten_subjects(self, heads: Sequence[Head]) -> dict[bytes, bytes]:
         """By record, the living subjects that writes which may be lost have given it."""
-        subjects = self._logged_subjects(heads, self._state.losses.latest_at)
+        subjects = self._logged_subjects([head.key for head in heads], self._state.losses.latest_at)
         erased = self._erased_among(subjects)
         return {key: b"".join(s for s in unpack(packed) if s not in erased) for key, packed in subjects.items()}
 
-    def _logged_subjects(self, heads: Sequence[Head], through: int) -> dict[bytes, bytes]:
+    def gained_subjects(self, inside: Surroundings, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+        """By record, the subjects that were logged before its shard last went back to a snapshot or to old folders."""
+        return self._logged_subjects(keys, self._state.losses.went_back_at(inside.shard))
+
+    def _logged_subjects(self, keys: Sequence[bytes], through: int) -> dict[bytes, bytes]:
         found: dict[bytes, list[bytes]] = {}
-        for key, subject, _ in self.logged.subjects([head.key for head in heads], through) if through else ():
+        for key, subject, _ in self.logged.subjects(keys, through) if through else ():
             found.setdefault(key, []).append(subject)
         return {key: b"".join(subjects) for key, subjects in found.items()}
 
@@ -84,8 +88,8 @@ class Door:
 
         A record from a snapshot gets back the subjects that it had gained since, so that all else sees them as its own.
         """
-        if reloaded_at := self._state.losses.reloaded_at.get(inside.shard):
-            gained = self._logged_subjects([item.head for item in items if not item.head.purged], reloaded_at)
+        if self._state.losses.went_back_at(inside.shard):
+            gained = self.gained_subjects(inside, [item.head.key for item in items if not item.head.purged])
             items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
         erased = self.tombstones(inside.tenant, [item.head for item in items])
         if not erased and not inside.dead_numbers:

@@ -152,8 +152,9 @@ class Slice:
             if self.closed:
                 break
             items = [item for item, _ in stored]
-            screened = self.context.door.screen(self, items)
-            may_lack = self.shard in self.context.state.snapshots.refills  # subjects, until shard/refilling.py has run
+            screened, state = self.context.door.screen(self, items), self.context.state
+            # Subjects, until shard/refilling.py or shard/regaining.py has run.
+            may_lack = self.shard in state.snapshots.refills or state.losses.trusted_at
             changed = (kept.head for item, kept in zip(items, screened, strict=True) if kept is not item)
             refused = {head.key: None for head in changed if head.purged or not may_lack}
             self._enter(stored, refused, loading=True)

@@ -73,7 +73,7 @@ class ReplicaCustodian:
         """
         replica = self._store.replicas[shard]
         replica.require_open()
-        if self._env.node not in replica.shard.trusted:
+        if self._env.node not in replica.shard.trusted or replica.unregained:
             raise Unavailable(f"shard {shard} is catching up")
         if term not in (None, replica.shard.term):
             raise Unavailable(f"shard {shard} changed while it was verified")

@@ -40,6 +40,7 @@ class Replica:
     - Its files do not say which records were committed. So after a load it answers only once it is level: every
       trusted replica has what it has.
     - It signs only while it is open and trusted.
+    - It does neither while a slice is `unregained`.
     """
 
     def __init__(self, mirror: StateFollower, context: EngineContext, number: int) -> None:
@@ -53,6 +54,7 @@ class Replica:
         self.damaged: list[Slice] = []  # until it is whole again, their files must go on showing that
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
+        self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
         self._compared = 0
         self._is_level = True  # or it has loaded items since
         self.changed = Signal()  # its members, or whether it is open or vouched for
@@ -89,8 +91,14 @@ class Replica:
         is_trusted = self.env.node in self.shard.trusted
         if not is_trusted:  # then the log has it compared
             self.uncompared = ()
-        self.env.board.set_serving(self.number, self.open and is_trusted and self.is_vouched and self._is_level)
+        is_current = self.is_vouched and self._is_level and not self.unregained
+        self.env.board.set_serving(self.number, self.open and is_trusted and is_current)
         self.changed.notify()
+
+    def doubt_subjects(self, slices: Sequence[Slice]) -> None:
+        if trusted_at := self.state.losses.trusted_at:
+            self.unregained |= dict.fromkeys(slices, trusted_at)
+            self.publish()
 
     def vouch(self) -> None:
         self.uncompared = ()
@@ -190,6 +198,7 @@ class Replica:
         if damaged or self.is_listed_incomplete:  # the files may be back
             await self.report_damage()
         self._is_level &= not loaded
+        self.doubt_subjects(loaded)
         self.open, self.has_loaded = not self._broken, True
         self.publish()
 

@@ -27,6 +27,7 @@ from efface.gate.witness import Announcer
 from efface.shard import calls, previews, reads, refilling
 from efface.shard.hiding import Hiding
 from efface.shard.intake import Intake
+from efface.shard.regaining import regain_subjects
 from efface.shard.replica import Replica
 from efface.shard.replication import mending, succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -105,9 +106,8 @@ class Store:
         self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
-        await together(
-            self._hiding.run(), self._intake.run(), *map(self._live, replicas), *map(vouching.vouch_if_alone, replicas)
-        )
+        work = (self._live, vouching.vouch_if_alone, regain_subjects)
+        await together(self._hiding.run(), self._intake.run(), *(do(replica) for do in work for replica in replicas))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
@@ -125,6 +125,9 @@ class Store:
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
                         slice_.erase(unpack(debt.tombstones(command.tenant)))
                     self._hiding.follow(slice_)
+        elif isinstance(command, c.Restarted) and command.trusted:
+            for replica in self.replicas.values():
+                replica.doubt_subjects(replica.slices())
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:
             self.env.board.set_flipped(command.move.source, self.state.position)
         elif isinstance(command, c.BeginMove) and command.move.target in self.replicas:

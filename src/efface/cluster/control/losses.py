@@ -19,6 +19,7 @@ OUTDATED = -SAME_HISTORY  # in place of a lost disk's stamp, once it lacks later
 class Losses(Struct):
     latest_at: int = 0  # a position
     unsaved_at: int = 0  # the same, while every loss was only of what no snapshot had
+    trusted_at: int = 0  # the same, of the last start on the operator's word
     restoring: list[int] = []  # the shards that have not been whole since the restore
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
@@ -33,6 +34,10 @@ class Losses(Struct):
     def has_lost_saved(self) -> bool:
         """Whether a snapshot may hold a record that the replicas have lost, and whose id is therefore free."""
         return self.unsaved_at != self.latest_at
+
+    def went_back_at(self, shard: int) -> int:
+        """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
+        return max(self.reloaded_at.get(shard, 0), self.trusted_at)
 
     def restore(self, shards: Iterable[int], position: int, is_newest: bool) -> None:
         """No record is ever deleted, so the newest snapshot has the ids of all earlier ones, unless it is damaged."""

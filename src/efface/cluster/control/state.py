@@ -352,6 +352,8 @@ class ClusterState(Keyring, Struct):
             if command.unvouched:
                 self.last_term += TERMS_UNSEEN_AT_MOST
                 self.losses.doubt(command.node, self.shards, self.position)
+            if command.trusted:
+                self.losses.trusted_at = self.position
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
             self._note_disk(command)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.

@@ -104,7 +104,7 @@ async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set
     That shard is saved last, so a snapshot may hold what was made from a record, and not the record.
     """
     first, shard = primary.state.tenants[tenant].shards[0], primary.replica.number
-    if shard == first or shard not in primary.state.losses.reloaded_at:
+    if shard == first or not primary.state.losses.went_back_at(shard):
         return set()
     heads = primary.slice(tenant).catalog.heads
     absent = [record for record in records if record not in heads]

@@ -1,0 +1,94 @@
+"""Old folders that the operator accepts lack the subjects that their records have gained since. The log has those."""
+
+from unittest import mock
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt
+from efface.cluster.etcd.calls import Standing
+from tests.set_up import need
+from tests.simulation import inspection
+from tests.simulation.bundling import Backup
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_bystanders import restart, trust_old_folders
+from tests.simulation.test_counts import no_purge, told
+
+HERS, OTHERS = [f"hers{n}" for n in range(8)], [f"other{n}" for n in range(8)]
+
+
+async def gain_after_a_backup(shop, shards=1) -> Backup:
+    await shop.store(*(record(name, "secret" if name in HERS else "plain", who="ann") for name in HERS + OTHERS))
+    await shop.spread(shards)
+    await shop.store(*(summary(f"of {name}", [name], "secret") for name in HERS))
+    await shop.snapshot()
+    backup = Backup(shop.world)
+    await shop.store(*(record(name, "secret", who="bob") for name in HERS))
+    await shop.store(*(record(name, "plain", who="cy") for name in OTHERS))
+    return backup
+
+
+async def check_only_hers_are_gone(shop, erasure):
+    for _ in "blocked", "complete":
+        for node in shop.world.machines:
+            assert await shop.through(node).found("secret plain") == OTHERS
+        await shop.certificate(erasure)
+    assert not any(inspection.remains(machine, ["secret"]) for machine in shop.world.machines.values())
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+@pytest.mark.parametrize(("nodes", "shards"), [(1, 1), (3, 1), (3, 2)])
+def test_an_erasure_takes_the_records_that_gained_its_person_after_the_backup(nodes, shards, is_open):
+    @simulated(nodes=nodes, shards=2)
+    async def run(shop):
+        backup = await gain_after_a_backup(shop, shards)
+        with no_purge():
+            if is_open:
+                await shop.erase("bob")
+            trust_old_folders(shop, backup)
+        if not is_open:
+            await shop.settle()
+            await restart(shop)
+            await shop.settle()
+            assert len(await shop.found("secret")) == 2 * len(HERS)
+        erasure = await shop.erase("bob")
+        await check_only_hers_are_gone(shop, erasure)
+        assert await told(shop, erasure) == (True, 0 if is_open else len(HERS), is_open)
+        await restart(shop)
+        assert await shop.found("secret plain") == OTHERS
+        await shop.erase("cy")
+        assert await shop.found("plain") == []
+
+    run()
+
+
+@simulated()
+async def test_replicas_that_had_loaded_before_the_trusted_start_get_those_subjects_too(shop):
+    """They have the same versions as the trusted one, so no comparison sends them anything."""
+    backup, n1 = await gain_after_a_backup(shop), shop.world.machines["n1"]
+    for machine in shop.world.machines.values():
+        machine.kill(power=True)
+        machine.disk, _ = backup.images[machine.name]
+        machine.start()
+    await shop.settle()
+    need(not (await shop.ask("lineage", s.LineageQuery(subject="bob"))).records, "replicas that lack him")
+    n1.kill()
+    n1.standing = Standing(trusted=True)
+    n1.start()
+    await reach("the trusted start", lambda: shop.world.etcd.state.losses.latest_at)
+    await shop.settle()
+    await check_only_hers_are_gone(shop, await shop.erase("bob"))
+
+
+@simulated()
+async def test_a_replica_neither_answers_nor_signs_until_it_has_those_subjects(shop):
+    backup = await gain_after_a_backup(shop)
+    with mock.patch("efface.shard.regaining._regain", side_effect=Unavailable("held up")):
+        trust_old_folders(shop, backup)
+        erasure = await shop.erase("bob")
+        waiting_on = (await shop.status_after(30, erasure)).waiting_on
+        assert {each.name for each in waiting_on} >= {*shop.world.machines}
+        assert not await attempt(shop.once("get_record", id=HERS[0]))
+    await check_only_hers_are_gone(shop, erasure)
