@@ -162,3 +162,12 @@ async def test_a_new_record_waits_for_its_own_commit_where_a_lost_write_had_its_
     assert rig.found() == {"r2"}
     await rig.slice.confirm((2, 2))
     assert rig.found() == {"r1", "r2"}
+
+
+@pytest.mark.parametrize("as_kind", [lambda item: item, remote], ids=["record", "remote record"])
+async def test_an_artifact_of_a_lost_write_is_not_shown_once_that_record_has_another_number(rig, as_kind):
+    lost, kept = as_kind(record(1, "ada")), as_kind(record(2, "bob"))
+    rig.slice.admit([lost, kept, artifact("a", 1, 2), artifact("b", 2)])
+    rig.slice.admit([Item(replace(lost.head, seqno=101, number=3), lost.body), kept])
+    rig.erase("ada")
+    assert rig.found() & {"a", "b"} == {"b"} and View(rig.slice).get(digest("a")) is None

@@ -58,9 +58,13 @@ class Door:
             erased |= self.logged.reached([head.key for head in heads], through)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
-    def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head]) -> set[bytes]:
-        """Those of the records that had a subject before a restore who is erased now."""
+    def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head], absent: Sequence[bytes]) -> set[bytes]:
+        """Those of the records that had a subject before a loss who is erased now.
+
+        One that is `absent` may have been lost by another shard, whose range has moved here since.
+        """
         subjects = self.gained_subjects(inside, [head.key for head in heads])
+        subjects |= self._logged_subjects(absent, self._state.losses.latest_at)
         erased = self._erased_among(subjects)
         return {key for key, packed in subjects.items() if not erased.isdisjoint(unpack(packed))}
 

@@ -265,6 +265,9 @@ class Slice:
                 searchable.pop(key, None)
                 hidden.append(key)
                 killed |= head.purged and not catalog.is_dead(old)
+                if old.number != head.number and old.kind is not Kind.ARTIFACT and catalog.artifact_keys:
+                    died.append(old.number)  # of a lost write, and no tombstone could reach what was made from that
+                    killed = True
             if head.purged and head.kind is not Kind.ARTIFACT and catalog.dead_numbers.isdisjoint([head.number]):
                 died.append(head.number)
             catalog.enter(entry[0])

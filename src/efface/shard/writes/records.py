@@ -207,9 +207,10 @@ class _Plan:
         self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
         door, heads = self.slice.context.door, [draft.head for draft, _ in drafts]
-        self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads)
-        self._forgotten = door.forgotten_subjects(heads)
         self._keys = [head.key for head in heads]
+        absent = [key for key in self._keys if key not in self.slice.catalog.heads]
+        self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads, absent)
+        self._forgotten = door.forgotten_subjects(heads)
         self._marks = {(draft.head.key, terms.mark) for draft, terms in drafts if terms.mark}
         self._first_marks: dict[bytes, bytes] = {}  # by record, of its first draft that is to be stored
         self._drafts: dict[bytes, list[Item]] = {}

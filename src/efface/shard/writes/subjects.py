@@ -102,9 +102,10 @@ async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set
     """Those of the records that are not here, though the tenant's first shard has a source for them.
 
     That shard is saved last, so a snapshot may hold what was made from a record, and not the record.
+    The shard that lost it may be another, whose range has moved here since.
     """
-    first, shard = primary.state.tenants[tenant].shards[0], primary.replica.number
-    if shard == first or not primary.state.losses.went_back_at(shard):
+    first, *others = primary.state.tenants[tenant].shards
+    if primary.replica.number == first or not any(map(primary.state.losses.went_back_at, [first, *others])):
         return set()
     heads = primary.slice(tenant).catalog.heads
     absent = [record for record in records if record not in heads]
