@@ -23,3 +23,7 @@ its text if it has a recipe. With no recipe it goes only if it is known to be de
 the old head is noticed. An erased artifact with no recipe keeps its key if its id was posted again and its source's file is gone:
 `tests/known_bugs/test_backup_limits.py`.
 So does a saved row that gained its person under a release that logged no subjects, once the stub has forgotten her.
+
+**Weighed, and not built.** Taking every artifact with a missing source would close the first, and lose the only saved text of living
+ones, which `test_an_older_bundle_that_lacks_a_file_loses_erased_keys_and_keeps_what_cannot_be_rebuilt` forbids. To tell the two apart,
+the purge and the verifier would each need the numbers of erased records from the replicas, which give only their keys.

@@ -9,6 +9,7 @@ from efface.engine.view import View
 from efface.shard.refilling import as_owned
 from efface.shard.store import Store
 from efface.snapshots import calls
+from efface.snapshots.headroom import Headroom
 
 SEQNOS_A_PAGE = 200_000
 SCAN_HEADS = 4096
@@ -17,6 +18,7 @@ SCAN_HEADS = 4096
 class SnapshotService:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
+        self._headroom: dict[int, Headroom] = {}  # by shard
         store.as_reader(calls.ListSeqnos, _list_seqnos, lambda _: calls.StatePage({}, 0))
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
         store.as_reader(
@@ -34,6 +36,7 @@ class SnapshotService:
         await self._store.mirror.reach(call.position)
         replica, touched = self._store.replicas[call.shard], {}
         for step in steps(call.items):
+            await self._require_room(call.shard)
             replica.require_open()
             restoring = self._state.snapshots.is_loading(call.shard)
             if not self._state.tenants[call.tenant].gone and (restoring or replica.find(call.tenant)):
@@ -46,6 +49,12 @@ class SnapshotService:
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
             await self._env.pace.rest()
         await replica.sync(touched)
+
+    async def _require_room(self, shard: int) -> None:
+        if (operation := self._state.snapshots.rebuilding) and not self._state.snapshots.is_loading(shard):
+            if shard not in self._headroom or self._headroom[shard].operation != operation:
+                self._headroom[shard] = Headroom(self._store.replicas[shard], operation)
+            await self._headroom[shard].require()
 
 
 def _is_lacking(slice_: Slice, item: Item) -> bool:
