@@ -43,6 +43,7 @@ class Lookout:
         self.trouble = ""
         self._claims: dict[int, str] = {}  # by generation: how the snapshots' place says that it has been replaced
         self._trusted = False
+        self._shown = 0  # how far the log went in the last tail that it has read
         self._contradicted, self._sound_s = False, self._now_s()
         self._admitted = asyncio.Event()
         self._looked_until_s = self._until_s = self._leased_until_s = -math.inf
@@ -120,6 +121,7 @@ class Lookout:
         began_s, site, state = self._now_s(), self._site, self._state
         async with site.within(LOOK_S):
             bundle, tail = await site.find()
+        self._shown = tail.position if tail else self._shown
         async with site.within(COMPARE_S):
             contained = tail is None or await site.contains(bundle, tail, self._trusted)
         if not state.bundle.shared:
@@ -225,8 +227,13 @@ class Lookout:
             ends_s = min(self._until_s, self._leased_until_s if self._state.snapshots.marker else math.inf)
             ends_soon = ends_s < self._now_s() + LOOK_LASTS_S / 2
             cannot_look = leans_on_majority(self._state) or (self._state.bundle.shared and not self.seen)
-            if ends_soon and cannot_look and not self._must_stop:
+            if ends_soon and cannot_look and not self._must_stop and not self._awaits_look:
                 await attempt(self._ask_others())
+
+    @property
+    def _awaits_look(self) -> bool:
+        """At a start, the word of others stands in only for a look that has failed. All their disks may be old."""
+        return not self._admitted.is_set() and (not self.trouble or self._log.tip.position < self._shown)
 
     async def _ask_others(self) -> None:
         began_s, state = self._now_s(), self._state

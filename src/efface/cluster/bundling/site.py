@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from functools import cache
 
 from efface.base.environment import Environment
+from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle, Tail
@@ -64,6 +65,26 @@ class Site:
         What our log only lacks must come from the cluster: if the cluster lacks it too, all its disks are old. Only
         if the operator has `trusted` them all the same is it taken from the bundle.
         """
+        if not (is_contained := await self._follow(bundle, tail, trusted)):
+            await self._require_no_stray(bundle, tail, trusted)
+        return is_contained
+
+    async def _require_no_stray(self, bundle: Bundle, tail: Tail, trusted: bool) -> None:
+        """Copies of the nodes' own etcd may commit one entry that was under way, and that the cluster then dropped.
+
+        That is no second history: the disks are old. A node that started on it would write it over the bundle's.
+        """
+        log, last = self._log, self._log.tip
+        if self.booted or self._env.settings.etcd_endpoints or tail.generation != self._state.bundle.generation:
+            return
+        if not 1 < last.position < tail.position or (log.has_left_fork and not trusted):
+            return
+        raw = (await anext(bundle.pages(tail, last.position - 1)))[0]
+        if c.decode(raw).previous == log.archive.link(last.position - 1) and c.link_of(raw) != last.link:
+            await attempt(log.leave_stray(last, raw if trusted else None))
+            raise _behind(tail, last.position - 1)
+
+    async def _follow(self, bundle: Bundle, tail: Tail, trusted: bool) -> bool:
         log = self._log
         if tail.position > log.tip.position:
             await log.fetch(tail.position)
@@ -75,9 +96,13 @@ class Site:
                 if trusted:
                     log.take(page)
                 elif tail.position > log.tip.position:
-                    raise Behind(
-                        f"the recovery bundle holds the control log through entry {tail.position}, and the nodes only"
-                        f" through {log.tip.position}. Their data folders are old or empty: put the right ones back,"
-                        " restore from a snapshot, or accept old ones with --trust-disk"
-                    )
+                    raise _behind(tail, log.tip.position)
         return log.archive.link(tail.position) == tail.link
+
+
+def _behind(tail: Tail, position: int) -> Behind:
+    return Behind(
+        f"the recovery bundle holds the control log through entry {tail.position}, and the nodes only"
+        f" through {position}. Their data folders are old or empty: put the right ones back,"
+        " restore from a snapshot, or accept old ones with --trust-disk"
+    )

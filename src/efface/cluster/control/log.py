@@ -489,6 +489,20 @@ class Log:
             raise Reboot("this node has witnessed a log that was lost")
         self._may_have_forked = False
 
+    @property
+    def has_left_fork(self) -> bool:
+        """It has given its own log up for the store's, so its disk is not what is behind."""
+        return bool(self._env.disk.read_file(RESCUED))
+
+    async def leave_stray(self, stray: Tip, instead: bytes | None) -> None:
+        """Starts again without its last entry, once the store has another there. `instead` is put there first."""
+        if instead:
+            await self._store.replace_last(stray, instead, c.link_of(instead))
+        for position, raw in (await self._store.read(stray.position - 1))[:1]:
+            if position == stray.position and c.link_of(raw) != stray.link:
+                self._abandon_fork()
+        await self._check_continues(stray)
+
     def _abandon_fork(self) -> None:
         """Others have written on top of the loss. Their log wins, and every tombstone of ours is added to it."""
         log.critical("the control store has forked from this node's log; adopting it and keeping every tombstone")

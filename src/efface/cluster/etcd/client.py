@@ -88,12 +88,17 @@ class EtcdStore(ControlStore):
     async def append(
         self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False, since_s: float = math.inf
     ) -> Tip:
+        is_empty = is_first or not after.position
+        return await self._put(None if is_empty else after, Tip(after.position + 1, link), entry, since_s)
+
+    async def replace_last(self, last: Tip, entry: bytes, link: bytes) -> None:
+        await self._put(last, Tip(last.position, link), entry, math.inf)
+
+    async def _put(self, before: Tip | None, tip: Tip, entry: bytes, since_s: float) -> Tip:
         if len(entry) > ENTRY_BYTES_MAX:
             raise ValueError(f"an entry of {len(entry)} bytes is over the limit of {ENTRY_BYTES_MAX}")
-        tip = Tip(after.position + 1, link)
         key = self._keys.entry(tip.position)
-        is_empty = is_first or not after.position
-        unchanged = {"target": "VERSION", "version": 0} if is_empty else {"target": "VALUE", "value": pack(after)}
+        unchanged = {"target": "VALUE", "value": pack(before)} if before else {"target": "VERSION", "version": 0}
         request = {
             "compare": [{"key": self._keys.tip, "result": "EQUAL", **unchanged}],
             "success": [

@@ -1,0 +1,27 @@
+# Old folders that were started with `--trust-disk` wrote their log over the bundle's
+
+**Found by** a tester (a model), with the script `trust_disk_forks_log`, in about a third of its plain runs.
+
+**How it showed.** The nodes said that the bundle had forked, and kept only its tombstones. Complete erasures completed anew, so
+their certificates failed. Records that an erasure had reached by a gained subject were served again. Later snapshots and tokens
+were forgotten, and certificates did not list those snapshots.
+
+**Causes.** There were two, and each was enough.
+
+1. While the first look at the bundle waited for etcd to elect a leader, the nodes vouched for each other, and appended.
+2. The node that stopped last left its `Stopping` in etcd's log, uncommitted. The cluster dropped that entry, and the copies committed
+   it. So their log was no longer a beginning of the bundle's, and passed for the winner of a fork.
+
+**Fix.** A node that starts goes by the word of others only after a look has failed, and not while it lacks entries that it has seen
+in the bundle. One whose last entry alone differs from a longer bundle counts as behind. If it is trusted, it puts the bundle's entry
+in that one's place in etcd, forgets its log, and takes the bundle's. There can be only one such entry, since each append names the last.
+
+**Wrong guess.** That the stray entry was the whole cause. The script still failed with only that fixed.
+
+**Tests.** `tests/simulation/test_stray_entries.py`, and `test_only_the_last_entry_is_replaced`.
+
+**Cost.** A node that starts while the bundle hangs waits 3 s longer. With a stray entry each node reads the log once more, and all
+replicas are compared.
+
+**Left.** With an outside etcd only the first cause is fixed. If only some of the old folders are trusted, one of the others that has
+just left a fork can still append before the entry is replaced. That was read in the code, and not seen.

@@ -1,0 +1,74 @@
+"""Old folders must not begin a second history. They may commit an entry that was under way, and that was dropped."""
+
+import asyncio
+
+import pytest
+
+from efface.cluster.control import commands as c
+from efface.cluster.control.log import Log
+from efface.cluster.etcd.calls import Standing
+from tests.simulation.bundling import Backup, bundled_log, running_on
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
+
+
+async def start_from_copies(shop, trusted, has_stray=True):
+    """Returns a snapshot, an erasure and the bundle's log, all from after the copies were made."""
+    world = shop.world
+    await shop.store(record("a", "word", who="ada"), record("b", "word", who="ben"))
+    await shop.snapshot()
+    await shop.settle()
+    backup = Backup(world)
+    if has_stray:
+        last = backup.entries.tip
+        stray = c.encode(c.Entry(c.FORMAT, last.position + 1, last.link, 0, 0, []))
+        backup.entries.swap(last, stray, c.link_of(stray))
+    taken = await shop.snapshot()
+    await shop.certificate(erasure := await shop.erase("ben"))
+    status = await shop.ask("get_erasure", id=erasure)
+
+    async def whole_log():
+        return (log := await bundled_log(world)) == world.etcd.entries.raw and log
+
+    log = await reach("the bundle to have the whole log", whole_log)
+    for name, machine in world.machines.items():
+        machine.standing = Standing(trusted=name in trusted)
+    running_on(world, backup).__enter__()
+    return taken, status, log
+
+
+@pytest.mark.parametrize("trusted", [("n1", "n2", "n3"), ("n2", "n3"), ("n2",)])
+@simulated()
+async def test_trusted_folders_with_a_stray_entry_go_on_from_the_bundles_log(shop, trusted):
+    taken, status, log = await start_from_copies(shop, trusted)
+    assert await within(60, lambda: shop.has_text("a", "word"))
+    await shop.settle()
+    assert (await bundled_log(shop.world))[: len(log)] == log
+    assert await shop.found("word") == ["a"]
+    assert (await shop.ask("get_erasure", id=status.id)).completed_at == status.completed_at
+    assert (await shop.ask("get_snapshot", id=taken)).state == "ready"
+    assert ("snapshots", "verified") in await shop.outcomes(await shop.erase("ada"))
+
+
+@pytest.mark.parametrize("has_stray", [False, True])
+@pytest.mark.parametrize("delay_s", [2, 70])
+@simulated()
+async def test_trusted_folders_do_not_start_on_each_others_word(shop, monkeypatch, delay_s, has_stray):
+    async def fetch_late(own, position):
+        """As while etcd has yet to elect a leader."""
+        await asyncio.sleep(until_s - shop.world.loop.now_s)
+        await fetch(own, position)
+
+    *_, log = await start_from_copies(shop, shop.world.machines, has_stray)
+    fetch, until_s = Log.fetch, shop.world.loop.now_s + delay_s
+    monkeypatch.setattr(Log, "fetch", fetch_late)
+    assert await within(120, lambda: shop.is_stored(record("c", "word")))
+    await asyncio.sleep(delay_s + 10)
+    assert (await bundled_log(shop.world))[: len(log)] == log
+
+
+@simulated()
+async def test_old_folders_with_a_stray_entry_wait_unless_they_are_trusted(shop):
+    *_, log = await start_from_copies(shop, ())
+    assert not await within(60, lambda: shop.is_stored(record("c", "word")))
+    assert (await bundled_log(shop.world))[: len(log)] == log
