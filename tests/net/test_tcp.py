@@ -197,6 +197,24 @@ async def test_a_restarted_peer_fails_open_calls_and_is_found_again(rig):
 
 
 @on_uvloop
+async def test_a_dial_that_times_out_just_after_the_greeting_is_not_used(rig, monkeypatch):
+    """uvloop closes the transport of a dial that is cancelled, and `is_closing` does not say so."""
+    caller, _ = await rig.pair()
+    opening = link._Stream.open
+
+    async def time_out(stream, dial):
+        await opening(stream, dial)
+        if stream.listener:
+            raise TimeoutError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(link._Stream, "open", time_out)
+        with pytest.raises(Unavailable, match="cannot connect"):
+            await caller.call(PEER, Ask(), 300)
+    assert await eventually(caller) == 7
+
+
+@on_uvloop
 async def test_a_silent_connection_is_reset_and_replaced(rig, monkeypatch):
     caller, _ = await rig.pair()
     stall = await rig.relay(caller)

@@ -104,6 +104,7 @@ class Connection:
                         connection = _Stream(self._peer, self._identity, self._answer)
                         await connection.open(self._dial)
             except OSError as error:
+                connection.listener = None  # uvloop closes a dial that is cancelled, though `is_closing` stays false
                 connection.reason = f"cannot connect ({error.strerror or type(error).__name__})"
                 self._failed = NotListening if isinstance(error, ConnectionRefusedError) else Unavailable
             if connection.listener and not connection.transport.is_closing():
