@@ -1,6 +1,7 @@
 # Old folders that were started with `--trust-disk` wrote their log over the bundle's
 
-**Found by** a tester (a model), with the script `trust_disk_forks_log`, in about a third of its plain runs.
+**Found by** a tester (a model), with the script `trust_disk_forks_log`, in about a third of its plain runs. Its
+`trusted_nodes_admit_each_other` shows the first cause alone, and `old_folders_late_bundle` the second with no `--trust-disk`.
 
 **How it showed.** The nodes said that the bundle had forked, and kept only its tombstones. Complete erasures completed anew, so
 their certificates failed. Records that an erasure had reached by a gained subject were served again. Later snapshots and tokens

@@ -4,7 +4,8 @@ import pytest
 
 from efface.cluster.etcd.calls import Standing
 from efface.cluster.keys.keeper import FOLDER
-from tests.simulation.bundling import Backup, running_on
+from tests.simulation.archive_faults import move
+from tests.simulation.bundling import Backup, bundled_log, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 
@@ -56,3 +57,29 @@ def test_trusted_folders_open_the_keys_that_were_dealt_again_since(cause, nodes)
         assert all(world.etcd.state.nodes[name].incarnation == 1 for name in backup.images if name != "n2")
 
     script()
+
+
+async def trust_folders_from_before_the_first_snapshot(shop):
+    world = shop.world
+    await shop.store(record("a", "word", who="ada"), record("b", "word"))
+    await shop.settle()
+    backup = Backup(world)
+    await shop.snapshot()
+
+    async def is_bundled():
+        return await bundled_log(world) == world.etcd.entries.raw
+
+    await reach("the bundle to have the whole log", is_bundled)
+    for machine in world.machines.values():
+        machine.standing = Standing(trusted=True)
+    running_on(world, backup).__enter__()
+    await reach("the old folders to serve", lambda: shop.has_text("a", "word"))
+
+
+@simulated()
+async def test_an_erasure_says_that_the_snapshots_key_is_lost_and_completes_once_they_are_abandoned(shop):
+    await trust_folders_from_before_the_first_snapshot(shop)
+    status = await shop.status_after(30, erasure := await shop.erase("ada"))
+    assert "lost their shares" in str(status.waiting_on)
+    await move(shop.world, abandon=True)
+    assert ("snapshots", "abandoned") in await shop.outcomes(erasure)

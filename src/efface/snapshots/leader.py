@@ -44,6 +44,10 @@ REPORT_S = 30.0
 FAILING_S = 3.0  # of errors from the stores, before the role passes on
 SILENT_S = 9.0  # the same, with no sign of progress
 SEARCH_S = 10.0  # between two looks for an abandoned archive
+LOST_KEY = (
+    "the nodes have lost their shares of the snapshots' key. Restore the cluster from the snapshots, or run"
+    " `efface snapshot move --abandon`, after which erasures go on and no snapshot can be taken"
+)
 
 
 class SnapshotLeader:
@@ -306,7 +310,12 @@ class SnapshotLeader:
     async def _secret(self) -> bytes:
         name, config = self._secret_name, self._env.config
         if config.settings.encrypt:
-            return await self._vault.key(name)
+            try:
+                return await self._vault.key(name)
+            except Unavailable:
+                if await self._vault.is_beyond_recall(name):
+                    raise ArchiveError(LOST_KEY) from None
+                raise
         return hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()
 
 
