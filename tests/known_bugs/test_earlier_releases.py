@@ -15,7 +15,7 @@ from tests.simulation import inspection
 from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
-from tests.simulation.test_given_up_moves import NAMES, held_by
+from tests.simulation.test_given_up_moves import NAMES, give_up, held_by
 from tests.simulation.test_unlogged_subjects import earlier_release, gain_after_a_snapshot
 from tests.simulation.words import make_word
 
@@ -54,10 +54,11 @@ async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_
         return not item.head.purged and slice_.catalog.heads[item.head.key].seqno == item.head.seqno
 
     await shop.store(*(record(name, "canary") for name in NAMES))
-    earlier = await shop.snapshot()
     await shop.spread(2)
-    shop.lose(*shop.shards[0].holders)
-    await shop.give_up_first_shard()
+    earlier = await shop.snapshot()
+    await shop.spread(3)
+    shop.lose(*shop.shards[1].holders)
+    await give_up(shop, 1)
     await reach("the shard to be refilled", lambda: not shop.world.etcd.state.snapshots.refills)
     with patch.object(replicas, "_is_current", has_that_seqno):
         await shop.ask("rebuild", id=earlier)
@@ -65,9 +66,9 @@ async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_
     for machine in [machine for machine in shop.world.machines.values() if machine.running]:
         machine.kill()
         machine.start()
-    await shop.store(*(record(name, "canary", who="lin") for name in held_by(shop, 1)))
+    await shop.store(*(record(name, "canary", who="lin") for name in held_by(shop, 2)))
     await shop.certificate(await shop.erase("lin"))
-    assert await shop.found("canary") == held_by(shop, 0)
+    assert await shop.found("canary") == sorted(held_by(shop, 0) + held_by(shop, 1))
 
 
 @known_bug("earlier_swap_keeps_key")

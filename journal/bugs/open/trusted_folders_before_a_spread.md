@@ -5,7 +5,8 @@ Open. **Found by** a tester (a model), on real nodes, with `02_trust_disk_gained
 **How it shows.** Folders are backed up, a tenant is spread, and the backups are started with `--trust-disk`. The bundle gives
 back the new ranges, and the folders have the records on the old shard. A search finds them and a get does not. If such an id is
 written again, the old text is found too, and only the erasure of one of its own people takes it. An erasure takes those
-records but leaves them out of a count that it calls exact. A restore from a snapshot has none of this.
+records but leaves them out of a count that it calls exact. A restore from a snapshot has none of this. On the tenant's first shard, the old
+record [gives way](../regrouping_brings_moved_records.md) once the new one is cited or gains a person.
 
 **Weighed, and not built.**
 

@@ -5,7 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from efface.base.items import Body, Head, Item, Kind
-from efface.cluster.control.model import Tenant
+from efface.cluster.control import ranges
+from efface.cluster.control.model import Move, Tenant
 from efface.engine.catalog import BUCKETS
 from efface.engine.slice import Slice
 from efface.shard.replica import Replica
@@ -24,6 +25,16 @@ def as_owned(tenant: Tenant, shard: int, items: list[Item]) -> list[Item]:
         )
 
     return [remote_record(item) if _has_left(tenant, shard, item.head) else item for item in items]
+
+
+def strays(slice_: Slice) -> list[bytes]:
+    """The keys of its records in other shards' ranges. A range that is being moved is left to its mover."""
+    tenant, shard = slice_.context.state.tenants[slice_.tenant], slice_.shard
+    if tenant.gone or not tenant.flipped_at:
+        return []
+    outside = ranges.outside(ranges.edges_of(shard, tenant.starts, tenant.owners))
+    keys = (key for first, end in outside for key in slice_.catalog.records_in(Move(first, end, shard, shard)))
+    return [key for key in keys if tenant.writer_of(key) is not None]
 
 
 def _has_left(tenant: Tenant, shard: int, head: Head) -> bool:

@@ -11,20 +11,24 @@ from collections.abc import Awaitable, Callable, Container, Sequence
 from functools import partial
 from typing import NoReturn, cast
 
+from msgspec.structs import replace
+
 from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on, too_many_short
-from efface.base.tasks import Signal, every, insist, together
+from efface.base.tasks import Signal, every, insist, paced, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
+from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.catalog import TERM_SHIFT
-from efface.engine.slice import Slice, size_of, steps
+from efface.engine.slice import STEP_ITEMS, Slice, size_of, steps
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
+from efface.shard.refilling import as_owned, strays
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
@@ -150,6 +154,7 @@ class Primary:
                 await self._progress.wait(1.0)
             while await insist(self._merge_again):
                 pass
+            await insist(self._retire_strays)
             while self._synced < self._ticket:
                 await self._progress.wait(1.0)
         self._whole = True
@@ -188,6 +193,21 @@ class Primary:
                 raise Unavailable(f"{node} has left shard {self.replica.number}")
             await self._links[node][0].merge(self._adopt)
         return self._ticket > ticket
+
+    async def _retire_strays(self) -> None:
+        """A former primary may bring uncommitted records of a range that has moved since.
+
+        Only if the merge has every write are they surely those. On an old disk they may be the only copies.
+        """
+        merged = [self.env.node, *self._to_merge()]
+        if self.state.losses.trusted_at or not have_all_writes(self.state, self.replica.number, merged):
+            return
+        for slice_ in self.replica.slices():
+            async for keys in paced(strays(slice_), STEP_ITEMS):
+                slice_.require_open()
+                remote = as_owned(self.state.tenants[slice_.tenant], slice_.shard, slice_.copies(keys))
+                numbered = enumerate(remote, self.last_seqno(slice_) + 1)
+                self._adopt(slice_.tenant, [Item(replace(i.head, seqno=seqno), i.body) for seqno, i in numbered])
 
     async def _kill_orphans(self) -> None:
         """A power cut may keep an unsynced artifact and lose its unsynced source. Until now it was only withheld."""

@@ -93,21 +93,24 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
     A remote record may outlive its record in a restore, since the first shard is saved last. That then comes back,
     unless anything has been said of it since: the answer might lack a subject. It gets a new number: what was made from
     the dead one may not be purged yet, and would be alive again at the next load.
+
+    A record that an old disk has left here gives way once its owner has one, or its artifacts would miss new subjects.
     """
-    catalog = slice_.catalog
+    catalog, tenant = slice_.catalog, primary.state.tenants[slice_.tenant]
     seqno, last_number = primary.last_seqno(slice_), primary.last_number(slice_)
     changed: list[Item] = []
     for source in sources:
         key, version, subjects = source.head.key, source.head.version, source.head.subjects
         if (old := catalog.heads.get(key)) and old.kind is not Kind.REMOTE_RECORD:
-            continue
+            if old.kind is not Kind.RECORD or tenant.writer_of(key) in (None, slice_.shard):
+                continue
         if old is None or catalog.is_dead(old):
             if old and dead.get(key) != old.seqno:
                 continue
             number = last_number = last_number + 1
         else:
             number, subjects = old.number, united(old.subjects, subjects)
-            if (version, subjects) == (old.version, old.subjects):
+            if (version, subjects, Kind.REMOTE_RECORD) == (old.version, old.subjects, old.kind):
                 continue
         seqno += 1
         changed.append(Item(Head(key, Kind.REMOTE_RECORD, seqno, version, number, subjects), source.body))

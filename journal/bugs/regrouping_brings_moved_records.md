@@ -1,0 +1,25 @@
+# After a spread and a regrouping, a record lived on two shards
+
+**Found by** a tester (a model), with `regroup_after_spread.py`.
+
+**How it showed.** A primary was cut off, took new tickets, and died. The tenant spread, and the shard was later made whole from that
+primary and a spare. The tickets were written again with a second person, and summarised. That person's erasure completed with a
+valid certificate, and all nodes still served the summaries. Searches also gave the tickets' first text.
+
+**Cause.** The merge kept uncommitted records whose range had moved. Such a record stood where the remote record should be, and
+`_merge_sources` passed over it. So artifacts took its number, and never learnt the subjects that the true record gained.
+
+**Fix.** Two parts.
+
+- A merge of replicas that have every write between them turns such records into remote records, before the shard is trusted.
+  The mover has replaced every committed one, so these were never committed.
+- On the first shard, such a record gives way whenever its owner describes a living one. It keeps its number, so its artifacts stay
+  and gain the subjects. This covers other merges, and the records that are there already.
+
+The first part is left out after any start with `--trust-disk`, and where the merge may lack a write: there such records
+[may be the only copies](open/trusted_folders_before_a_spread.md). A search may then still find their text, until the owner's record
+is cited or gains a person, or for good if they lie on a later shard.
+
+**Test.** `tests/simulation/test_stray_records.py`
+
+**Cost.** A regrouping looks through the keys of each spread tenant once.

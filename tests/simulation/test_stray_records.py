@@ -1,0 +1,68 @@
+"""Records that come back to a shard after their range has left it."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from tests.set_up import need
+from tests.simulation.bundling import Backup
+from tests.simulation.plain import record, summary
+from tests.simulation.scenarios import is_a
+from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_bystanders import trust_old_folders
+from tests.simulation.test_given_up_moves import NAMES, held_by
+
+
+async def expect_erasure_to_reach_summaries(shop):
+    await shop.store(*(s.Record(name, ["ann", "bob"], [s.Chunk("secret")]) for name in NAMES))
+    await shop.store(*(summary(f"of {name}", [name], "secret") for name in NAMES))
+    await shop.certificate(await shop.erase("bob"))
+    for node in shop.world.machines:
+        assert await shop.through(node).found("draft secret") == []
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+@simulated(nodes=5, shards=2, evict_after_s=3600.0)
+async def test_a_regrouping_brings_no_uncommitted_record_of_a_range_that_has_moved(shop, is_erased):
+    await shop.store(record("old", "text"))
+    primary, *backups = map(shop.world.machines.get, shop.shards[0].members)
+    number, taps = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards[0], shop.world.wires.taps
+    taps.append(lambda sender, _, call: 1e6 * (sender.node == primary.name and is_a(call, "Replicate")))
+    who = "cy" if is_erased else "ann"
+    shop.world.spawn(shop.through(primary.name).is_stored(*(record(name, "draft", who=who) for name in NAMES)))
+    await asyncio.sleep(0.4)
+    primary.kill()
+    names = [machine.name for machine in backups]
+    taps[:] = [lambda _, to, call: 1e6 * (to.node not in names and is_a(call, "Fingerprints") and call.shard == number)]
+    await shop.spread(2)
+    if is_erased:
+        await shop.erase("cy")
+    for machine in backups:
+        machine.kill()
+    taps.clear()
+    primary.start()
+    await reach("the shard to be made whole", lambda: primary.name in shop.shards[0].trusted)
+    for machine in backups:
+        machine.start()
+    await shop.settle()
+    if is_erased:
+        moved = held_by(shop, 1)
+        await shop.store(*(record(name, "text") for name in moved))
+        assert await shop.is_stored(summary("all", moved, "text"))
+        return
+    need(found := await shop.found("draft"), "the write to take effect")
+    assert found == held_by(shop, 0)
+    await expect_erasure_to_reach_summaries(shop)
+
+
+@simulated(shards=2)
+async def test_a_record_on_an_old_folder_gives_way_to_the_one_that_its_owner_gets(shop):
+    await shop.store(*(record(name, "draft", who="ann") for name in NAMES))
+    backup = Backup(shop.world)
+    await shop.spread(2)
+    await shop.erase("nobody")  # so that the bundle has the spread
+    trust_old_folders(shop, backup)
+    await shop.settle()
+    assert await shop.found("draft") == sorted(NAMES), "the only copies stay"
+    await expect_erasure_to_reach_summaries(shop)
