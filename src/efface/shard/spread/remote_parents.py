@@ -101,9 +101,10 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
     changed: list[Item] = []
     for source in sources:
         key, version, subjects = source.head.key, source.head.version, source.head.subjects
-        if (old := catalog.heads.get(key)) and old.kind is not Kind.REMOTE_RECORD:
-            if old.kind is not Kind.RECORD or tenant.writer_of(key) in (None, slice_.shard):
-                continue
+        old = catalog.heads.get(key)
+        is_stray = old and old.kind is Kind.RECORD and tenant.writer_of(key) not in (None, slice_.shard)
+        if old and old.kind is not Kind.REMOTE_RECORD and not is_stray:
+            continue
         if old is None or catalog.is_dead(old):
             if old and dead.get(key) != old.seqno:
                 continue
