@@ -13,7 +13,14 @@ job made up for a loss in this way already, and the two share `watermarks.py`.
 
 Asking at each term's start would need no watermark, but would read every remote record at each failover.
 
-**Test.** `test_summaries_follow_an_edit_again_once_their_shard_has_gone_back_to_a_snapshot`.
+**Two more of the kind,** from the tester of that fix. Both were there before it.
 
-**Cost.** One pass over a spread tenant's remote records after a restore or a give-up. A summary may be rebuilt once without need, if a
+- A snapshot is not of one moment. It could hold a summary from before a report, and the record from after it, with its mark
+  cleared. So the pass is made in every tenant with recipes, and over the shard's own records too.
+- A record that another shard had lost was sent again as edited, and was new there. One that has outlived its artifacts now counts
+  as rewritten. If the snapshot had the record and only [a reply was lost](open/summary_of_a_lost_reply.md), that is still open.
+
+**Tests.** `tests/simulation/test_lost_edits.py`.
+
+**Cost.** One reading of the first shard's records, in each tenant with recipes, after a restore or a give-up. A summary may be rebuilt once without need, if a
 parent was edited before its build and has only gained replies since.

@@ -1,14 +1,13 @@
 """What a cluster does and says once a shard has begun again from a snapshot."""
 
-import asyncio
 from collections import Counter
 
 import pytest
 
 from efface.api import schemas as s
 from tests.simulation.plain import record
-from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
-from tests.simulation.test_counts import lower_bounds_after_upgrade, restart_all
+from tests.simulation.scripted import PATIENCE_S, simulated
+from tests.simulation.test_counts import lower_bounds_after_upgrade
 from tests.simulation.test_given_up_moves import NAMES, SHAPE, first_whole_search, give_up
 
 
@@ -110,28 +109,3 @@ async def test_each_record_ends_in_one_nightly_summary_after_a_give_up(shop, sha
     await shop.spread(shards[2])
     assert await condense(shop) == Counter(NAMES)
     assert (await shop.ask("condense")).queued == 0
-
-
-@pytest.mark.parametrize("restarts", [False, True])
-@simulated(**SHAPE)
-async def test_summaries_follow_an_edit_again_once_their_shard_has_gone_back_to_a_snapshot(shop, restarts):
-    await shop.ask("put_settings", s.Settings(refresh_after_s=6))
-    await shop.store(*(record(name, "before") for name in NAMES))
-    await shop.spread(2)
-    await shop.store(*(s.Artifact(f"of {name}", "summary", [s.Parent(name)], "summary") for name in NAMES))
-    shop.start_worker()
-
-    async def finds(word, count):
-        return len(await shop.found(word)) == count
-
-    await reach("the summaries", lambda: finds("before", 2 * len(NAMES)))
-    await shop.snapshot()
-    await shop.store(*(record(name, "after") for name in NAMES))
-    await reach("the summaries to follow", lambda: finds("before", 0))
-    await asyncio.sleep(12)  # for the records' marks to be cleared
-    await lose_and_give_up(shop)
-    if restarts:
-        restart_all(shop)
-    await shop.store(*(record(name, "after") for name in NAMES))
-    assert await within(PATIENCE_S, lambda: finds("after", 2 * len(NAMES)))
-    assert await shop.found("before") == []

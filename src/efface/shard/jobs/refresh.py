@@ -5,7 +5,7 @@ an embedding that they went on without has been taken back.
 
 Each step is stored before the next and may be repeated, so any primary goes on from what it finds. Marks are reported
 only now and then, by all shards at the same moments, so that many edits cost an artifact one rebuild.
-A first shard that begins again from a snapshot has lost the reports since, so it asks about all its remote records.
+A first shard that begins again from a snapshot has lost the reports since that was begun, so it goes over all records.
 """
 
 import asyncio
@@ -16,10 +16,10 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind, artifact_detail, record_detail
-from efface.base.tasks import attempt_all, paced
+from efface.base.items import Item, artifact_detail, record_detail
+from efface.base.tasks import attempt_all, paced, paced_by
 from efface.engine.catalog import REFRESHED_KEY, Catalog
-from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.jobs import calls, changes, states
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.watermarks import mark_of, raise_mark
@@ -66,32 +66,33 @@ async def report(primary: Primary, tenant: bytes) -> int:
         queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, changed, *taken_back)
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
-        queued += await _report_remote_records(primary, tenant)
+        queued += await _report_all(primary, tenant)
         raise_mark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
     return queued
 
 
 def _unchecked_reload(slice_: Slice) -> int:
-    """The position at which a spread tenant's first shard began again, until it has made up for that. Otherwise 0."""
+    """The position at which a slice with recipes began again, until it has made up for that. Otherwise 0."""
     state = slice_.context.state
-    tenant, reloaded_at = state.tenants[slice_.tenant], state.losses.reloaded_at.get(slice_.shard, 0)
-    has_remote_records = len(tenant.shards) > 1 and tenant.shards[0] == slice_.shard and not tenant.gone
-    return reloaded_at if has_remote_records and reloaded_at > mark_of(slice_, REFRESHED_KEY) else 0
+    reloaded_at = state.losses.reloaded_at.get(slice_.shard, 0)
+    can_rebuild = slice_.catalog.recipes and not state.tenants[slice_.tenant].gone
+    return reloaded_at if can_rebuild and reloaded_at > mark_of(slice_, REFRESHED_KEY) else 0
 
 
-async def _report_remote_records(primary: Primary, tenant: bytes) -> int:
-    """Those whose text was ever changed or dropped."""
-    catalog, queued = primary.slice(tenant).catalog, 0
-    async for keys in paced(catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
-        remote = [key for key in keys if (head := catalog.heads.get(key)) and head.kind is Kind.REMOTE_RECORD]
-        await _describe(primary, tenant, remote)
+async def _report_all(primary: Primary, tenant: bytes) -> int:
+    """At the tenant's first shard: the records and remote records whose text was ever changed or dropped."""
+    slice_, queued = primary.slice(tenant), 0
+
+    def weight_of(key: bytes) -> int:
+        return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key) if slice_.catalog.readable(key) else 0)
+
+    async for keys in paced(slice_.catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
+        await _describe(primary, tenant, keys)
         changed: list[bytes] = []
-        async for some in paced(remote, STEP_ITEMS):
-            slice_ = primary.slice(tenant)
+        async for some in paced_by(keys, STEP_BYTES, weight_of):
             changed += [key for key in some if slice_.catalog.readable(key) and rewritten_in(slice_.stored(key))]
         if changed:
-            first = primary.replica.number
-            queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, changed, [], [])
+            queued += await ask_primary(primary.mirror, slice_.shard, calls.QueueRefresh, tenant, changed, [], [])
     return queued
 
 

@@ -26,6 +26,7 @@ from efface.shard.writes.updates import (
     body_of,
     narrowed,
     over,
+    over_lost,
     repeats,
     unnarrowed,
     with_subjects_of,
@@ -305,7 +306,7 @@ class _Plan:
         else:
             number = self._number = self._number + 1
             if head.key in self._learnt.outlived:
-                self.gained[head.key] = head.subjects
+                self.gained[head.key], draft = head.subjects, over_lost(draft, version)
         if self._unlisted_bytes(head.key) or _differ(listed, head.subjects, old.head.subjects if old else listed):
             self._relisted[head.key] = None
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it

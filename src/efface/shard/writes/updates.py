@@ -71,6 +71,13 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
     return revised(Item(head, after), chunks, detail)
 
 
+def over_lost(draft: Item, version: int) -> Item:
+    """In place of a record that was lost, whose text may have been other, and whose artifacts are still there."""
+    body = body_of(draft)
+    detail = replace(record_detail(body.detail), rewritten=version, unreported=True)
+    return Item(draft.head, replace(body, detail=encode_detail(detail)))
+
+
 def narrowed(record: Item, subjects: Container[bytes], names: Container[str]) -> Item:
     """With only these of its subjects, so that each of many updates costs its own size and not the record's."""
     kept = b"".join(filter(subjects.__contains__, unpack(record.head.subjects)))
