@@ -1,5 +1,6 @@
 """Old folders that the operator accepts lack the subjects that their records have gained since. The log has those."""
 
+import asyncio
 from unittest import mock
 
 import pytest
@@ -7,13 +8,15 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
+from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.etcd.calls import Standing
+from efface.shard import regaining
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated
-from tests.simulation.test_bystanders import restart, trust_old_folders
+from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
 from tests.simulation.test_counts import no_purge, told
 
 HERS, OTHERS = [f"hers{n}" for n in range(8)], [f"other{n}" for n in range(8)]
@@ -92,3 +95,54 @@ async def test_a_replica_neither_answers_nor_signs_until_it_has_those_subjects(s
         assert {each.name for each in waiting_on} >= {*shop.world.machines}
         assert not await attempt(shop.once("get_record", id=HERS[0]))
     await check_only_hers_are_gone(shop, erasure)
+
+
+@pytest.mark.parametrize("is_current", [True, False])
+@simulated()
+async def test_a_complete_erasure_takes_no_record_that_a_failed_write_named_its_person_for(shop, is_current):
+    await shop.store(record("r", "plain", who="ann"))
+    await shop.snapshot()
+    with mock.patch.object(shop.bundle, "replace", side_effect=ArchiveError("it is away")):
+        need(not await shop.is_stored(record("r", "secret", who="bob")), "a write that fails")
+        await asyncio.sleep(20)
+    await shop.settle()
+    backup = Backup(shop.world)
+    need(await told(shop, await shop.erase("bob")) == NOTHING, "an erasure that finds nothing")
+    await shop.store(record("r", "plain again", who="ann"))
+    trust_old_folders(shop, Backup(shop.world) if is_current else backup)
+    await shop.settle()
+    for node in shop.world.machines:
+        assert await shop.through(node).found("plain") == ["r"]
+    assert await shop.is_stored(record("r", "once more", who="ann"))
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=2)
+async def test_an_erasure_that_was_complete_before_the_trusted_start_keeps_the_records_that_it_took(shop, shards):
+    backup = await gain_after_a_backup(shop, shards)
+    await shop.certificate(erasure := await shop.erase("bob"))
+    trust_old_folders(shop, backup)
+    await shop.settle()
+    await shop.certificate(await shop.erase("nobody"))
+    await check_only_hers_are_gone(shop, erasure)
+
+
+@simulated()
+async def test_the_same_folders_bring_nobody_back_when_they_are_trusted_again(shop):
+    """The other replicas are ready for the erasure before the primary, which logs what it has reached."""
+
+    async def regain_last_at_the_primary(replica, slice_):
+        if replica.env.node == replica.shard.primary:
+            await asyncio.sleep(20)
+        return await regain(replica, slice_)
+
+    await shop.store(record("hers", "secret", who="ann"), record("other", "plain", who="ann"))
+    await shop.snapshot()
+    backup, again, regain = Backup(shop.world), Backup(shop.world), regaining._regain
+    await shop.store(record("hers", "secret", who="bob"))
+    with mock.patch.object(regaining, "_regain", regain_last_at_the_primary):
+        trust_old_folders(shop, backup)
+        await shop.certificate(await shop.erase("bob"))
+    trust_old_folders(shop, again)
+    await shop.settle()
+    assert await shop.found("secret plain") == ["other"]

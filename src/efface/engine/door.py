@@ -5,7 +5,7 @@ It runs in the same step of the event loop as the write that follows it, and so 
 a tombstone either here or in the slice, never in neither.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -75,14 +75,19 @@ class Door:
         return {key: b"".join(s for s in unpack(packed) if s not in erased) for key, packed in subjects.items()}
 
     def gained_subjects(self, inside: Surroundings, keys: Sequence[bytes]) -> dict[bytes, bytes]:
-        """By record, the subjects that were logged before its shard last went back to a snapshot or to old folders."""
-        return self._logged_subjects(keys, self._state.losses.went_back_at(inside.shard))
+        """By record, the subjects that were logged before its shard last went back to a snapshot or to old folders.
+
+        Old folders get none whose erasure was proven by then: the log names the records that it has reached, and a
+        write that named the subject for another record had no effect.
+        """
+        losses = self._state.losses
+        reloaded_at, through = losses.reloaded_at.get(inside.shard, 0), losses.went_back_at(inside.shard)
+        pairs = self.logged.subjects(keys, through) if through else []
+        proven = self.logged.among([who for _, who, at in pairs if at > reloaded_at], losses.proven_through)
+        return _by_record((key, who, at) for key, who, at in pairs if at <= reloaded_at or who not in proven)
 
     def _logged_subjects(self, keys: Sequence[bytes], through: int) -> dict[bytes, bytes]:
-        found: dict[bytes, list[bytes]] = {}
-        for key, subject, _ in self.logged.subjects(keys, through) if through else ():
-            found.setdefault(key, []).append(subject)
-        return {key: b"".join(subjects) for key, subjects in found.items()}
+        return _by_record(self.logged.subjects(keys, through) if through else ())
 
     def _erased_among(self, subjects: dict[bytes, bytes]) -> set[bytes]:
         return self.logged.among([s for packed in subjects.values() for s in unpack(packed)], self._state.position)
@@ -106,6 +111,13 @@ class Door:
             tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
             return artifact_stub(inside, item) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
+
+
+def _by_record(pairs: Iterable[tuple[bytes, bytes, int]]) -> dict[bytes, bytes]:
+    found: dict[bytes, list[bytes]] = {}
+    for key, subject, _ in pairs:
+        found.setdefault(key, []).append(subject)
+    return {key: b"".join(subjects) for key, subjects in found.items()}
 
 
 def _with_subjects(item: Item, more: bytes) -> Item:

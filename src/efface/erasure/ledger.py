@@ -112,6 +112,11 @@ class Ledger:
         tally = self.tally
         return min([at for at, _ in tally.steps[:1]] + [proven.position for proven in tally.proven[:1]], default=0)
 
+    @property
+    def proven_through(self) -> int:
+        """A position up to which every erasure has all its receipts."""
+        return min((batches[0].position - 1 for batches in self.tally.open.values()), default=self.state.position)
+
     def signed_through(self, custodian: str, shard: int) -> int:
         receipt = self.tally.receipts.get(custodian, {}).get(shard)
         return receipt.position if receipt else 0
@@ -223,8 +228,8 @@ class Ledger:
             case _:
                 return
         self._complete(entry, list(tally.open))
-        oldest = min((batches[0].position for batches in tally.open.values()), default=entry.position + 1)
-        tally.departures = [departure for departure in tally.departures if departure.through >= oldest]
+        proven = self.proven_through
+        tally.departures = [departure for departure in tally.departures if departure.through > proven]
 
     def _begin_exact_counts(self) -> None:
         """No replica was a witness of the erasures that an earlier release has left open, or has vouched for any.

@@ -14,7 +14,7 @@ from efface.base.tasks import attempt, every, insist, together
 from efface.bundle.stores import places
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.bundling.witness import OutsideWitness
-from efface.cluster.control.calls import KeptItsLog, Stats
+from efface.cluster.control.calls import KeptItsLog, ProvenThrough, Stats
 from efface.cluster.control.doorkeeper import Doorkeeper
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log import Log
@@ -109,6 +109,10 @@ async def run_steward(
             found |= {"efface_memory_bytes": used.memory_bytes, "efface_disk_bytes": used.disk_bytes}
         return found
 
+    async def proven_through(call: ProvenThrough) -> int:
+        await mirror.reach(call.position)
+        return ledger.proven_through
+
     async def checkpoint() -> None:
         nonlocal checkpointed
         if checkpointed < mirror.state.position:
@@ -139,6 +143,7 @@ async def run_steward(
         )
 
     env.net.handle(Stats, stats)
+    env.net.handle(ProvenThrough, proven_through)
     await together(mirror.run(), health.run(), overseer.run(), every(CHECKPOINT_S, checkpoint), once_booted())
 
 

@@ -29,6 +29,14 @@ class KeptItsLog(Call[bool]):
     own_node_only = True
 
 
+class ProvenThrough(Call[int]):
+    """To the steward, once it has reached this position: how far every erasure has all its receipts."""
+
+    own_node_only = True
+
+    position: int
+
+
 class Follow(Call[list[bytes]]):
     """The entries past a position, waiting up to `wait_s` for one."""
 

@@ -364,6 +364,10 @@ class Log:
         else:
             await self._restore_store(tip)
 
+    async def _proven_through(self) -> int:
+        steward = Address(self._env.node, "steward")
+        return await self._env.net.call(steward, calls.ProvenThrough(self.tip.position), PROPOSAL_S)
+
     async def _announce_boot(self, outside: Outside) -> None:
         """The node's witness and replicas wait for this write: its position bounds all that they have forgotten."""
         env, config = self._env, self._env.config
@@ -383,8 +387,9 @@ class Log:
         is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
         lacks = replica_keys.missing_replicas(env.disk, config.shards)
         disk = is_blank, lacks, standing.stamp, standing.lost_stamp
+        proven = await insist(self._proven_through) if trusted else 0
         restarted = c.Restarted(
-            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted=trusted
+            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted, proven
         )
 
         async def announce() -> int:
