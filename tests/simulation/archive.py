@@ -30,11 +30,24 @@ T = TypeVar("T")
 
 
 class SlowStore(MemoryStore):
-    """Each call takes time. With `trouble`, that share of them fail, some after they have taken effect."""
+    """Each call takes time. With `trouble`, that share of them fail, some after they have taken effect.
+
+    A late write lands, as in a bucket, unless it `heeds_claims` of its parts, as a folder does.
+    """
 
     def __init__(self, place: str, rng: random.Random) -> None:
         super().__init__(place=place)
-        self._random, self.trouble = rng, 0.0
+        self._random, self.trouble, self.heeds_claims = rng, 0.0, False
+        self._writers: dict[str, object] = {}  # by part; the whole store's is a process
+
+    async def claim_part(self, part: str) -> Any:
+        self._writers[part] = claimed = _Part(self, part)
+        return claimed
+
+    def _change(self) -> None:
+        if self.heeds_claims and (writer := _WRITER.get(None)) and self._writers[writer[0]] is not writer[1]:
+            raise TakenOver(self.place)
+        super()._change()
 
     async def _travel(self) -> None:
         await asyncio.sleep(self._random.uniform(0, 0.01))
@@ -64,16 +77,8 @@ class SlowStore(MemoryStore):
 class Folder(SlowStore):
     """As in a real folder, no write lands once another writer has claimed the store, or the part that it is for."""
 
-    def __init__(self, place: str, rng: random.Random) -> None:
-        super().__init__(place, rng)
-        self._writers: dict[str, object] = {}  # by part; the whole store's is a process
-
     async def claim(self) -> None:
         self._writers[""] = current()
-
-    async def claim_part(self, part: str) -> Any:
-        self._writers[part] = claimed = _Part(self, part)
-        return claimed
 
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         """It needs no claim."""
@@ -91,7 +96,7 @@ _WRITER = ContextVar[tuple[str, object]]("writer")
 
 
 class _Part:
-    def __init__(self, folder: Folder, part: str) -> None:
+    def __init__(self, folder: SlowStore, part: str) -> None:
         self._folder, self._part = folder, part
 
     def __getattr__(self, name: str) -> object:

@@ -82,6 +82,8 @@ async def move(world: World, snapshots: bool = True, bundle: bool = True, abando
     kinds = {"snapshots": snapshots, "bundle": bundle}
     places = [f"/{kind}-{len(world.stores)}" if wanted else None for kind, wanted in kinds.items()]
     world.stores |= {place: SlowStore(place, world.random) for place in places if place}
+    if snapshots and "://" not in (left := places_of(world)[0]):  # a move waits for the writers only of a bucket
+        world.stores[left].heeds_claims = True
     with contextlib.suppress(Refused, Unavailable):
         return (await world.ask("move_snapshots", request=s.Places(*places, abandon))).operation
     return ""

@@ -11,7 +11,7 @@ from tests.fakes.objects import MemoryStore
 from tests.simulation.archive import Folder, SlowStore, words_in_snapshots
 from tests.simulation.faults import Faults
 from tests.simulation.loop import current
-from tests.simulation.scenarios import scenario, write
+from tests.simulation.scenarios import is_a, scenario, write
 from tests.simulation.test_backups import files_of, known, moved, stores_of
 from tests.simulation.test_snapshots import take
 
@@ -54,6 +54,31 @@ def test_a_file_that_is_on_its_way_during_a_move_does_not_stay_in_the_old_place(
         assert files_of(old) == []
 
     script()
+
+
+@scenario(encrypt=False, shards=1)
+async def test_a_writer_that_claims_its_part_after_the_move_puts_nothing_into_the_old_folder(clients):
+    await write(clients)
+    await take(clients)
+    old = add_place(clients.world, "/folder")
+    assert (await moved(clients, await start_move(clients, "/folder"))).state == "done"
+    await write(clients)
+    claim, saves, paused, has_moved = old.claim_part, [], [], asyncio.Event()
+    clients.world.wires.taps.append(lambda _, __, call: saves.append(call) if is_a(call, "SaveSlices") else None)
+
+    async def claim_late(part):
+        if saves and not paused:
+            paused.append(part)
+            await has_moved.wait()
+        return await claim(part)
+
+    old.claim_part = claim_late
+    await clients.read("create_snapshot")
+    await clients.world.until(lambda: not paused, 10)
+    assert (await moved(clients, await start_move(clients, "/content"))).state == "done"
+    has_moved.set()
+    await asyncio.sleep(30)
+    assert files_of(old) == []
 
 
 @scenario(encrypt=False)

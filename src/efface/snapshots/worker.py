@@ -27,7 +27,7 @@ from efface.snapshots.election import Election
 from efface.snapshots.purge import purge
 from efface.snapshots.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
-from efface.snapshots.section import Section
+from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Sites, for_each
 
 T = TypeVar("T")
@@ -92,6 +92,15 @@ class SnapshotWorker:
         places = f"{site.content.place} and {site.bundle.place}"
         raise ArchiveError(f"{self._env.node} does not find in {places} what the snapshot leader has just written")
 
+    async def _claim(self, ticket: Ticket) -> Section:
+        """The last claim wins, so one that comes after a move's would put plain text where nobody looks again."""
+        section = await Section.claim(site := self._site(), ticket)
+        if site.holds_plain:
+            await self._mirror.propose()
+            if self._site().content is not site.content:
+                raise Unavailable("the snapshots have moved")
+        return section
+
     async def _await_tasks(self, call: calls.AwaitTasks) -> None:
         await self._mirror.reach(call.position)
         earlier = {turn for turn, shard in self._running.items() if shard == call.shard}
@@ -105,7 +114,7 @@ class SnapshotWorker:
         if snapshots.taking != call.snapshot:
             raise Unavailable("the snapshot has ended")
         number = snapshots.by_id[call.snapshot].number
-        section = await Section.claim(self._site(), brief.ticket)
+        section = await self._claim(brief.ticket)
         afresh = snapshots.has_outdated  # the earlier files may hold erased rows again
         deadline_s, saved, obstacles = now_s() + STEP_S, list[bytes](), list[str]()
 
@@ -134,13 +143,13 @@ class SnapshotWorker:
             await settle_links(self._mirror, tenant)
 
     async def _thin(self, call: calls.ThinSlices) -> calls.Changed:
-        section = await Section.claim(self._site(), call.brief.ticket)
+        section = await self._claim(call.brief.ticket)
         await section.retain(call.snapshots, call.outdated_through)
         return calls.Changed(section.losses, await section.finish())
 
     async def _scrub(self, call: calls.ScrubSlices) -> calls.Scrubbed:
         ticket, deadline_s = call.brief.ticket, now_s() + STEP_S
-        section = await Section.claim(self._site(), ticket)
+        section = await self._claim(ticket)
         cursor, read = await scrub(section, ticket.manifest, call.start, lambda: now_s() < deadline_s, call.only_zeroed)
         self._env.metrics["efface_snapshot_bytes_scrubbed_total"] += read
         return calls.Scrubbed(section.losses, await section.finish(), cursor, read)
@@ -148,7 +157,7 @@ class SnapshotWorker:
     # Erasing
 
     async def _purge(self, call: calls.PurgeSlices) -> calls.Purged:
-        section, whole = await Section.claim(self._site(), call.brief.ticket), self._state.snapshots.newest_whole
+        section, whole = await self._claim(call.brief.ticket), self._state.snapshots.newest_whole
         erased, removed, damage = dict[bytes, Erased](), Counter[bytes](), list[str]()
         is_outdated = self._state.snapshots.has_outdated
 
