@@ -17,3 +17,5 @@ A footer is still taken if its label is in another language, or stands in the pe
 **Test.** `test_a_footer_with_another_label_is_no_ticket`, `test_a_ticket_that_only_resembles_a_footer_is_taken`
 
 **Cost.** A ticket with such an id, a numbered person and no text needs `--literal-ids`.
+
+**What the fix brought.** Its tester (a model) had rows refused whose id was `product:17`. A figure after a colon now needs a space before it.

@@ -21,3 +21,6 @@ vector, or be listed as set aside, until the embedder has done its parent.
 
 **Cost.** One more flag in an artifact's detail, and one more build. Roll-ups that an earlier release built so have no mark:
 `efface reembed --rebuild` mends them.
+
+**A gap in the fix.** Its tester (a model) gave the parent its vector by a post, and the roll-up stayed as it was. A post now queues the
+children that lacked it too: `test_a_build_that_lacked_a_parents_vector_is_done_again_when_a_post_brings_it`.

@@ -70,7 +70,7 @@ def test_a_footer_with_another_label_is_no_ticket(label, person):
 
 
 @pytest.mark.parametrize(
-    "row", ["MAX-12,17,", "SUM2,17,", "Lee Min,lee@example.com,", "Average,17,too slow", "admin,17,"]
+    "row", ["product:17,17,", "MAX-12,17,", "SUM2,17,", "Lee Min,lee@example.com,", "Average,17,too slow", "admin,17,"]
 )
 def test_a_ticket_that_only_resembles_a_footer_is_taken(row):
     [(_, record)] = read(read_csv, f"id,subjects,text\n{row}\n")

@@ -73,3 +73,12 @@ async def test_a_first_vector_rebuilds_no_child_that_was_posted(shop):
     await shop.store(summary("month", [], "posted", DAY))
     await serve_until_idle(shop)
     assert await shop.text("month") == "posted"
+
+
+@simulated()
+async def test_a_build_that_lacked_a_parents_vector_is_done_again_when_a_post_brings_it(shop):
+    await post_day_and_month(shop)
+    await tell_what_was_given(shop, *await reach("a build", lambda: shop.lease("summary")))
+    await shop.store(summary("day", ["r"], "day"))
+    await serve_until_idle(shop)
+    assert await shop.text("month") == "whole"

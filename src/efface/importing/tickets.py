@@ -25,7 +25,7 @@ _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
 _ADDRESS_CHARS, _ADDRESS_MOST = re.compile(r"(?:=[0-9A-F]{2})?(?:[\w.%+@-]|=\r?\n|=40)*", re.ASCII), 256
 _TOTALS = re.compile(r"((.+ |sub)?totals?|sum|count):?", re.IGNORECASE)
 _STATISTIC = r"(sub-?)?totals?|sum|count|average|avg|mean|median|max(imum)?|min(imum)?|product|std?devp?|varp?"
-_FOOTER = re.compile(rf"(.+ )?({_STATISTIC})( ?\(\d[^()]*\))?(:( ?\d+)?)?", re.IGNORECASE)
+_FOOTER = re.compile(rf"(.+ )?({_STATISTIC})( ?\(\d[^()]*\))?(:( \d+)?)?", re.IGNORECASE)
 _MISSING = object()
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 

@@ -58,7 +58,11 @@ def early_children(slice_: Slice, item: Item) -> list[Item]:
     if item.head.kind is not Kind.ARTIFACT or any(chunk.vector for chunk in body_of(item).chunks):
         return []
     children = children_to_refresh(slice_, item.head.key, is_posted=False, embeds_first=True)
-    return [child for child in children if artifact_detail(body_of(child).detail).early]
+    return list(filter(_is_early, children))
+
+
+def _is_early(artifact: Item) -> bool:
+    return artifact_detail(body_of(artifact).detail).early
 
 
 def places_to_embed(item: Item) -> list[int]:
@@ -168,13 +172,17 @@ def to_refresh(slice_: Slice, artifact: Item) -> Item | None:
 def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool, embeds_first: bool = False) -> list[Item]:
     """Of an artifact that is about to get new content. Any of them may have gone on without it, if it has none now.
 
-    A child that was made from the content that a post replaces stays as it is.
+    A child that was made from the content that a post replaces stays as it is, unless it lacked its vector.
     With `embeds_first`, one that waits for its embedding is built when that has ended.
     """
     catalog = slice_.catalog
     children = [child for child in catalog.children.get(artifact, ()) if can_refresh(catalog, child)]
     if is_posted and catalog.readable(artifact):
-        children = [child for child in children if catalog.set_aside.get(child) == catalog.recipes[child]]
+        children = [
+            child
+            for child in children
+            if catalog.set_aside.get(child) == catalog.recipes[child] or _is_early(slice_.stored(child))
+        ]
     return [
         _marked(slice_.stored(child), behind=True)
         if embeds_first and catalog.waiting.get(child) == EMBED
