@@ -20,6 +20,9 @@ Asking at each term's start would need no watermark, but would read every remote
 - A record that another shard had lost was sent again as edited, and was new there. One that has outlived its artifacts now counts
   as rewritten. If the snapshot had the record and only [a reply was lost](open/summary_of_a_lost_reply.md), that is still open.
 
+A third tester found that a record which had moved since the snapshot lost the version of its last edit as it became a remote record, so
+the pass skipped it. The mover and the refill now make that body with one function.
+
 **Tests.** `tests/simulation/test_lost_edits.py`.
 
 **Cost.** One reading of the first shard's records, in each tenant with recipes, after a restore or a give-up. A summary may be rebuilt once without need, if a

@@ -7,6 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.snapshots import slices
+from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
@@ -94,3 +95,18 @@ async def test_a_rebuild_that_is_queued_while_a_snapshot_is_saved_survives_its_r
     shop.start_worker()
     assert await within(PATIENCE_S, lambda: finds(shop, "before", 0))
     assert {f"of {name}" for name in NAMES} <= set(await shop.found("after"))
+
+
+@simulated(**SHAPE)
+async def test_summaries_follow_an_edit_from_before_the_snapshot_of_a_record_that_has_moved_since(shop):
+    await write(shop, "before")
+    await summarise(shop)
+    await write(shop, "after")
+    await shop.snapshot()
+    need(await shop.found("before"), "the snapshot to come before the summaries follow")
+    await shop.spread(2)
+    await shop.ask("put_settings", s.Settings(refresh_after_s=6))
+    await reach("the summaries to follow", lambda: finds(shop, "before", 0))
+    await asyncio.sleep(12)  # for the records' marks to be cleared
+    await lose_and_give_up(shop)
+    assert await have_followed(shop)

@@ -4,12 +4,13 @@ import asyncio
 
 from msgspec.structs import replace
 
-from efface.base.items import Body, Head, Item, Kind
+from efface.base.items import Head, Item, Kind
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
 from efface.engine.catalog import BUCKETS
 from efface.engine.slice import Slice
 from efface.shard.replica import Replica
+from efface.shard.writes.updates import remote_body
 
 _RECORDS = (Kind.RECORD, Kind.REMOTE_RECORD)
 
@@ -20,9 +21,7 @@ def as_owned(tenant: Tenant, shard: int, items: list[Item]) -> list[Item]:
     def remote_record(item: Item) -> Item:
         if tenant.shards[0] != shard:
             return Item(Head(item.head.key, Kind.REMOTE_RECORD, item.head.seqno), None)
-        return Item(
-            replace(item.head, kind=Kind.REMOTE_RECORD, chunks=0, job=""), item.body and Body(item.body.id, "", [], b"")
-        )
+        return Item(replace(item.head, kind=Kind.REMOTE_RECORD, chunks=0, job=""), item.body and remote_body(item))
 
     return [remote_record(item) if _has_left(tenant, shard, item.head) else item for item in items]
 

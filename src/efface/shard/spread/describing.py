@@ -5,13 +5,13 @@ import asyncio
 import numpy as np
 from msgspec.structs import replace
 
-from efface.base.items import Body, Head, Item, Kind, RemoteDetail, encode_detail
+from efface.base.items import Head, Item, Kind
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.slice import STEP_BYTES, Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import by_shard, moved
-from efface.shard.writes.updates import body_of, rewritten_in
+from efface.shard.writes.updates import remote_body
 
 REMOTE_RECORD_BYTES = 512  # what reading one record counts as, at least
 READ_SHARE = 16  # a record's content is only read, which costs this much less than sending it
@@ -19,9 +19,8 @@ READ_SHARE = 16  # a record's content is only read, which costs this much less t
 
 def as_remote_record(item: Item) -> Item:
     """What the shard with a tenant's artifacts keeps of another shard's living record: all but its content."""
-    record, rewritten = item.head, rewritten_in(item)
-    body = Body(body_of(item).id, "", [], encode_detail(RemoteDetail(rewritten)) if rewritten else b"")
-    return Item(Head(record.key, Kind.REMOTE_RECORD, 0, record.version, 0, record.subjects), body)
+    record = item.head
+    return Item(Head(record.key, Kind.REMOTE_RECORD, 0, record.version, 0, record.subjects), remote_body(item))
 
 
 async def describe(primary: Primary, call: calls.Describe) -> calls.Described:

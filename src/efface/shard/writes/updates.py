@@ -14,6 +14,7 @@ from efface.base.items import (
     Item,
     Kind,
     RecordDetail,
+    RemoteDetail,
     Writes,
     artifact_detail,
     encode_detail,
@@ -147,6 +148,12 @@ def _with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Ch
         if chunk.vector is None and chunk.text in places
     }
     return [before[kept[at]] if at in kept else chunk for at, chunk in enumerate(after)], kept
+
+
+def remote_body(record: Item) -> Body:
+    """Of the remote record that stands for it."""
+    rewritten = rewritten_in(record)
+    return Body(body_of(record).id, "", [], encode_detail(RemoteDetail(rewritten)) if rewritten else b"")
 
 
 def rewritten_in(item: Item) -> int:
