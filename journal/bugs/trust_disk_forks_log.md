@@ -15,13 +15,17 @@ were forgotten, and certificates did not list those snapshots.
 
 **Fix.** A node that starts goes by the word of others only after a look has failed, and not while it lacks entries that it has seen
 in the bundle. One whose last entry alone differs from a longer bundle counts as behind. If it is trusted, it puts the bundle's entry
-in that one's place in etcd, forgets its log, and takes the bundle's. There can be only one such entry, since each append names the last.
+in that one's place in etcd, makes its databases again without that entry, and takes the rest from the bundle. There can be only one such entry, since each append names the last.
 
 **Wrong guess.** That the stray entry was the whole cause. The script still failed with only that fixed.
 
+**A bug of that fix**, found by a tester (a model) with `01_trusted_nodes_all_forget_log.py`. Each node at first forgot its whole log, all at
+once. Where etcd had been trimmed and the bundle replaced, nothing then said where the bundle was, and the nodes never started. Each now
+keeps the entries before the stray one in `control/kept`, and reads them back.
+
 **Tests.** `tests/simulation/test_stray_entries.py`, and `test_only_the_last_entry_is_replaced`.
 
-**Cost.** A node that starts while the bundle hangs waits 3 s longer. With a stray entry each node reads the log once more, and all
+**Cost.** A node that starts while the bundle hangs waits 3 s longer. With a stray entry each node holds its log in memory and writes it once more, and all
 replicas are compared.
 
 **Left.** With an outside etcd only the first cause is fixed. If only some of the old folders are trusted, one of the others that has

@@ -7,6 +7,7 @@ import pytest
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.cluster.etcd.calls import Standing
+from tests.simulation.archive_faults import adopt_places, move
 from tests.simulation.bundling import Backup, bundled_log, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -48,6 +49,27 @@ async def test_trusted_folders_with_a_stray_entry_go_on_from_the_bundles_log(sho
     assert (await shop.ask("get_erasure", id=status.id)).completed_at == status.completed_at
     assert (await shop.ask("get_snapshot", id=taken)).state == "ready"
     assert ("snapshots", "verified") in await shop.outcomes(await shop.erase("ada"))
+
+
+@pytest.mark.parametrize("trusted", [("n1", "n2", "n3"), ("n2",)])
+@simulated()
+async def test_trusted_folders_with_a_stray_entry_still_know_where_a_replaced_bundle_is(shop, trusted):
+    """Etcd has been trimmed, so nothing but the nodes' own logs can tell them."""
+    etcd = shop.world.etcd
+    await shop.store(record("first", "text"))
+    await shop.snapshot()
+    shop.bundle.objects.clear()
+    await move(shop.world, snapshots=False, abandon=True)
+    await reach("the move to end", lambda: not etcd.state.snapshots.moving)
+    adopt_places(shop.world)
+    await asyncio.sleep(15)  # until the nodes have synced the move
+    etcd.entries.trimmed = etcd.state.position - 1
+    *_, log = await start_from_copies(shop, trusted)
+    assert await within(60, lambda: shop.has_text("a", "word"))
+    await shop.settle()
+    assert (await bundled_log(shop.world))[: len(log)] == log
+    assert await shop.found("word") == ["a"]
+    assert not any(machine.disk.read_file("control/kept") for machine in shop.world.machines.values())
 
 
 @pytest.mark.parametrize("has_stray", [False, True])

@@ -13,7 +13,10 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
+import msgspec
+
 from efface.base.config import ownership, shared
+from efface.base.disk import parent
 from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
@@ -43,6 +46,7 @@ INDEX_PAUSE_S = 0.01
 CHECKPOINT_S = 10.0
 PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
+KEPT = "control/kept"  # the entries before a stray one, while the databases that had it are made again
 
 
 class Outside(Protocol):
@@ -60,11 +64,12 @@ class Log:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
         db = env.open_database(local_log.DATABASE)
         self.archive, self._marks = local_log.LocalLog(db), Marks(db)
+        self._take_back_kept()
         self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
         self._introductions = Introductions(env, store, self._know_the_end)
-        self._may_have_forked = False
+        self._may_have_forked = self._has_kept = False
         self.has_seceded = False  # from its era's control store (cluster/recovery.py)
         while page := self.archive.read(self.state.position):
             for raw in page:
@@ -501,12 +506,28 @@ class Log:
 
     async def leave_stray(self, stray: Tip, instead: bytes | None) -> None:
         """Starts again without its last entry, once the store has another there. `instead` is put there first."""
+        if not self._has_kept:  # all nodes may do this at once, and only the log knows the bundle's place
+            self._env.disk.write_file(KEPT, msgspec.msgpack.encode(self._entries_before(stray)))
+            self._has_kept = True
         if instead:
             await self._store.replace_last(stray, instead, c.link_of(instead))
         for position, raw in (await self._store.read(stray.position - 1))[:1]:
             if position == stray.position and c.link_of(raw) != stray.link:
                 self._abandon_fork()
         await self._check_continues(stray)
+
+    def _entries_before(self, tip: Tip) -> list[bytes]:
+        entries: list[bytes] = []
+        while page := self.archive.read(len(entries)):
+            entries += page
+        return entries[: tip.position - 1]
+
+    def _take_back_kept(self) -> None:
+        if kept := self._env.disk.read_file(KEPT):
+            lacking = msgspec.msgpack.decode(kept, type=list[bytes])[self.archive.tip().position :]
+            self.archive.append([(c.decode(raw), raw) for raw in lacking], sync=True)
+            self._env.disk.remove(KEPT)
+            self._env.disk.sync_folder(parent(KEPT))
 
     def _abandon_fork(self) -> None:
         """Others have written on top of the loss. Their log wins, and every tombstone of ours is added to it."""
