@@ -41,3 +41,15 @@ async def test_a_rebuild_goes_on_if_room_is_made_meanwhile(shop):
     disk.capacity_bytes = None
     assert await within(60, lambda: not shop.world.etcd.state.snapshots.rebuilding)
     assert (await shop.ask("get_operation", id=operation)).state == "done"
+
+
+@simulated(encrypt=False)
+async def test_no_erasure_of_plain_files_waits_for_a_rebuild_that_waits_for_room(shop):
+    operation, disk = await rebuild_with_little_room(shop)
+    await asyncio.sleep(10)
+    tenant = shop.other("t0")
+    assert (await tenant.status_after(20, await tenant.erase(record="r0"))).state == "complete"
+    assert (await shop.ask("get_operation", id=operation)).state == "running"
+    disk.capacity_bytes = None
+    assert await within(60, lambda: not shop.world.etcd.state.snapshots.rebuilding)
+    assert (await shop.ask("get_operation", id=operation)).state == "done"

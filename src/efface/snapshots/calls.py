@@ -142,7 +142,10 @@ class IsRunning(Call[bool]):
 
 
 class AwaitTasks(ToShard[None]):
-    """The reply says that no task for the shard is running which began before the worker had reached the position."""
+    """The reply says that no task for the shard is running which began before the worker had reached the position.
+
+    `LoadSlices` does not count. It writes nothing to the snapshots, and may wait long for room on a disk.
+    """
 
 
 class AwaitCopies(Call[None]):

@@ -44,7 +44,7 @@ EXPORT_KEYS = 512
 class SnapshotWorker:
     def __init__(self, mirror: StateFollower, sites: Sites, election: Election) -> None:
         self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, sites.at
-        self._running: dict[Turn, int] = {}  # with the shard
+        self._running: dict[Turn, int | None] = {}  # with the shard that it may write to
         self._ended, self._reach, self._election = Signal(), Reach(mirror), election
         self._take(calls.SaveSlices, self._save)
         self._take(calls.PurgeSlices, self._purge)
@@ -59,7 +59,7 @@ class SnapshotWorker:
     def _take(self, kind: type[E], run: Callable[[E], Awaitable[object]]) -> None:
         async def handle(call: E) -> object:
             ticket = call.brief.ticket
-            self._running[ticket.turn] = ticket.shard
+            self._running[ticket.turn] = None if kind is calls.LoadSlices else ticket.shard
             try:
                 await self._mirror.reach(call.brief.position)
                 await self._require_pulse(call.brief)
