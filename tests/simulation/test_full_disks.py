@@ -302,6 +302,7 @@ async def test_a_dead_voter_of_four_nodes_keeps_its_vote_until_another_has_room_
     [outsider] = set(shop.world.machines) - set(control)
     leave_room(shop, outsider, ROOM_BYTES // 2)
     await asyncio.sleep(10)
+    assert (await shop.ask("cluster")).healthy
     shop.lose(dead := control[-1])
     assert (await shop.status_after(200, await shop.erase("ada"))).state == "complete"
     assert await within(200, lambda: not shop.world.etcd.state.usable(dead))
@@ -309,8 +310,12 @@ async def test_a_dead_voter_of_four_nodes_keeps_its_vote_until_another_has_room_
     leader.start()
     await asyncio.sleep(60)
     assert shop.world.etcd.state.control == control and await shop.is_stored(record("b", "text"))
+    [problem] = (await shop.ask("cluster")).problems
+    assert f"the vote of {dead} cannot pass on" in problem
     shop.world.machines[outsider].disk.capacity_bytes = None
     assert await within(30, lambda: outsider in shop.world.etcd.state.control)
+    await asyncio.sleep(10)
+    assert (await shop.ask("cluster")).healthy
 
 
 @simulated(nodes=6, evict_after_s=3600.0)

@@ -126,6 +126,7 @@ class Overseer:
         state, settings, away = self._state, self._env.settings, self._health.away_s
         if not self._health.leads or not self._mirror.booted:
             self._owing_s = {}
+            self._env.notices.clear("stuck_vote")
             return
         if self._awaits_rejoin():
             return
@@ -136,6 +137,7 @@ class Overseer:
         for revoke in plan.revocations(state, away, lost, settings.encrypt, long_gone):
             log.warning("revoking %s", revoke.node)
             commands.append(revoke)
+        self._tell_of_stuck_vote(lost)
         if state.former_control:
             changed_at = state.control_changed_at
             await self._announcer.announce(changed_at)
@@ -149,6 +151,13 @@ class Overseer:
             log.warning("revoking the replicas of %s, except those of lost shards", some.node)
             await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
             await self._mirror.propose(some)
+
+    def _tell_of_stuck_vote(self, lost: Collection[str]) -> None:
+        health, notices, spare = self._health, self._env.notices, self._meter.unclaimed_bytes
+        if voter := voters.kept_for_lack_of_room(self._state, health.away_s, lost, health.sick_s, spare):
+            notices.problem("stuck_vote", f"the vote of {voter} cannot pass on, since no other disk has room for etcd")
+        else:
+            notices.clear("stuck_vote")
 
     async def _balance(self) -> None:
         state, health, position = self._state, self._health, self._state.position

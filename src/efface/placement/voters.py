@@ -54,6 +54,21 @@ def next_change(
     return c.ChangeControl(control, after)
 
 
+def kept_for_lack_of_room(
+    state: ClusterState,
+    away_s: Mapping[str, float],
+    lost: Collection[str],
+    sick: Collection[str],
+    spare_bytes: Mapping[str, int],
+) -> str | None:
+    """A voter that is gone, and that another node would relieve if it had room for etcd."""
+    roomy = next_change(state, away_s, lost, sick)
+    if roomy is None or next_change(state, away_s, lost, sick, spare_bytes):
+        return None
+    relieved = (name for name in roomy.before if name not in roomy.after)
+    return next((name for name in relieved if name in away_s or not state.usable(name)), None)
+
+
 def _third(state: ClusterState, second: str, away_s: Collection[str]) -> tuple[str, ...]:
     """One voter becomes three at once. If they were two, the second's crash would leave nobody to add the third."""
     if len(state.control) > 1:
