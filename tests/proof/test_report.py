@@ -1,4 +1,8 @@
 from efface.proof.completion import Custodian
+import msgspec
+
+from efface.cli.verify import _summary
+from efface.proof.documents import Certificate
 from efface.proof.report import render
 from tests.proof.issuer import Issuer
 
@@ -25,3 +29,15 @@ def test_a_reference_stays_text():
 
 def test_a_tenant_without_data():
     assert "never held any data" in render(Issuer().certify(shards=[], custodians=[], removed={}, reference=None))
+
+
+def test_a_tenant_that_may_have_been_lost_is_not_said_to_have_had_no_data():
+    lost = Issuer().certify(shards=[], custodians=[], removed={}, reference=None, at_least=True)
+    assert "never held" not in render(lost) and "can no longer tell" in render(lost)
+
+
+def test_verify_says_that_a_tenant_never_had_data_only_if_that_is_known():
+    for at_least in False, True:
+        certificate = Issuer().certify(shards=[], custodians=[], removed={}, at_least=at_least)
+        said = " ".join(_summary(msgspec.convert(certificate, Certificate)))
+        assert ("never had data" in said) != at_least

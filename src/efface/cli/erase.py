@@ -168,7 +168,7 @@ def _check_matches(preview: Preview, allow_unmatched: bool, allow_unknown_tenant
     if preview.unknown_tenant and not allow_unknown_tenant:
         raise Stop(
             Exit.NOT_CONFIRMED,
-            f"nothing was erased, because the tenant {preview.tenant} has never held data.",
+            f"nothing was erased, because the tenant {preview.tenant} is not known to have held data.",
             "Correct its name, or pass --allow-unknown-tenant to block the targets in it all the same.",
         )
     if preview.unmatched and not (allow_unmatched or preview.unknown_tenant):

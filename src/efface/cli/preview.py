@@ -109,7 +109,10 @@ class Preview:
 
     def _doubts(self) -> Iterator[str]:
         if self.unknown_tenant:
-            yield f"The tenant {self.tenant} has never held data. Its name may be mistyped, and is never a pattern."
+            yield (
+                f"The tenant {self.tenant} is not known to have held data."
+                " Its name may be mistyped, and is never a pattern."
+            )
         elif unmatched := self.unmatched:
             yield (
                 f"Nothing matches {counted(len(unmatched), 'target')}."

@@ -62,10 +62,11 @@ def verify(
 
 def _summary(certificate: Certificate) -> list[str]:
     custodians = ", ".join(f"{custodian.name} {custodian.outcome}" for custodian in certificate.custodians)
+    reason = "never had data" if certificate.found is False else "had no shards"
     lines = [
         f"valid: erasure {certificate.erasure} is complete",
         f"blocked at {certificate.blocked_at}, completed at {certificate.completed_at}",
-        f"custodians: {custodians or 'none, as the tenant never had data'}",
+        f"custodians: {custodians or f'none, as the tenant {reason}'}",
         f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
     ]
     if certificate.found is None:

@@ -68,7 +68,7 @@ class Erasing(Previewing, Noting):
     async def _check_targets(self, key: bytes, request: s.Erase) -> None:
         known = self.state.tenants.get(key)
         if request.require_tenant and not (known and known.shards):
-            raise Refused(404, "unknown_tenant", "this tenant has never held data, so nothing was erased")
+            raise Refused(404, "unknown_tenant", "this tenant is not known to have held data, so nothing was erased")
         several: dict[bytes, int] = {}
         async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
             several |= {

@@ -100,7 +100,7 @@ function preview(targets, { results, total, unknown_tenant }) {
     ]);
   const whose = targets[0].record ? `What is erased belongs to ${people}.` : `Other people share these records: ${people}.`;
   return [
-    unknown_tenant && notice("bad", "This tenant has never held data. Check its name."),
+    unknown_tenant && notice("bad", "This tenant is not known to have held data. Check its name."),
     !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
     total.other_subjects > 0 && notice("warn", `${whose} Each record goes whole.`),
     table(["Target", "Records", "Chunks", "Summaries", targets[0].record ? "People" : "Other people", "Note"], rows),
