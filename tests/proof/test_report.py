@@ -1,7 +1,7 @@
-from efface.proof.completion import Custodian
 import msgspec
 
 from efface.cli.verify import _summary
+from efface.proof.completion import Custodian
 from efface.proof.documents import Certificate
 from efface.proof.report import render
 from tests.proof.issuer import Issuer
