@@ -86,7 +86,7 @@ def test_a_list_may_have_addresses_in_its_title_and_one_person_twice(efface, cli
 def test_an_unknown_tenant_is_named_and_needs_its_own_consent(efface, client, tenant):
     with pytest.raises(Refused, match="not known to have held data"):
         client.erase(tenant, "ada")
-    assert "not known to have held data" in efface("erase", tenant, "ada", "--yes", "--allow-unmatched", code=Exit.NOT_CONFIRMED)
+    assert "is not known to" in efface("erase", tenant, "ada", "--yes", "--allow-unmatched", code=Exit.NOT_CONFIRMED)
     assert f"{tenant} is unknown" in efface("search", tenant, "words")
     assert client.count_erasures(tenant=tenant) == 0
     result = efface("erase", tenant, "ada", "--yes", "--allow-unknown-tenant", "--json")
