@@ -6,32 +6,42 @@ import pytest
 
 from efface.api import schemas as s
 from tests.set_up import need
+from tests.simulation import inspection
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.test_bystanders import trust_old_folders
+from tests.simulation.test_counts import restart_all
 from tests.simulation.test_given_up_moves import NAMES, held_by
+
+REGROUPING = {"nodes": 5, "shards": 2, "evict_after_s": 3600.0}
+
+
+def summaries(text):
+    return [summary(f"of {name}", [name], text) for name in NAMES]
 
 
 async def expect_erasure_to_reach_summaries(shop):
     await shop.store(*(s.Record(name, ["ann", "bob"], [s.Chunk("secret")]) for name in NAMES))
-    await shop.store(*(summary(f"of {name}", [name], "secret") for name in NAMES))
+    await shop.store(*summaries("secret"))
     await shop.certificate(await shop.erase("bob"))
     for node in shop.world.machines:
         assert await shop.through(node).found("draft secret") == []
 
 
-@pytest.mark.parametrize("is_erased", [False, True])
-@simulated(nodes=5, shards=2, evict_after_s=3600.0)
-async def test_a_regrouping_brings_no_uncommitted_record_of_a_range_that_has_moved(shop, is_erased):
+async def regroup_after_a_spread(shop, is_erased=False, summarised=False):
+    """The cut-off primary has taken a record for each name, with the word `draft`."""
     await shop.store(record("old", "text"))
     primary, *backups = map(shop.world.machines.get, shop.shards[0].members)
     number, taps = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards[0], shop.world.wires.taps
     taps.append(lambda sender, _, call: 1e6 * (sender.node == primary.name and is_a(call, "Replicate")))
     who = "cy" if is_erased else "ann"
     shop.world.spawn(shop.through(primary.name).is_stored(*(record(name, "draft", who=who) for name in NAMES)))
-    await asyncio.sleep(0.4)
+    await asyncio.sleep(0.2)
+    if summarised:
+        shop.world.spawn(shop.through(primary.name).is_stored(*summaries("draft")))
+    await asyncio.sleep(0.2)
     primary.kill()
     names = [machine.name for machine in backups]
     taps[:] = [lambda _, to, call: 1e6 * (to.node not in names and is_a(call, "Fingerprints") and call.shard == number)]
@@ -46,6 +56,12 @@ async def test_a_regrouping_brings_no_uncommitted_record_of_a_range_that_has_mov
     for machine in backups:
         machine.start()
     await shop.settle()
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+@simulated(**REGROUPING)
+async def test_a_regrouping_brings_no_uncommitted_record_of_a_range_that_has_moved(shop, is_erased):
+    await regroup_after_a_spread(shop, is_erased)
     if is_erased:
         moved = held_by(shop, 1)
         await shop.store(*(record(name, "text") for name in moved))
@@ -54,6 +70,33 @@ async def test_a_regrouping_brings_no_uncommitted_record_of_a_range_that_has_mov
     need(found := await shop.found("draft"), "the write to take effect")
     assert found == held_by(shop, 0)
     await expect_erasure_to_reach_summaries(shop)
+
+
+@pytest.mark.parametrize("who", ["ann", "bob"])
+@simulated(**REGROUPING)
+async def test_the_summary_of_an_uncommitted_record_that_has_moved_goes_with_it(shop, who):
+    await regroup_after_a_spread(shop, summarised=True)
+    stayed = sorted([*held_by(shop, 0), *(f"of {name}" for name in held_by(shop, 0))])
+    need(set(stayed) <= set(await shop.found("draft")), "both writes to take effect")
+    for _ in range(2):
+        for node in shop.world.machines:
+            assert await shop.through(node).found("draft") == stayed
+        restart_all(shop)
+        await shop.settle()
+    await shop.store(*(s.Record(name, ["ann", "bob"], [s.Chunk("secret")]) for name in NAMES))
+    await shop.certificate(await shop.erase(who))
+    assert await shop.found("draft secret") == []
+    assert not any(inspection.remains(machine, ["draft"]) for machine in shop.world.machines.values())
+
+
+@simulated(**REGROUPING)
+async def test_an_uncommitted_record_that_has_moved_gives_its_person_to_no_later_summary(shop):
+    await regroup_after_a_spread(shop)
+    need(await shop.found("draft"), "the write to take effect")
+    await shop.store(*(record(name, "text", who="bob") for name in NAMES))
+    await shop.store(*summaries("text"))
+    await shop.certificate(await shop.erase("ann"))
+    assert await shop.found("text") == sorted(["old", *held_by(shop, 1), *(f"of {name}" for name in held_by(shop, 1))])
 
 
 @simulated(shards=2)

@@ -28,7 +28,7 @@ from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
-from efface.shard.refilling import as_owned, strays
+from efface.shard.refilling import retired, strays
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
@@ -205,8 +205,7 @@ class Primary:
         for slice_ in self.replica.slices():
             async for keys in paced(strays(slice_), STEP_ITEMS):
                 slice_.require_open()
-                remote = as_owned(self.state.tenants[slice_.tenant], slice_.shard, slice_.copies(keys))
-                numbered = enumerate(remote, self.last_seqno(slice_) + 1)
+                numbered = enumerate(retired(slice_, keys), self.last_seqno(slice_) + 1)
                 self._adopt(slice_.tenant, [Item(replace(i.head, seqno=seqno), i.body) for seqno, i in numbered])
 
     async def _kill_orphans(self) -> None:
