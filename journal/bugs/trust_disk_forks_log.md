@@ -20,7 +20,8 @@ in that one's place in etcd, makes its databases again without that entry, and t
 **Wrong guess.** That the stray entry was the whole cause. The script still failed with only that fixed.
 
 **A bug of that fix**, found by a tester (a model) with `01_trusted_nodes_all_forget_log.py`. Each node at first forgot its whole log, all at
-once. Where etcd had been trimmed and the bundle replaced, nothing then said where the bundle was, and the nodes never started. Each now
+once. Where etcd had been trimmed and the bundle replaced, nothing then said where the bundle was, and the nodes never started. After a `cluster recover` they
+took their own bundle for another cluster's (`02_recovered_cluster_locked_out.py`). Each now
 keeps the entries before the stray one in `control/kept`, and reads them back.
 
 **Tests.** `tests/simulation/test_stray_entries.py`, and `test_only_the_last_entry_is_replaced`.

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
-from efface.snapshots import replicas
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation import inspection
@@ -16,6 +15,7 @@ from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.test_given_up_moves import NAMES, give_up, held_by
+from tests.simulation.test_stray_records import rebuild_as_an_earlier_release
 from tests.simulation.test_unlogged_subjects import earlier_release, gain_after_a_snapshot
 from tests.simulation.words import make_word
 
@@ -50,22 +50,13 @@ async def test_a_give_up_keeps_a_person_whom_a_record_gained_under_an_earlier_re
 @known_bug("earlier_rebuild_keeps_moved_records")
 @simulated(nodes=9, shards=3, evict_after_s=5.0)
 async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_rebuilt(shop):
-    def has_that_seqno(slice_, item):
-        return not item.head.purged and slice_.catalog.heads[item.head.key].seqno == item.head.seqno
-
     await shop.store(*(record(name, "canary") for name in NAMES))
     await shop.spread(2)
     earlier = await shop.snapshot()
     await shop.spread(3)
     shop.lose(*shop.shards[1].holders)
     await give_up(shop, 1)
-    await reach("the shard to be refilled", lambda: not shop.world.etcd.state.snapshots.refills)
-    with patch.object(replicas, "_is_current", has_that_seqno):
-        await shop.ask("rebuild", id=earlier)
-        await reach("the rebuild to end", lambda: not shop.world.etcd.state.snapshots.rebuilding)
-    for machine in [machine for machine in shop.world.machines.values() if machine.running]:
-        machine.kill()
-        machine.start()
+    await rebuild_as_an_earlier_release(shop, earlier)
     await shop.store(*(record(name, "canary", who="lin") for name in held_by(shop, 2)))
     await shop.certificate(await shop.erase("lin"))
     assert await shop.found("canary") == sorted(held_by(shop, 0) + held_by(shop, 1))

@@ -96,8 +96,12 @@ def test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_n
     assert voters.next_change(state, away, (), away, full) is None
     for sick in (), away:
         assert outsiders[-1] in voters.next_change(state, away, (), sick, full | {outsiders[-1]: 1 << 30}).after
-    for lost in (), away:
+    for lost, sick in ((), ()), (away, ()), (away, away):
         for reported in full, {}:
-            assert bool(voters.next_change(state, away, lost, (), reported)) == (nodes > 10)
+            if nodes > 10:
+                after = set(voters.next_change(state, away, lost, sick, reported).after)
+                assert after - set(outsiders) == set(state.control[1:]) and len(after) == len(state.control)
+            else:
+                assert voters.next_change(state, away, lost, sick, reported) is None
     apply(state, c.Retire(state.control[0], "admin"))
     assert set(outsiders) & set(voters.next_change(state, away, away, (), full).after)

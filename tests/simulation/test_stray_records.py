@@ -1,10 +1,12 @@
 """Records that come back to a shard after their range has left it."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
 from efface.api import schemas as s
+from efface.snapshots import replicas
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
@@ -109,3 +111,31 @@ async def test_a_record_on_an_old_folder_gives_way_to_the_one_that_its_owner_get
     await shop.settle()
     assert await shop.found("draft") == sorted(NAMES), "the only copies stay"
     await expect_erasure_to_reach_summaries(shop)
+
+
+async def rebuild_as_an_earlier_release(shop, snapshot):
+    """After a give-up. It puts the snapshot's records back, also those that have moved since."""
+
+    def has_that_seqno(slice_, item):
+        return not item.head.purged and slice_.catalog.heads[item.head.key].seqno == item.head.seqno
+
+    await reach("the shard to be refilled", lambda: not shop.world.etcd.state.snapshots.refills)
+    with patch.object(replicas, "_is_current", has_that_seqno):
+        await shop.ask("rebuild", id=snapshot)
+        await reach("the rebuild to end", lambda: not shop.world.etcd.state.snapshots.rebuilding)
+    for machine in [machine for machine in shop.world.machines.values() if machine.running]:
+        machine.kill()
+        machine.start()
+
+
+@simulated(nodes=9, shards=3, evict_after_s=5.0)
+async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_rebuilt_on_the_first_shard(shop):
+    await shop.store(*(record(name, "canary") for name in NAMES))
+    earlier = await shop.snapshot()
+    await shop.spread(2)
+    shop.lose(*shop.shards[0].holders)
+    await shop.give_up_first_shard()
+    await rebuild_as_an_earlier_release(shop, earlier)
+    await shop.store(*(record(name, "canary", who="lin") for name in held_by(shop, 1)))
+    await shop.certificate(await shop.erase("lin"))
+    assert await shop.found("canary") == held_by(shop, 0)
