@@ -24,10 +24,14 @@ once. Where etcd had been trimmed and the bundle replaced, nothing then said whe
 took their own bundle for another cluster's (`02_recovered_cluster_locked_out.py`). Each now
 keeps the entries before the stray one in `control/kept`, and reads them back.
 
+The same came of a stray entry that etcd committed only after the nodes had taken the bundle's (`03_trusted_nodes_restart_forever.py`). No
+node's log had it, so the first append met a fork. A trusted node that has yet to start now replaces that entry too, and forgets nothing.
+
 **Tests.** `tests/simulation/test_stray_entries.py`, and `test_only_the_last_entry_is_replaced`.
 
 **Cost.** A node that starts while the bundle hangs waits 3 s longer. With a stray entry each node holds its log in memory and writes it once more, and all
 replicas are compared.
 
 **Left.** With an outside etcd only the first cause is fixed. If only some of the old folders are trusted, one of the others that has
-just left a fork can still append before the entry is replaced. That was read in the code, and not seen.
+just left a fork can still append before the entry is replaced. That was read in the code, and not seen. In the simulation, one trusted node
+with the bundle's log and two untrusted ones with the stray entry waited for each other. Those two say that they need `--trust-disk`.

@@ -13,6 +13,26 @@ from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 
 
+def commit_stray(entries):
+    last = entries.tip
+    stray = c.encode(c.Entry(c.FORMAT, last.position + 1, last.link, 0, 0, []))
+    entries.swap(last, stray, c.link_of(stray))
+
+
+def commit_stray_late(monkeypatch, entries):
+    """At the first append, when the nodes have taken the bundle's entries. Etcd may have had no leader until then."""
+    append, before = Log._append, entries.tip
+
+    async def append_after_the_stray(log, batch):
+        if entries.tip == before:
+            await asyncio.sleep(3)
+        if entries.tip == before:
+            commit_stray(entries)
+        await append(log, batch)
+
+    monkeypatch.setattr(Log, "_append", append_after_the_stray)
+
+
 async def start_from_copies(shop, trusted, has_stray=True):
     """Returns a snapshot, an erasure and the bundle's log, all from after the copies were made."""
     world = shop.world
@@ -21,9 +41,7 @@ async def start_from_copies(shop, trusted, has_stray=True):
     await shop.settle()
     backup = Backup(world)
     if has_stray:
-        last = backup.entries.tip
-        stray = c.encode(c.Entry(c.FORMAT, last.position + 1, last.link, 0, 0, []))
-        backup.entries.swap(last, stray, c.link_of(stray))
+        commit_stray(backup.entries)
     taken = await shop.snapshot()
     await shop.certificate(erasure := await shop.erase("ben"))
     status = await shop.ask("get_erasure", id=erasure)
@@ -51,9 +69,10 @@ async def test_trusted_folders_with_a_stray_entry_go_on_from_the_bundles_log(sho
     assert ("snapshots", "verified") in await shop.outcomes(await shop.erase("ada"))
 
 
+@pytest.mark.parametrize("is_late", [False, True])
 @pytest.mark.parametrize("trusted", [("n1", "n2", "n3"), ("n2",)])
 @simulated()
-async def test_trusted_folders_with_a_stray_entry_still_know_where_a_replaced_bundle_is(shop, trusted):
+async def test_trusted_folders_with_a_stray_entry_still_find_a_replaced_bundle(shop, monkeypatch, trusted, is_late):
     """Etcd has been trimmed, so nothing but the nodes' own logs can tell them."""
     etcd = shop.world.etcd
     await shop.store(record("first", "text"))
@@ -64,7 +83,9 @@ async def test_trusted_folders_with_a_stray_entry_still_know_where_a_replaced_bu
     adopt_places(shop.world)
     await asyncio.sleep(15)  # until the nodes have synced the move
     etcd.entries.trimmed = etcd.state.position - 1
-    *_, log = await start_from_copies(shop, trusted)
+    *_, log = await start_from_copies(shop, trusted, has_stray=not is_late)
+    if is_late:
+        commit_stray_late(monkeypatch, etcd.entries)
     assert await within(60, lambda: shop.has_text("a", "word"))
     await shop.settle()
     assert (await bundled_log(shop.world))[: len(log)] == log

@@ -85,7 +85,7 @@ class Log:
         self._queued = Signal()
         self.hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
-        self._is_refused = self._store_doubted = self._admitted = False
+        self._is_refused = self._store_doubted = self._admitted = self._is_trusted = False
         self._turn = 0
         self._helpful: str | None = None  # the peer that gave the last page, so that a long log waits for no dead one
         self._trimmed = self._unsynced_bytes = 0
@@ -380,7 +380,7 @@ class Log:
         warden = Address(env.node, "supervisor")
         standing = await insist(lambda: env.net.call(warden, GetStanding(), PROPOSAL_S))
         await outside.admit(standing.trusted)
-        self._admitted = True
+        self._admitted, self._is_trusted = True, standing.trusted
         await outside.join()
         rescued = env.disk.read_file(RESCUED)
         for erase in c.decode(rescued).commands if rescued else ():
@@ -452,13 +452,25 @@ class Log:
         if not tip.position and (self._env.era.number or self.state.snapshots.restored_at):
             return await self._begin_store()
         if self.archive.link(tip.position) != tip.link:
-            self._abandon_fork()
+            if not await self._is_late_stray(tip):
+                self._abandon_fork()
+            raw = self.archive.read(tip.position - 1)[0]
+            return await self._store.replace_last(tip, raw, c.link_of(raw))
         log.error("the control store is behind this node's log; appending the missing entries again")
         for raw in self.archive.read(tip.position):
             ours = Tip(tip.position + 1, c.link_of(raw))
             if (tip := await self._store.append(tip, raw, ours.link)) != ours:
                 break
         return None
+
+    async def _is_late_stray(self, tip: Tip) -> bool:
+        """Whether trusted folders committed the store's last entry only after this node had taken the bundle's log."""
+        if not self._is_trusted or self.booted or self._is_store_outside or not 1 < tip.position < self.tip.position:
+            return False
+        for _, raw in (await self._store.read(tip.position - 1))[:1]:
+            if c.link_of(raw) == tip.link:
+                return c.decode(raw).previous == self.archive.link(tip.position - 1)
+        raise Unavailable("the control store has changed meanwhile")
 
     async def _begin_store(self) -> None:
         """With the entry of its recovery or restore. Copying the years before that would keep the cluster down."""
