@@ -8,12 +8,17 @@ updated. After a trusted start, even on current folders, it was gone with its su
 **Cause.** That start gave every logged subject back, though a finished erasure has already logged each record that it took.
 
 **Fix.** A trusted node asks its ledger up to which position every erasure has its receipts, and logs that with its start. Subjects that
-were erased by then are not given back. Those erasures now rest on their logged records alone, so a primary logs none until it has
-its own subjects back. Without that, a second start from the same folders brought a record back in the simulation.
+were erased by then are not given back.
 
-**Tests.** The last three in `tests/simulation/test_trusted_folders.py`.
+**A bug of that fix**, found by a tester (a model) with `02_second_backup_revives_record.py`. An erasure that runs on old folders logs no
+record that they lack, and a later start from newer folders then served that record. So only the first trusted start after a subject was
+logged decides, and the state lists every such start.
+
+**Tests.** The last four in `tests/simulation/test_trusted_folders.py`.
 
 **Cost.** A trusted start waits until the ledger has read the node's log.
 
 **Left.** It is one position for all tenants, as far as that node has the log. An erasure that completed after an older one that is still open
 counts as open, and takes such a record. A restore and a `give-up` give every logged subject back, as before.
+If a start with a bare majority had lost a record when its person was erased, trusted folders that have it do not give it her as a later subject.
+That was read in the code, and not seen.

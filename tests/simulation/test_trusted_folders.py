@@ -106,13 +106,15 @@ async def test_a_complete_erasure_takes_no_record_that_a_failed_write_named_its_
         need(not await shop.is_stored(record("r", "secret", who="bob")), "a write that fails")
         await asyncio.sleep(20)
     await shop.settle()
-    backup = Backup(shop.world)
+    backup = None if is_current else Backup(shop.world)
     need(await told(shop, await shop.erase("bob")) == NOTHING, "an erasure that finds nothing")
     await shop.store(record("r", "plain again", who="ann"))
-    trust_old_folders(shop, Backup(shop.world) if is_current else backup)
-    await shop.settle()
-    for node in shop.world.machines:
-        assert await shop.through(node).found("plain") == ["r"]
+    for _ in range(2):
+        trust_old_folders(shop, backup or Backup(shop.world))
+        await shop.settle()
+        for node in shop.world.machines:
+            assert await shop.through(node).found("plain") == ["r"]
+        backup = None
     assert await shop.is_stored(record("r", "once more", who="ann"))
 
 
@@ -144,5 +146,20 @@ async def test_the_same_folders_bring_nobody_back_when_they_are_trusted_again(sh
         trust_old_folders(shop, backup)
         await shop.certificate(await shop.erase("bob"))
     trust_old_folders(shop, again)
+    await shop.settle()
+    assert await shop.found("secret plain") == ["other"]
+
+
+@simulated()
+async def test_newer_folders_bring_back_no_record_that_older_ones_lacked_at_its_persons_erasure(shop):
+    await shop.store(record("other", "plain", who="ann"))
+    await shop.snapshot()
+    older = Backup(shop.world)
+    await shop.store(record("hers", "secret", who="ann"))
+    newer = Backup(shop.world)
+    await shop.store(record("hers", "secret", who="bob"))
+    trust_old_folders(shop, older)
+    await shop.certificate(await shop.erase("bob"))
+    trust_old_folders(shop, newer)
     await shop.settle()
     assert await shop.found("secret plain") == ["other"]

@@ -77,14 +77,18 @@ class Door:
     def gained_subjects(self, inside: Surroundings, keys: Sequence[bytes]) -> dict[bytes, bytes]:
         """By record, the subjects that were logged before its shard last went back to a snapshot or to old folders.
 
-        Old folders get none whose erasure was proven by then: the log names the records that it has reached, and a
-        write that named the subject for another record had no effect.
+        Old folders get none whose erasure was proven before the first trusted start since it was logged. That erasure
+        saw the true records and logged those that it took, so a write that named the subject for another had no effect.
         """
         losses = self._state.losses
-        reloaded_at, through = losses.reloaded_at.get(inside.shard, 0), losses.went_back_at(inside.shard)
-        pairs = self.logged.subjects(keys, through) if through else []
-        proven = self.logged.among([who for _, who, at in pairs if at > reloaded_at], losses.proven_through)
-        return _by_record((key, who, at) for key, who, at in pairs if at <= reloaded_at or who not in proven)
+        after, through = losses.reloaded_at.get(inside.shard, 0), losses.went_back_at(inside.shard)
+        pairs, spent = self.logged.subjects(keys, through) if through else [], set[tuple[bytes, bytes, int]]()
+        for trusted_at, proven_through in losses.trusted_starts:
+            since = [pair for pair in pairs if after < pair[2] <= trusted_at]
+            proven = self.logged.among([subject for _, subject, _ in since], proven_through)
+            spent.update(pair for pair in since if pair[1] in proven)
+            after = max(after, trusted_at)
+        return _by_record(pair for pair in pairs if pair not in spent)
 
     def _logged_subjects(self, keys: Sequence[bytes], through: int) -> dict[bytes, bytes]:
         return _by_record(self.logged.subjects(keys, through) if through else ())

@@ -7,7 +7,6 @@ import asyncio
 from collections import defaultdict
 
 from efface.base.digests import unpack
-from efface.base.errors import Unavailable
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
@@ -32,8 +31,6 @@ class ReachedRecords:
         async with self._turns[call.shard]:
             if call.through > (done := self._through.get(call.shard, 0)):
                 await primary.writable()
-                if primary.replica.unregained:
-                    raise Unavailable(f"shard {call.shard} is catching up")
                 await primary.committed()  # a write that is then lost must not leave an id erased
                 commands, size = list[c.Command](), 0
                 for tenant, targets in call.erasures.items():

@@ -20,7 +20,7 @@ class Losses(Struct):
     latest_at: int = 0  # a position
     unsaved_at: int = 0  # the same, while every loss was only of what no snapshot had
     trusted_at: int = 0  # the same, of the last start on the operator's word
-    proven_through: int = 0  # by then, the erasures up to this position had logged every record that they reached
+    trusted_starts: list[tuple[int, int]] = []  # each one's position, and up to which all erasures were proven by then
     restoring: list[int] = []  # the shards that have not been whole since the restore
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack

@@ -354,7 +354,7 @@ class ClusterState(Keyring, Struct):
                 self.losses.doubt(command.node, self.shards, self.position)
             if command.trusted:
                 self.losses.trusted_at = self.position
-                self.losses.proven_through = max(self.losses.proven_through, command.proven_through)
+                self.losses.trusted_starts.append((self.position, command.proven_through))
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
             self._note_disk(command)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
