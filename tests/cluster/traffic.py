@@ -76,7 +76,10 @@ class Traffic:
         if self.kept:
             tenant, number = self.kept[turn % len(self.kept)]
             found = client.search(tenant, f"word{number}")
-            assert ([hit.record for hit in found.hits], found.partial) == ([f"r{number}"], False)
+            assert ([hit.record for hit in found.hits], found.partial) == ([f"r{number}"], False), (
+                found,
+                self.kept[-1],
+            )
             self.searches += 1
 
     def _check(self) -> None:

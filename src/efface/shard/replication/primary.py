@@ -28,12 +28,12 @@ from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
-from efface.shard.refilling import retired, strays
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.steering import heirs, steer
 from efface.shard.replication.turns import Publishing, Turns
+from efface.shard.spread.strays import retired, strays
 
 log = logging.getLogger(__name__)
 
