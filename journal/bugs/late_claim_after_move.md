@@ -4,7 +4,7 @@ Found by reading, after schedule 759 of the simulation had failed in a way that 
 
 **The schedule.** With `encrypt=false`, a save that was under way wrote into the place that a move had just cleared. That was the fake's
 doing: it has a folder's name, and let a late write land as a bucket does. A move waits for the writers of a bucket, and shuts those of
-a folder out by a claim. So a place that a schedule's move leaves now heeds claims. At all other times it stays as hostile as it was.
+a folder out by a claim. So a place now heeds claims once a schedule has asked to move out of it, even if that move fails. Until then it is as hostile as it was.
 
 **The bug.** The last claim wins. A worker that was held up between its look at the pulse and its claim took the part back from the
 move, and wrote text where no later verification looks.

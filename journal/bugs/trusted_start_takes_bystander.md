@@ -21,4 +21,4 @@ logged decides, and the state lists every such start.
 **Left.** It is one position for all tenants, as far as that node has the log. An erasure that completed after an older one that is still open
 counts as open, and takes such a record. A restore and a `give-up` give every logged subject back, as before.
 If a start with a bare majority had lost a record when its person was erased, trusted folders that have it do not give it her as a later subject.
-That was read in the code, and not seen.
+The simulation shows [that](open/trusted_folders_after_a_bare_majority.md), and [the rest](open/failed_write_counts_after_a_loss.md).
