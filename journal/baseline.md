@@ -122,3 +122,17 @@ Two earlier pairs used `--scale 0.25 --rate 30000 --calm-s 10`, both with the ol
 So 7% was lost before the index changed. Packing gained 12% at that rate, and came with slow writes. Background work's
 share was changed after that pair, but two of the three full runs still have slow writes. The first pair was valid. The second's
 verdict was cut from the saved output; it had no leak, lost write or failed search.
+
+## What the fixes of the fourth release cost
+
+`efface bench --scale 0.1 --rate 20000 --calm-s 5 --burst-s 20`, against 1d888f0, three alternating valid runs each. Each row is from
+another machine of one kind, and gives the ratio of the medians. [The manual](../docs/performance.md) has the runs of the last.
+
+| Commit | Searches a CPU-second | CPU for the whole run | Ingest |
+| --- | --- | --- | --- |
+| 13d10cf | 0.80 | | 0.62 |
+| d9ed2dc | not kept | 1.27 | 0.62 |
+| e7822c9 | not kept | 1.18 | 0.72 |
+| fda6879 | 0.69 | 1.32 | 0.62 |
+
+The last two commits differ in nothing that this job runs often, so a tenth between rows is the machines' doing. The loss was not traced to single fixes.

@@ -12,13 +12,13 @@ were erased by then are not given back.
 
 **A bug of that fix**, found by a tester (a model) with `02_second_backup_revives_record.py`. An erasure that runs on old folders logs no
 record that they lack, and a later start from newer folders then served that record. So only the first trusted start after a subject was
-logged decides, and the state lists every such start.
+logged decides, and the state lists every such start. A bare majority with an old disk did the same, as reading and then the simulation
+showed. So a subject is spared only if no loss of any kind came between its entry and that start.
 
-**Tests.** The last four in `tests/simulation/test_trusted_folders.py`.
+**Tests.** The last five in `tests/simulation/test_trusted_folders.py`.
 
 **Cost.** A trusted start waits until the ledger has read the node's log.
 
 **Left.** It is one position for all tenants, as far as that node has the log. An erasure that completed after an older one that is still open
 counts as open, and takes such a record. A restore and a `give-up` give every logged subject back, as before.
-If a start with a bare majority had lost a record when its person was erased, trusted folders that have it do not give it her as a later subject.
-The simulation shows [that](open/trusted_folders_after_a_bare_majority.md), and [the rest](open/failed_write_counts_after_a_loss.md).
+The simulation shows [that](open/failed_write_counts_after_a_loss.md).

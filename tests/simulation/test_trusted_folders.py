@@ -163,3 +163,32 @@ async def test_newer_folders_bring_back_no_record_that_older_ones_lacked_at_its_
     trust_old_folders(shop, newer)
     await shop.settle()
     assert await shop.found("secret plain") == ["other"]
+
+
+@simulated(evict_after_s=30.0)
+async def test_trusted_folders_bring_back_no_record_that_a_bare_majority_lacked_at_its_persons_erasure(shop):
+    n1, n2, _ = shop.world.machines.values()
+    await shop.store(record("other", "plain", who="ann"))
+    await shop.snapshot()
+    n2.kill()
+    await shop.store(record("other", "plain", who="ann"))
+    older = Backup(shop.world)
+    await shop.store(record("hers", "secret", who="ann"))
+    newer = Backup(shop.world)
+    await shop.store(record("hers", "secret", who="bob"))
+    shop.lose("n3")
+    n1.kill(power=True)
+    n1.disk, n1.databases = older.images["n1"]
+    for machine in n1, n2:
+        machine.standing = Standing(unvouched=True)
+        machine.start()
+    need(await shop.found("secret plain") == ["other"], "a majority that lacks the record")
+    await shop.certificate(await shop.erase("bob"))
+    for machine in n1, n2:
+        machine.kill(power=True)
+        machine.disk, machine.databases = newer.images[machine.name]
+        machine.standing = Standing(trusted=True)
+        machine.start()
+    await reach("the trusted start", lambda: shop.world.etcd.state.losses.trusted_at)
+    await shop.certificate(await shop.erase("nobody"))
+    assert await shop.found("secret plain") == ["other"]

@@ -77,17 +77,16 @@ class Door:
     def gained_subjects(self, inside: Surroundings, keys: Sequence[bytes]) -> dict[bytes, bytes]:
         """By record, the subjects that were logged before its shard last went back to a snapshot or to old folders.
 
-        Old folders get none whose erasure was proven before the first trusted start since it was logged. That erasure
+        Old folders get none whose erasure was proven before any loss had come since it was logged. That erasure
         saw the true records and logged those that it took, so a write that named the subject for another had no effect.
         """
         losses = self._state.losses
-        after, through = losses.reloaded_at.get(inside.shard, 0), losses.went_back_at(inside.shard)
+        reloaded_at, through = losses.reloaded_at.get(inside.shard, 0), losses.went_back_at(inside.shard)
         pairs, spent = self.logged.subjects(keys, through) if through else [], set[tuple[bytes, bytes, int]]()
-        for trusted_at, proven_through in losses.trusted_starts:
-            since = [pair for pair in pairs if after < pair[2] <= trusted_at]
-            proven = self.logged.among([subject for _, subject, _ in since], proven_through)
+        for start in losses.trusted_starts:
+            since = [pair for pair in pairs if max(reloaded_at, start.whole_since) < pair[2] <= start.position]
+            proven = self.logged.among([subject for _, subject, _ in since], start.proven_through)
             spent.update(pair for pair in since if pair[1] in proven)
-            after = max(after, trusted_at)
         return _by_record(pair for pair in pairs if pair not in spent)
 
     def _logged_subjects(self, keys: Sequence[bytes], through: int) -> dict[bytes, bytes]:

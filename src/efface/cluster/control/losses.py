@@ -16,11 +16,17 @@ SAME_HISTORY = 1 << 31  # a disk's stamp never rises by as much, and a replaceme
 OUTDATED = -SAME_HISTORY  # in place of a lost disk's stamp, once it lacks later writes: no disk matches it
 
 
+class TrustedStart(Struct, array_like=True):
+    whole_since: int  # the position of the loss before it
+    position: int
+    proven_through: int  # all erasures up to this position were proven by then
+
+
 class Losses(Struct):
     latest_at: int = 0  # a position
     unsaved_at: int = 0  # the same, while every loss was only of what no snapshot had
     trusted_at: int = 0  # the same, of the last start on the operator's word
-    trusted_starts: list[tuple[int, int]] = []  # each one's position, and up to which all erasures were proven by then
+    trusted_starts: list[TrustedStart] = []
     restoring: list[int] = []  # the shards that have not been whole since the restore
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
@@ -39,6 +45,10 @@ class Losses(Struct):
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
         return max(self.reloaded_at.get(shard, 0), self.trusted_at)
+
+    def trust(self, position: int, proven_through: int) -> None:
+        self.trusted_starts.append(TrustedStart(max(self.latest_at, self.trusted_at), position, proven_through))
+        self.trusted_at = position
 
     def restore(self, shards: Iterable[int], position: int, is_newest: bool) -> None:
         """No record is ever deleted, so the newest snapshot has the ids of all earlier ones, unless it is damaged."""

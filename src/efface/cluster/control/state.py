@@ -349,12 +349,11 @@ class ClusterState(Keyring, Struct):
     def _restarted(self, command: c.Restarted) -> None:
         node = self.nodes[command.node]
         if node.boot and node.boot != command.boot:
+            if command.trusted:
+                self.losses.trust(self.position, command.proven_through)
             if command.unvouched:
                 self.last_term += TERMS_UNSEEN_AT_MOST
                 self.losses.doubt(command.node, self.shards, self.position)
-            if command.trusted:
-                self.losses.trusted_at = self.position
-                self.losses.trusted_starts.append((self.position, command.proven_through))
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
             self._note_disk(command)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
