@@ -326,10 +326,12 @@ async def test_a_rotten_value_is_never_served_and_its_member_is_made_anew(three,
     await three.append(b"sound" * 20)
     database = node.raft / "member" / "snap" / "db"
 
-    async def is_written():
-        return b"sound" * 20 in database.read_bytes()
+    async def is_committed():
+        is_written = b"sound" * 20 in database.read_bytes()
+        # etcd would replay a page that is written and not committed, and so mend it. It commits before it hashes.
+        return is_written and await three.gateway.post(node.url, "maintenance/hash", {}, dict, PATIENCE_S)
 
-    await eventually(is_written)
+    await eventually(is_committed)
     await asyncio.gather(*(each.kill() for each in three.nodes))
     database.write_bytes(database.read_bytes().replace(b"sound" * 20, b"decay" * 20))
     monkeypatch.setattr(upkeep, "INSPECT_EVERY_S", 0)

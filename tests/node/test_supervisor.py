@@ -45,9 +45,13 @@ class Node:
         return report
 
     async def etcd(self):
-        while not (found := [p for p in psutil.Process(self.process.pid).children(True) if "etcd" in p.name()]):
+        """The member, and not the `etcd --version` that runs for a moment before it."""
+        while True:
+            for child in psutil.Process(self.process.pid).children(True):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    if any(word.startswith("--data-dir=") for word in child.cmdline()):
+                        return child
             await asyncio.sleep(0.02)
-        return found[0]
 
 
 @pytest.fixture
