@@ -43,6 +43,7 @@ RETRY_S = 1.0
 REPORT_S = 30.0
 FAILING_S = 3.0  # of errors from the stores, before the role passes on
 SILENT_S = 9.0  # the same, with no sign of progress
+SILENT_MAX_S = 72.0  # as far as that grows in slow stores
 SEARCH_S = 10.0  # between two looks for an abandoned archive
 LOST_KEY = (
     "the nodes have lost their shares of the snapshots' key. Restore the cluster from the snapshots, or run"
@@ -67,7 +68,7 @@ class SnapshotLeader:
         SnapshotWorker(mirror, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
-        self._progress_s = now_s()
+        self._progress_s, self._patience_s = now_s(), SILENT_S
         self._failed: tuple[str, object] = "", None  # why its own use of the stores fails, and in which situation
         self._failing_s = 0.0
         self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
@@ -121,23 +122,26 @@ class SnapshotLeader:
 
     async def _judge_itself(self) -> None:
         election, leadership, now = self._election, self._leadership, now_s()
+        is_silent = now > self._progress_s + self._patience_s
         if not (election.leads and self._has_duties):
+            if is_silent:
+                self._allow_twice(self._patience_s)
             self._failed, self._progress_s = ("", None), now
         elif election.unseen:
             self._progress_s = now
-        elif (
-            now > self._progress_s + SILENT_S
-            or (self._failure and now > self._failing_s + FAILING_S)
-            or (leadership and leadership.is_stuck)
-        ):
+        elif is_silent or (self._failure and now > self._failing_s + FAILING_S) or (leadership and leadership.is_stuck):
             election.lapse()
         if trouble := self._trouble():
             self._env.notices.problem("snapshots", f"the snapshots are in trouble: {trouble}")
         else:
             self._env.notices.clear("snapshots")
 
+    def _allow_twice(self, silence_s: float) -> None:
+        """The stores may only be slow, and every new leader would then begin anew and fail as this one did."""
+        self._patience_s = min(max(SILENT_S, 2 * silence_s), SILENT_MAX_S)
+
     def _trouble(self) -> str:
-        if not self._failure and now_s() > self._progress_s + SILENT_S:
+        if not self._failure and now_s() > self._progress_s + self._patience_s:
             return "their leader makes no progress"
         return self._failure or (self._leadership.trouble if self._leadership else "")
 
@@ -228,6 +232,7 @@ class SnapshotLeader:
                 await self._mirror.propose()
                 if archive:
                     await archive.beat(self._snapshots.marker)
+                self._allow_twice(now_s() - self._progress_s)
                 self._failed, self._first_failed, self._progress_s = ("", None), (None, 0.0), now_s()
             except TakenOver:
                 raise

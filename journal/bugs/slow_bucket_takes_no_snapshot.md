@@ -1,0 +1,30 @@
+# No snapshot ended in a bucket that needs 0.4 s for each request
+
+**Found by** a model, on three nodes with MinIO behind a proxy, and then in the simulation.
+
+**How it showed.** The snapshot stayed `running`, and said that its leader made no progress. On the real nodes an erasure then
+completed, in 30 to 50 s. The manual asks for a store that takes under 20 ms for a write.
+
+**Cause.** A leader had to open the archive within 9 s, and that is dozens of requests in a row. The next began anew.
+
+**Fix.** A leader may be silent for twice as long as it last was, between 9 and 72 s. A turn that ends in silence thus doubles the limit.
+Counting each step as progress was not chosen: a leader that always fails at a late step would keep the role.
+
+**A wrong guess.** We first set the limit back to 9 s at each beat. At 0.6 s a single beat takes longer than that, so later snapshots still
+never ended. In the simulation, once each, in seconds:
+
+| Each request takes | First, before | Later, before | First, set back | Later, set back | First, now | Later, now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4 | never | 16 | 66 | 16 | 66 | 16 |
+| 0.6 | never | never | 131 | never | 131 | 32 |
+| 0.8 | not run | not run | never | never | 180 | 150 |
+
+"Never" is still running after 600 s or more.
+
+**Cost.** A node whose mount hangs still gives the role up after 9 s. If it is elected again before any beat of its own succeeds, it keeps the role
+for up to 72 s, and erasures wait meanwhile.
+
+**What is left.** From 0.9 s, the two reads by which a node sees the places outlast their limit of 1.8 s. The places then count as away,
+and the status says that they do not answer. That limit lies within the election's 2 s, which is how a hung node is passed over. Not tried.
+
+**Tests.** `test_a_snapshot_ends_in_a_slow_bucket`, and for what is left `test_a_snapshot_ends_in_a_very_slow_bucket`.
