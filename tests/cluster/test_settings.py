@@ -22,7 +22,7 @@ def efface(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 @pytest.fixture(scope="module")
 def nodes(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("settings"), shards=2, workers=1, stores=1) as nodes:
+    with LocalCluster(tmp_path_factory.mktemp("settings"), shards=2, workers=1, stores=1, nightly_at="02:00") as nodes:
         nodes.wait_healthy()
         yield nodes
 

@@ -41,6 +41,12 @@ def test_only_its_own_user_can_read_the_logs_also_in_a_folder_of_an_earlier_rele
         assert not logs.stat().st_mode & 0o077
 
 
+@pytest.mark.parametrize(("settings", "nightly_at"), [({}, ""), ({"nightly_at": "03:00"}, "03:00")])
+def test_a_throw_away_cluster_has_a_nightly_job_only_if_asked(tmp_path, settings, nightly_at):
+    with contextlib.closing(LocalCluster(tmp_path, nodes=1, **settings)) as cluster:
+        assert cluster.configs[0].settings.nightly_at == nightly_at
+
+
 def test_a_node_is_ready_again_after_a_crash_and_after_a_stop(tmp_path):
     with LocalCluster(tmp_path, workers=1, stores=1) as cluster:
         for end in (cluster.kill, cluster.stop):

@@ -144,12 +144,13 @@ class NodeGroup:
 class LocalCluster(NodeGroup):
     """A throw-away cluster on free loopback ports. `with` starts it, waits until it is ready, and ends it.
 
-    It is for demos, benchmarks and tests, so the simulated workers are on unless the settings say otherwise.
+    It is for demos, benchmarks and tests, so the simulated workers are on unless the settings say otherwise. The
+    nightly job is off, or what it answers would depend on the time of day.
     """
 
     def __init__(self, folder: Path, nodes: int = 3, shards: int | None = None, **settings: Any) -> None:
         self._markers: list[socket.socket] = []
-        settings.setdefault("builtin_workers", True)
+        settings = {"builtin_workers": True, "nightly_at": ""} | settings
         try:
             layout.init_cluster(Path(folder), [self.reserve() for _ in range(nodes)], shards, settings)
         except BaseException:
