@@ -160,7 +160,9 @@ def test_through_a_proxy_no_id_is_logged_and_its_loss_shows(browser, cluster, ap
 
 
 def test_a_typo_that_was_blocked_is_not_later_called_erased(erasing, api, tenant):
-    api.ok("POST", path(tenant, "erasures"), {"targets": [{"subject": "omar"}, {"subject": "omra"}]})
+    reply = api.ok("POST", path(tenant, "erasures"), {"targets": [{"subject": "omar"}, {"subject": "omra"}]})
+    for erasure in reply["erasures"]:
+        api.wait_complete(erasure["id"])  # while it is being counted, nobody can tell what it took
     preview(erasing, tenant, "omar\nomra")
     expect(erasing.get_by_text("already blocked, no match")).to_have_count(1)
     expect(erasing.get_by_text("already blocked, had records")).to_have_count(1)

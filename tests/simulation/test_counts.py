@@ -277,3 +277,21 @@ async def test_the_count_of_an_erasure_that_was_open_at_the_upgrade_is_a_lower_b
     upgraded_after = len(shop.world.etcd.entries.raw)
     await shop.certificate(erasure)
     assert lower_bounds_after_upgrade(shop, upgraded_after) == [True]
+
+
+@simulated()
+async def test_a_preview_tells_a_blocked_typo_from_a_person_and_is_never_wrong_during_the_purge(shop):
+    async def found():
+        return tuple(reach.found for reach in (await shop.ask("preview", s.Preview(targets))).results)
+
+    async def are_complete():
+        said.add(await found())
+        return {(await shop.ask("get_erasure", id=each.id)).state for each in erasures} == {"complete"}
+
+    await shop.store(*ADAS)
+    targets, said = [s.Target("ada"), s.Target("adda")], set()
+    erasures = (await shop.ask("erase", s.Erase(targets))).erasures
+    assert await found() == (True, False)
+    await reach("both erasures to be complete", are_complete, 0.001)
+    assert said <= {(True, False), (True, None), (None, False), (None, None)}
+    assert await found() == (True, False)
