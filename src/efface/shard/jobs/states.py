@@ -65,6 +65,12 @@ def _is_early(artifact: Item) -> bool:
     return artifact_detail(body_of(artifact).detail).early
 
 
+def _lacks_build(artifact: Item) -> bool:
+    """Whether one is due or set aside, or will be when its embedding has ended."""
+    own = artifact_detail(body_of(artifact).detail)
+    return artifact.head.job.removeprefix(SET_ASIDE) not in ("", EMBED) or own.behind or own.outdated
+
+
 def places_to_embed(item: Item) -> list[int]:
     body = body_of(item)
     return unembedded(body.chunks, record_detail(body.detail)) if item.head.kind is Kind.RECORD else [0]
@@ -172,12 +178,13 @@ def to_refresh(slice_: Slice, artifact: Item) -> Item | None:
 def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool, embeds_first: bool = False) -> list[Item]:
     """Of an artifact that is about to get new content. Any of them may have gone on without it, if it has none now.
 
-    A child that was made from the content that a post replaces stays as it is, unless it lacked its vector.
+    A child that was made from the content that a post replaces stays as it is, unless it lacked its vector, or the post
+    takes the place of a build.
     With `embeds_first`, one that waits for its embedding is built when that has ended.
     """
     catalog = slice_.catalog
     children = [child for child in catalog.children.get(artifact, ()) if can_refresh(catalog, child)]
-    if is_posted and catalog.readable(artifact):
+    if children and is_posted and catalog.readable(artifact) and not _lacks_build(slice_.stored(artifact)):
         children = [
             child
             for child in children
