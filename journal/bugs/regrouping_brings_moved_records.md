@@ -16,8 +16,8 @@ valid certificate, and all nodes still served the summaries. Searches also gave 
 - On the first shard, such a record gives way whenever its owner describes a living one. It keeps its number, so its artifacts stay
   and gain the subjects. This covers other merges, and the records that are there already.
 
-The first part is left out after any start with `--trust-disk`, and where the merge may lack a write: there such records
-[may be the only copies](open/trusted_folders_before_a_spread.md). A search may then still find their text, until the owner's record
+The first part is left out where the merge may lack a write, since there such records may be the only copies.
+(It was also [left out for good](regrouping_after_a_trusted_start.md) after a start with `--trust-disk`.) A search may then still find their text, until the owner's record
 is cited or gains a person, or for good if they lie on a later shard.
 
 **What that missed**, as a tester (a model) showed with `02_retired_stray_stands_for_another_record.py`. The remote record lived, though

@@ -12,7 +12,6 @@ from tests.known_bugs.marks import known_bug
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
-from tests.simulation.test_bystanders import trust_old_folders
 
 
 @known_bug("older_folder_founds_again", strict=False)
@@ -51,16 +50,3 @@ async def test_a_bare_majority_with_an_old_disk_misses_no_write(shop):
         return await shop.once("get_record", id="c") is None
 
     assert not await within(60, is_missing)
-
-
-@known_bug("trusted_folders_before_a_spread")
-@simulated(shards=2)
-async def test_trusted_folders_from_before_a_spread_give_every_record(shop):
-    names = [f"r{number}" for number in range(8)]
-    await shop.store(*(record(name, "text") for name in names))
-    backup = Backup(shop.world)
-    await shop.spread(2)
-    await shop.erase("nobody")  # so that the bundle has the spread
-    trust_old_folders(shop, backup)
-    await shop.settle()
-    assert [name for name in names if not await shop.ask("get_record", id=name)] == []

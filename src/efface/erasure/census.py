@@ -124,9 +124,10 @@ class Census:
 
     def _on_command(self, entry: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase) and command.by != c.BY_PROBE:
-            for replica in filter(None, map(self._store.replicas.get, self._state.tenants[command.tenant].shards)):
+            tenant = self._state.tenants[command.tenant]
+            for replica in filter(None, map(self._store.replicas.get, tenant.shards)):
                 is_in_sync = replica.open and replica.is_vouched and self._me in replica.shard.trusted
-                if not is_in_sync or replica.unregained:
+                if not is_in_sync or replica.unregained or tenant.handing_over:
                     self._witness_after[replica.number] = entry.position
                 elif slice_ := replica.find(command.tenant, departed=True):
                     self._witness(slice_, command, entry.position)

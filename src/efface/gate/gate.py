@@ -44,7 +44,7 @@ class Gate:
         # same log as erasures, so a state that holds the erasure also shows the leaving.
         if not self._board.serving(shard) & 1 or self._node not in self._state.shards[shard].trusted:
             return Verdict.CLOSED
-        if shard in self._state.snapshots.refills:  # it may still lack the records that had moved to it
+        if shard in self._state.snapshots.refills or tenant.handing_over:  # it may lack records that had moved to it
             return Verdict.CLOSED
         if self._board.applied(shard % self._stores) < tenant.erased_at or self._state.position < at.position:
             return Verdict.LAGGING

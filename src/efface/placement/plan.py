@@ -134,6 +134,8 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
                 found.setdefault(_lack(name, shard), []).append(number)
         if len(shard.wanted) < min(REPLICAS, state.size):
             found.setdefault("too few nodes are up for all replicas", []).append(number)
+    if unchecked := {number for key in state.spreading for number in state.tenants[key].handing_over}:
+        found["spread tenants wait until the records on trusted folders are handed over"] = sorted(unchecked)
     stray = [
         f"{name} has yet to replace its earlier disk's key" for name, node in state.nodes.items() if node.stray_key
     ]

@@ -50,6 +50,5 @@ def _outdated(slice_: Slice, bucket: int) -> list[bytes]:
     return [
         item.head.key
         for item, kept in zip(bare, slice_.context.door.screen(slice_, bare), strict=True)
-        if kept is not item
-        or (_has_left(tenant, slice_.shard, item.head) and tenant.writer_of(item.head.key) is not None)
+        if kept is not item or (_has_left(tenant, slice_.shard, item.head) and not tenant.is_moving(item.head.key))
     ]

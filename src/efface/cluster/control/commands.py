@@ -79,6 +79,14 @@ class EndMove(Base):
     flipped_at: int
 
 
+class HandedOver(Base):
+    """Since the trusted start at this position, the shard has given each of the tenant's records to its owner."""
+
+    tenant: bytes
+    shard: int
+    trusted_at: int
+
+
 class AvoidShards(Base):
     """These shards are loaded more than the rest, and new tenants pass them over."""
 
@@ -690,6 +698,7 @@ Command = (
     | BeginMove
     | FlipMove
     | EndMove
+    | HandedOver
     | AvoidShards
     | Erase
     | LinkSubjects

@@ -126,6 +126,7 @@ class Tenant(Struct, array_like=True, gc=False):
     flipped_at: int = 0  # the position at which a range last changed its owner
     least_term: int = 0  # of new versions, so that a range's new owner repeats none that its old one gave out
     subject_match: SubjectMatch = "exact"  # fixed by the first command that names the tenant
+    handing_over: tuple[int, ...] = ()  # the shards whose old folders may still have other shards' records
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
@@ -139,9 +140,12 @@ class Tenant(Struct, array_like=True, gc=False):
         """The shard that may hold the records of the move that is under way, and does not own them."""
         return move.source if self.has_flipped else move.target
 
+    def is_moving(self, record: bytes) -> bool:
+        return self.move is not None and self.move.covers(record)
+
     def writer_of(self, record: bytes) -> int | None:
-        """The shard that may change this record now: none while it is being moved."""
-        return None if self.move and self.move.covers(record) else self.shard_of(record)
+        """The shard that may change this record now: none while it is being moved, or may be."""
+        return None if self.handing_over or self.is_moving(record) else self.shard_of(record)
 
 
 class Token(Struct, frozen=True):

@@ -36,7 +36,7 @@ class ClusterState(Keyring, Struct):
     tenants: dict[bytes, Tenant] = {}
     next_shard: int = 0
     avoided_shards: tuple[int, ...] = ()
-    spreading: dict[bytes, None] = {}  # the tenants that have ranges to move
+    spreading: dict[bytes, None] = {}  # the tenants that have ranges to move, or records to hand over
     tokens: dict[bytes, Token] = {}  # by the hash of their text
     removed_tokens: set[str] = set()
     snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
@@ -153,6 +153,8 @@ class ClusterState(Keyring, Struct):
                 self._spread(command)
             case c.BeginMove() | c.FlipMove() | c.EndMove():
                 self._advance_move(command)
+            case c.HandedOver() if command.trusted_at == self.losses.trusted_at:
+                self._handed_over(command)
             case c.NightsDone():
                 self.nights[command.shard] = command.nightly_at, command.at_ms
             case c.AvoidShards():
@@ -246,7 +248,7 @@ class ClusterState(Keyring, Struct):
         tenant = self._tenant(command)
         tenant.erased_at = self.position
         if _EVERYTHING in command.kinds:
-            tenant.gone, tenant.move = True, None
+            tenant.gone, tenant.move, tenant.handing_over = True, None, ()
             self.spreading.pop(command.tenant, None)
             self.links.pop(command.tenant, None)
         elif command.tenant in self.links:
@@ -284,7 +286,8 @@ class ClusterState(Keyring, Struct):
             self.spreading[command.tenant] = None
 
     def _advance_move(self, command: c.BeginMove | c.FlipMove | c.EndMove) -> None:
-        tenant = self.tenants[command.tenant]
+        if (tenant := self.tenants[command.tenant]).handing_over:
+            return
         if isinstance(command, c.BeginMove):
             # A snapshot saves a tenant's slices one after another, and would miss a range that moved between them.
             if command.shaped_at == tenant.shaped_at and not (tenant.move or tenant.gone or self.snapshots.taking):
@@ -308,8 +311,23 @@ class ClusterState(Keyring, Struct):
         tenant = self.tenants[key]
         tenant.move, tenant.shaped_at = None, self.position
         self.spreading.pop(key, None)
-        if not tenant.gone and ranges.next_move(tenant):
+        if not tenant.gone and (tenant.handing_over or ranges.next_move(tenant)):
             self.spreading[key] = None
+
+    def _trust(self, command: c.Restarted) -> None:
+        """Nothing says how old the folders are, so any range that has ever moved may lie where it was before."""
+        self.losses.trust(self.position, command.proven_through)
+        for key, tenant in self.tenants.items():
+            if tenant.flipped_at and not tenant.gone:
+                tenant.handing_over, self.spreading[key] = tenant.shards, None
+
+    def _handed_over(self, command: c.HandedOver) -> None:
+        tenant = self.tenants[command.tenant]
+        if command.shard in tenant.handing_over:
+            tenant.handing_over = tuple(shard for shard in tenant.handing_over if shard != command.shard)
+            tenant.shaped_at = self.position
+            if not tenant.move:
+                self._reshaped(command.tenant)
 
     def next_term(self) -> int:
         self.last_term += 1
@@ -350,7 +368,7 @@ class ClusterState(Keyring, Struct):
         node = self.nodes[command.node]
         if node.boot and node.boot != command.boot:
             if command.trusted:
-                self.losses.trust(self.position, command.proven_through)
+                self._trust(command)
             if command.unvouched:
                 self.last_term += TERMS_UNSEEN_AT_MOST
                 self.losses.doubt(command.node, self.shards, self.position)

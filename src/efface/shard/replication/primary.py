@@ -200,7 +200,7 @@ class Primary:
         Only if the merge has every write are they surely those. On an old disk they may be the only copies.
         """
         merged = [self.env.node, *self._to_merge()]
-        if self.state.losses.trusted_at or not have_all_writes(self.state, self.replica.number, merged):
+        if not have_all_writes(self.state, self.replica.number, merged):
             return
         for slice_ in self.replica.slices():
             async for keys in paced(strays(slice_), STEP_ITEMS):

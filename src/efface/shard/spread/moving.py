@@ -5,6 +5,9 @@
 The range takes no write from the first step to the last, so both shards hold the same subjects for as long as both hold
 content, and an erasure finds both copies. Every step may be repeated, and a new primary goes on from the log. A remote
 record has a later seqno than the record that it replaces, so no comparison of replicas can bring the record back.
+
+Folders that are started on the operator's word may be from before a move. So each shard of such a tenant then hands
+over whatever it has of the others' ranges. Until all have, the tenant's records are not read, written or moved.
 """
 
 import asyncio
@@ -23,9 +26,10 @@ from efface.engine.slice import STEP_ITEMS, Slice
 from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
-from efface.shard.routing import ask_primary
+from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread import taking
 from efface.shard.spread.describing import as_remote_record
+from efface.shard.spread.strays import misplaced
 from efface.shard.store import Store
 
 RANGE_CHUNKS = 16_000  # about how much is frozen at once
@@ -42,13 +46,18 @@ class Mover:
         store.mirror.on_command.append(self._on_command)
         store.as_primary(calls.TakeRecords, taking.take_records)
         store.as_primary(taking.TakeMoved, taking.take_moved)
+        store.as_primary(taking.TakeStrays, taking.take_strays)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Spread | c.BeginMove | c.EndMove):
+        is_trusted_start = isinstance(command, c.Restarted) and command.trusted
+        if is_trusted_start or isinstance(command, c.Spread | c.BeginMove | c.EndMove | c.HandedOver):
             self._stirred.notify()
 
     async def _move_ranges(self, primary: Primary) -> None:
+        tenants = self._state.tenants
         while True:
+            for key in [key for key in self._state.spreading if primary.replica.number in tenants[key].handing_over]:
+                await attempt(_hand_over(primary, key))
             if due := self._due(primary):
                 began_s = now_s()
                 done = await self._move_one(primary, due)
@@ -60,7 +69,7 @@ class Mover:
     def _due(self, primary: Primary) -> list[tuple[bytes, Move]]:
         """A range that is frozen already comes first."""
         state, tenants = self._state, self._state.tenants
-        moves = [(key, tenants[key].move) for key in state.spreading]
+        moves = [(key, tenants[key].move) for key in state.spreading if not tenants[key].handing_over]
         if not state.snapshots.taking:
             moves += [(key, ranges.next_move(tenants[key])) for key, frozen in moves if frozen is None]
         return [(key, move) for key, move in moves if move and move.source == primary.replica.number]
@@ -96,8 +105,7 @@ class Mover:
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
             await self._mirror.published(flipped_at)  # or a rebuilt control store might give the range back
-            await _log_erased(primary, slice_, move)
-            await _leave_remote_records(primary, slice_, move)
+            await _let_go(primary, slice_, slice_.catalog.records_in(move))
             await self._mirror.propose(c.EndMove(key, flipped_at))
         return True
 
@@ -121,19 +129,41 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
         at += used
 
 
-async def _log_erased(primary: Primary, slice_: Slice, move: Move) -> None:
+async def _hand_over(primary: Primary, key: bytes) -> None:
+    tenant, trusted_at, shard = primary.state.tenants[key], primary.state.losses.trusted_at, primary.replica.number
+    await primary.writable()
+    if slice_ := primary.replica.find(key):
+        arriving = set() if tenant.has_flipped else slice_.guests()
+        keys = [record for record in misplaced(slice_) if record not in arriving]
+        for owner, left in by_shard(tenant, keys).items() if keys else ():
+            while left:
+                primary.check()
+                items, used = primary.replica.peer_view(key).export(left[:BATCH_KEYS])
+                await ask_primary(primary.mirror, owner, taking.TakeStrays, key, trusted_at, items)
+                del left[:used]
+        await _let_go(primary, slice_, keys)
+    await primary.mirror.propose(c.HandedOver(key, shard, trusted_at))
+
+
+async def _let_go(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
+    """Of records that their owner has committed."""
+    await _log_erased(primary, slice_, keys)
+    await _leave_remote_records(primary, slice_, keys)
+
+
+async def _log_erased(primary: Primary, slice_: Slice, records: list[bytes]) -> None:
     """As erasure/reached.py would. The target may have done so before these came, and here they are about to go."""
     await slice_.hide_rest()
     catalog = slice_.catalog
-    erased = [key for key in catalog.records_in(move) if key in catalog.hidden or key in catalog.naming_stubs]
+    erased = [key for key in records if key in catalog.hidden or key in catalog.naming_stubs]
     async for keys in paced(erased, BATCH_KEYS):
         await primary.mirror.propose(c.LogReached(slice_.tenant, b"".join(keys)))
 
 
-async def _leave_remote_records(primary: Primary, slice_: Slice, move: Move) -> None:
+async def _leave_remote_records(primary: Primary, slice_: Slice, records: list[bytes]) -> None:
     """On the first shard a remote record keeps the record's number and subjects, which its artifacts' lineage needs."""
-    with_lineage = primary.state.tenants[slice_.tenant].shards[0] == move.source
-    async for keys in paced(slice_.catalog.records_in(move), STEP_ITEMS):
+    with_lineage = primary.state.tenants[slice_.tenant].shards[0] == slice_.shard
+    async for keys in paced(records, STEP_ITEMS):
         await primary.writable()
         await slice_.hide_rest()
         if with_lineage:

@@ -2,21 +2,25 @@
 
 from efface.base.items import Head, Item
 from efface.cluster.control import ranges
-from efface.cluster.control.model import Move
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.door import record_stub
 from efface.engine.slice import Slice
 from efface.shard.refilling import as_owned
 
 
+def misplaced(slice_: Slice) -> list[bytes]:
+    """The keys of its records in other shards' ranges."""
+    tenant = slice_.context.state.tenants[slice_.tenant]
+    outside = ranges.outside(ranges.edges_of(slice_.shard, tenant.starts, tenant.owners))
+    return [key for span in outside for key in slice_.catalog.heads.records_between(*span)]
+
+
 def strays(slice_: Slice) -> list[bytes]:
-    """The keys of its records in other shards' ranges. A range that is being moved is left to its mover."""
-    tenant, shard = slice_.context.state.tenants[slice_.tenant], slice_.shard
-    if tenant.gone or not tenant.flipped_at:
+    """Those of the misplaced records that are not left to its mover."""
+    tenant = slice_.context.state.tenants[slice_.tenant]
+    if tenant.gone or not tenant.flipped_at or slice_.shard in tenant.handing_over:
         return []
-    outside = ranges.outside(ranges.edges_of(shard, tenant.starts, tenant.owners))
-    keys = (key for first, end in outside for key in slice_.catalog.records_in(Move(first, end, shard, shard)))
-    return [key for key in keys if tenant.writer_of(key) is not None]
+    return [key for key in misplaced(slice_) if not tenant.is_moving(key)]
 
 
 def retired(slice_: Slice, keys: list[bytes]) -> list[Item]:

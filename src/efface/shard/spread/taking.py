@@ -20,6 +20,13 @@ class TakeMoved(calls.ToPrimary[None]):
     items: list[Item]
 
 
+class TakeStrays(calls.ToPrimary[None]):
+    """Records that another shard has on folders which were trusted at this position."""
+
+    trusted_at: int
+    items: list[Item]
+
+
 def are_summarised(items: Sequence[Item], watermark: int) -> list[bool]:
     """Whether the nightly job has taken each, on the shard that numbered them."""
     return [not watermark < item.head.number < SUMMARISED for item in items]
@@ -43,7 +50,21 @@ async def take_moved(primary: Primary, call: TakeMoved) -> None:
     await _take(primary, call, is_wanted)
 
 
-async def _take(primary: Primary, call: calls.TakeRecords | TakeMoved, is_wanted: Callable[[], bool]) -> None:
+async def take_strays(primary: Primary, call: TakeStrays) -> None:
+    """Only those that it lacks: what it has was copied here from them, or written since."""
+    await primary.writable()
+    state, heads = primary.state, primary.slice(call.tenant).catalog.heads
+    tenant = state.tenants[call.tenant]
+    lacking = [item for item in call.items if not (known := heads.get(item.head.key)) or known.kind is not Kind.RECORD]
+    if lacking and not primary.may_grow:
+        raise Unavailable(f"shard {call.shard} has no room for more records")
+    call = replace(call, items=lacking)
+    await _take(primary, call, lambda: bool(tenant.handing_over) and state.losses.trusted_at == call.trusted_at)
+
+
+async def _take(
+    primary: Primary, call: calls.TakeRecords | TakeMoved | TakeStrays, is_wanted: Callable[[], bool]
+) -> None:
     # After a loss no watermark is believed, and the nightly job asks about each record.
     flags = [False] * len(call.items)
     if isinstance(call, calls.TakeRecords) and not primary.state.losses.latest_at:
