@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from efface.api import schemas as s
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused
 from efface.base.tasks import attempt
+from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
@@ -96,6 +98,27 @@ async def test_the_moved_records_come_though_every_node_restarts_while_they_are_
     await asyncio.sleep(1)
     assert await first_whole_search(shop) == NAMES
     assert await within(60, lambda: attempt(shop.is_stored(record("r0", "canary"))))
+
+
+@simulated(**SHAPE)
+async def test_a_range_is_copied_again_if_its_target_is_given_up_before_the_flip(shop):
+    async def copy_and_wait(*args):
+        await copy(*args)
+        copied.set()
+        await refilled.wait()
+
+    await shop.store(*(record(name, "canary") for name in NAMES))
+    await shop.snapshot()
+    copy, copied, refilled = moving._copy, asyncio.Event(), asyncio.Event()
+    with mock.patch.object(moving, "_copy", copy_and_wait):
+        await shop.ask("put_tenant", s.TenantSettings(2))
+        await reach("the copy", copied.is_set)
+        shop.lose(*shop.shards[1].members)
+        await give_up(shop, 1)
+        await reach("the refill", lambda: not shop.world.etcd.state.snapshots.refills)
+        refilled.set()
+    await shop.spread(2)
+    assert await first_whole_search(shop) == NAMES
 
 
 @simulated(**SHAPE)

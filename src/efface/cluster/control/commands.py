@@ -70,6 +70,7 @@ class FlipMove(Base):
     tenant: bytes
     move: Move
     flipped_at: int  # the tenant's, when the copy began
+    seen: int = 0  # the position then. It does nothing after a later loss, which may have taken some of the copies
 
 
 class EndMove(Base):

@@ -296,7 +296,9 @@ class ClusterState(Keyring, Struct):
             if isinstance(command, c.EndMove) and tenant.has_flipped:
                 self._reshaped(command.tenant)
             elif isinstance(command, c.FlipMove) and command.move == tenant.move and not tenant.has_flipped:
-                self._set_ranges(command.tenant, *ranges.after_move(tenant, tenant.move))
+                may_lack_copies = 0 < command.seen < self.losses.latest_at
+                if not may_lack_copies:
+                    self._set_ranges(command.tenant, *ranges.after_move(tenant, tenant.move))
 
     def _set_ranges(self, key: bytes, starts: tuple[int, ...], owners: tuple[int, ...]) -> None:
         tenant = self.tenants[key]

@@ -95,11 +95,11 @@ class Mover:
                 await self._mirror.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
                 return False
-            flipped_at = tenant.flipped_at
+            flipped_at, seen = tenant.flipped_at, self._state.position
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
                 await slice_.hide_rest()  # or the flip would, in one step (erasure/census.py)
-                await self._mirror.propose(c.FlipMove(key, move, flipped_at))
+                await self._mirror.propose(c.FlipMove(key, move, flipped_at, seen))
             if tenant.move != move or not tenant.has_flipped:
                 return False
             flipped_at = tenant.flipped_at
