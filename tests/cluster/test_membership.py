@@ -33,17 +33,20 @@ def start_newest(cluster: LocalCluster) -> None:
 
 
 def settled(cluster: LocalCluster, *names: str) -> dict:
+    """The nodes in the answer that says so. The next may come from a node that is a step behind."""
     with Client(cluster.client_toml) as client:
+        now = None
 
         def is_settled() -> bool:
+            nonlocal now
             now = client.cluster()
             return now.healthy and not now.changes and {node.name for node in now.nodes} == set(names)
 
         try:
             wait_for(is_settled, "the cluster to settle")
         except AssertionError as failure:
-            raise AssertionError(client.cluster()) from failure
-        nodes = {node.name: node for node in client.cluster().nodes}
+            raise AssertionError(now) from failure
+    nodes = {node.name: node for node in now.nodes}
     assert set(tomllib.loads(cluster.client_toml.read_text())["urls"]) == {node.url for node in nodes.values()}
     return nodes
 
