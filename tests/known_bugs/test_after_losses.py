@@ -1,4 +1,4 @@
-"""What a restore, a give-up, a regrouping or a start on the operator's word makes of writes that were cut or lost."""
+"""What a restore, a give-up or a start on the operator's word makes of writes that were cut or lost."""
 
 import asyncio
 from unittest import mock
@@ -10,12 +10,10 @@ from efface.bundle.stores.objects import ArchiveError
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.bundling import Backup
-from tests.simulation.plain import record, summary
+from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import trust_old_folders
-from tests.simulation.test_given_up_moves import held_by
 from tests.simulation.test_stray_entries import commit_stray, start_from_copies
-from tests.simulation.test_stray_records import REGROUPING, regroup_after_a_spread
 
 
 async def restore(shop, snapshot):
@@ -49,16 +47,6 @@ def test_no_loss_gives_a_record_the_person_of_a_write_that_failed(loss, nodes):
         assert await shop.found("plain") == ["r"]
 
     run()
-
-
-@known_bug("dropped_parent_is_called_erased")
-@simulated(**REGROUPING)
-async def test_a_record_that_a_regrouping_has_dropped_is_an_unknown_parent(shop):
-    await regroup_after_a_spread(shop)
-    need(await shop.found("draft"), "the write to take effect")
-    need(not await shop.ask("get_record", id=(dropped := held_by(shop, 1)[0])), "a record that was dropped")
-    [result] = (await shop.put(summary("of it", [dropped], "text"))).results
-    assert result.status == "unknown_parent"
 
 
 @known_bug("one_trusted_node_waits")

@@ -101,6 +101,25 @@ async def test_an_uncommitted_record_that_has_moved_gives_its_person_to_no_later
     assert await shop.found("text") == sorted(["old", *held_by(shop, 1), *(f"of {name}" for name in held_by(shop, 1))])
 
 
+@simulated(**REGROUPING)
+async def test_a_record_that_a_regrouping_has_dropped_is_an_unknown_parent_until_it_is_written_or_erased(shop):
+    async def statuses():
+        return [each.status for each in (await shop.put(*(summary(f"of {n}", [n], "text") for n in names))).results]
+
+    await regroup_after_a_spread(shop)
+    need(await shop.found("draft"), "the write to take effect")
+    names = _, written, erased, written_and_erased = held_by(shop, 1)[:4]
+    need(not await shop.ask("get_record", id=written), "a record that was dropped")
+    assert await statuses() == ["unknown_parent"] * 4
+    await shop.store(record(written, "text"), record(written_and_erased, "text", who="bob"))
+    await shop.erase(record=erased)
+    await shop.certificate(await shop.erase("bob"))
+    for _ in range(2):
+        assert await statuses() == ["unknown_parent", "stored", "erased", "erased"]
+        restart_all(shop)
+        await shop.settle()
+
+
 @simulated(shards=2)
 async def test_a_record_on_an_old_folder_gives_way_to_the_one_that_its_owner_gets(shop):
     await shop.store(*(record(name, "draft", who="ann") for name in NAMES))

@@ -17,6 +17,7 @@ from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import MOVED, ask_primary, by_shard, learn_of_move
+from efface.shard.spread.strays import is_dropped
 
 DESCRIBE_KEYS = 1024
 
@@ -82,8 +83,8 @@ class RemoteParents:
         catalog = slice_.catalog
         found = {key: self.absent[key] for key in filter(self.absent.__contains__, records)} if self.absent else {}
         for at in np.flatnonzero(catalog.living(records)[1] == 0).tolist():
-            key = records[at]
-            found[key] = "erased" if key in catalog.heads else found.get(key, "unknown_parent")
+            head = catalog.heads.get(key := records[at])
+            found[key] = "erased" if head and not is_dropped(head) else found.get(key, "unknown_parent")
         return found
 
 

@@ -1,5 +1,7 @@
 """Records that a merge of replicas has brought back to a shard whose range they have left."""
 
+from msgspec.structs import replace
+
 from efface.base.items import Head, Item
 from efface.cluster.control import ranges
 from efface.engine.catalog import TERM_SHIFT
@@ -38,4 +40,13 @@ def retired(slice_: Slice, keys: list[bytes]) -> list[Item]:
         return not may_be_rebuilt and all(term == head.seqno >> TERM_SHIFT for term in made)
 
     remote = as_owned(tenant, slice_.shard, slice_.copies(keys))
-    return [record_stub(item.head, set()) if item.body and was_never_committed(item.head) else item for item in remote]
+    return [_dropped(item.head) if item.body and was_never_committed(item.head) else item for item in remote]
+
+
+def _dropped(head: Head) -> Item:
+    """It has no version, which tells it from the stub of a record that was erased."""
+    return record_stub(replace(head, version=0), set())
+
+
+def is_dropped(head: Head) -> bool:
+    return head.purged and not head.version
