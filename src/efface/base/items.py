@@ -57,7 +57,9 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     subjects: list[str]
     suggest: list[str]
     meta: bytes  # a JSON object with sorted keys
-    unused: tuple[int, ...] = ()  # keeps a place that earlier releases filled
+    # The position of the last loss that a write has made up for, negated while only repeats have. A tuple says nothing:
+    # earlier releases filled this place with one.
+    loss: int | tuple[int, ...] = ()
     rewritten: int = 0  # the last version that changed or dropped a chunk's text
     unreported: bool = False  # the artifacts that descend from it have yet to be queued for that
     outdated: tuple[int, ...] = ()  # the chunks whose vector serves only until a job has made another

@@ -22,6 +22,7 @@ from efface.shard.writes.fence import Fence
 from efface.shard.writes.stint import Stint
 from efface.shard.writes.subjects import adding, bundle_subjects, outlived, retract_subjects
 from efface.shard.writes.updates import (
+    after_loss,
     begun_by,
     body_of,
     narrowed,
@@ -205,6 +206,7 @@ class _Plan:
         self.changed: dict[bytes, Item] = {}
         self.unbundled: dict[bytes, bytes] = {}  # all the subjects of records that are written with another list
         self._learnt = learnt
+        self._lost_at = max(map(primary.state.losses.went_back_at, self._tenant.shards))  # a range may have moved since
         self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
         door, heads = self.slice.context.door, [draft.head for draft, _ in drafts]
@@ -295,8 +297,8 @@ class _Plan:
         listed = head.subjects
         if forgotten := self._forgotten.get(head.key):
             draft = Item(head := replace(head, subjects=united(listed, forgotten)), draft.body)
+        may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.slice.shard
         if old:
-            may_have_descendants = bool(catalog.recipes) or self._tenant.shards[0] != self.slice.shard
             draft = over(old, draft, version, may_have_descendants)
             head, version, number = draft.head, draft.head.version, old.head.number
             if len(head.subjects) + self._unlisted_bytes(head.key) > SUBJECTS_IN_ALL * DIGEST_BYTES:
@@ -307,6 +309,8 @@ class _Plan:
             number = self._number = self._number + 1
             if head.key in self._learnt.outlived:
                 self.gained[head.key], draft = head.subjects, over_lost(draft, version)
+        if self._lost_at:
+            draft = after_loss(old if old and may_have_descendants else None, draft, self._lost_at)
         if self._unlisted_bytes(head.key) or _differ(listed, head.subjects, old.head.subjects if old else listed):
             self._relisted[head.key] = None
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it

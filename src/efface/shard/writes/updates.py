@@ -56,6 +56,7 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
         list(dict.fromkeys(was.subjects + now.subjects)),
         now.suggest,
         now.meta,
+        loss=was.loss,
         rewritten=next_version if is_rewritten else was.rewritten,
         unreported=was.unreported or (is_rewritten and may_have_descendants),
         outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
@@ -77,6 +78,21 @@ def over_lost(draft: Item, version: int) -> Item:
     body = body_of(draft)
     detail = replace(record_detail(body.detail), rewritten=version, unreported=True)
     return Item(draft.head, replace(body, detail=encode_detail(detail)))
+
+
+def after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
+    """The first change since a loss counts as an edit: artifacts may have been made from chunks that `old` has lost.
+
+    The first repeat is reported too, since it drops such chunks. A build that has read them may outlast that report.
+    """
+    body = body_of(planned)
+    detail, is_repeat = record_detail(body.detail), old and old.head.version == planned.head.version
+    loss = -lost_at if is_repeat else lost_at
+    if detail.loss in (lost_at, loss):
+        return planned
+    if old:
+        detail = replace(detail, rewritten=planned.head.version, unreported=True, retried=abs(detail.retried))
+    return Item(planned.head, replace(body, detail=encode_detail(replace(detail, loss=loss))))
 
 
 def narrowed(record: Item, subjects: Container[bytes], names: Container[str]) -> Item:
