@@ -18,7 +18,7 @@ Asking at each term's start would need no watermark, but would read every remote
 - A snapshot is not of one moment. It could hold a summary from before a report, and the record from after it, with its mark
   cleared. So the pass is made in every tenant with recipes, and over the shard's own records too.
 - A record that another shard had lost was sent again as edited, and was new there. One that has outlived its artifacts now counts
-  as rewritten. If the snapshot had the record and only [a reply was lost](open/summary_of_a_lost_reply.md), that is still open.
+  as rewritten. [A lost reply](summary_of_a_lost_reply.md) of a record that the snapshot had needed a fix of its own.
 
 A third tester found that a record which had moved since the snapshot lost the version of its last edit as it became a remote record, so
 the pass skipped it. The mover and the refill now make that body with one function.

@@ -23,7 +23,7 @@ is cited or gains a person, or for good if they lie on a later shard.
 **What that missed**, as a tester (a model) showed with `02_retired_stray_stands_for_another_record.py`. The remote record lived, though
 the owner had no such record, and so stood for whatever was written there under that id. Uncommitted summaries of the first write then
 outlived the erasure of the second's person, and the first's person took summaries that she was never in. It now dies, with those
-summaries. Until the id is written, an artifact that cites it [gets `erased`](open/dropped_parent_is_called_erased.md), where `unknown_parent` would be right.
+summaries. Until the id is written, an artifact that cites it [gets `unknown_parent`](dropped_parent_is_called_erased.md).
 
 It stays alive if an earlier release may have left it with acknowledged artifacts: if the shard was reloaded after the tenant's last
 move, or an artifact of another term descends from it. No test covers those two.
