@@ -24,6 +24,7 @@ RENEE = "ren\u00e9e@example.com"
         f"Roy, Ren\u00e9e <{RENEE}>",
         f"'{RENEE}' <{RENEE}>",
         f"Ren\u00e9e @ Home <{RENEE}>",
+        f"\u30ed\u30a4\u3001\u30eb\u30cd\u30fb\u30de\u30ea\u30fc <{RENEE}>",
         f"{RENEE} (Roy, Ren\u00e9e)",
     ],
 )
@@ -55,6 +56,13 @@ def test_two_mailboxes_stay_apart(one: str, other: str) -> None:
     assert fold(one) != fold(other)
 
 
+@pytest.mark.parametrize("address", ["\u30eb\u30fb\u30cd@x.jp", "a@\u30eb\u30fb\u30cd.jp", "a@mail.b\u00fccher.de"])
+def test_an_international_address_is_no_list(address: str) -> None:
+    assert not names_several(address)
+    assert not names_several(f"{address}<mailto:{address}>")
+    assert near_forms(address) == {address}
+
+
 def test_case_is_folded_in_every_script() -> None:
     assert fold("\u0130nci@x.org") == "inci@x.org"
     assert fold("\u039d\u0399\u039a\u039f\u03a3@x.gr") == fold("\u03bd\u03b9\u03ba\u03bf\u03c2@x.gr")
@@ -71,6 +79,10 @@ def test_a_folded_address_folds_to_itself() -> None:
     "value",
     [
         *(f"p1@example.com{mark}p2@example.com" for mark in (",", ", ", ";", " ", "|", "/", "\n", " and ", "\uff0c")),
+        *(f"p1@example.com{mark}p2@example.com" for mark in "\u3001\uff64\u060c\u061b\u30fb\u548c"),
+        "p1@example.com\u3001",
+        "p1@example.com\u3001\u4f50\u85e4",
+        "\u4f50\u85e4\u3001p1@example.com",
         "P One <p1@example.com>, P Two <p2@example.com>",
         "p2@example.com, P One <p1@example.com>",
         '"p2@example.com" <p1@example.com>',

@@ -99,6 +99,8 @@ def test_a_tickets_subject_line_is_never_taken_for_a_person():
         (",ada,x", "one id"),
         ("1,,x", "at least one person"),
         ("1,ada;ben,x", "may name several people"),
+        *((f"1,ada{mark}ben,x", "may name several people") for mark in "\uff0c\uff1b\u3001\u060c"),
+        ("1,a@x.jp\u3001,x", "may name several people"),
         ("1,1.2E+11,x", "spreadsheet"),
         ("1,ada,hello, world", "4 cells for 3 headings"),
         ("1,ada", "2 of the 3 cells"),

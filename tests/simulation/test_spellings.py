@@ -153,16 +153,18 @@ async def test_a_list_of_people_is_refused_with_nothing_changed(clients):
     assert (await plain.text("r"), await plain.text("fine")) == ("ticket", None)
 
 
-def test_a_list_that_an_earlier_release_stored_as_one_person_is_near_and_can_be_erased(monkeypatch):
+@pytest.mark.parametrize(("match", "mark"), [("exact", ", "), ("email", "\N{IDEOGRAPHIC COMMA}")])
+def test_a_list_that_an_earlier_release_stored_as_one_person_is_near_and_can_be_erased(monkeypatch, match, mark):
     @scenario()
     async def script(clients):
-        world, both = clients.world, "p1@example.com, p2@example.com"
-        await world.ask("put_tenant", "old", s.TenantSettings(subject_match="exact"))
+        world, both = clients.world, f"p1@example.com{mark}p2@example.com"
+        await world.ask("put_tenant", "old", s.TenantSettings(subject_match=match))
         with monkeypatch.context() as earlier:
             earlier.setattr("efface.server.writing.names_several", lambda _: False)
             await world.ask("write_records", "old", s.WriteRecords([record("T-2", "ticket", who=both)]))
         [reach] = (await world.ask("preview", "old", s.Preview(subjects("p1@example.com")))).results
         assert reach.near == [both]
+        await world.ask("preview", "old", s.Preview(subjects(both)))  # `efface erase` begins with that
         unknown = s.Erase(subjects("p1@example.com;p2@example.com"))
         assert await refusal(world.ask("erase", "old", unknown)) == (400, "several_people")
         for _ in range(2):

@@ -22,6 +22,8 @@ _NAME = r"""(?:"(?:[^"\\]|\\.)*"|[^<>;"\r\n])*"""
 _MAILBOX = re.compile(rf"({_ADDRESS})(?:\s*\([^()]*\))?|{_NAME}<\s*({_ADDRESS})\s*>")
 _PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@(?!.*--)[\w.-]+[A-Za-z]", re.ASCII)
 _LIST_MARK = re.compile(r"[,;\r\n]")
+_OTHER_COMMA = re.compile("[\N{IDEOGRAPHIC COMMA}\N{ARABIC COMMA}\N{ARABIC SEMICOLON}]")
+_BETWEEN_ADDRESSES = re.compile(r"(@[\w.-]+\.[A-Za-z]+)[^\x00-\x7f]+(?=[\w.+-]+@)", re.ASCII)
 _WRAPPED = re.compile(
     r"""(?:b(?=['"])|=(?="))?['"`*(<\[{\u00ab\u2018-\u201e]*(.*[^\s'"`*)>\]}\u00bb\u2018-\u201e]).*""", re.S
 )
@@ -59,8 +61,19 @@ def may_be_capitals_of(subject: str, address: str) -> bool:
     return address != address_of(subject) and bool(re.fullmatch(pattern, address))
 
 
+def with_commas(text: str) -> str:
+    """With a comma for each mark of another script that parts a list. `fold` takes those for letters."""
+    return text if text.isascii() else _BETWEEN_ADDRESSES.sub(r"\1,", _OTHER_COMMA.sub(",", text))
+
+
 def names_several(subject: str) -> bool:
-    """Whether the id holds two addresses, or is a list with an address in it. `fold` leaves such an id as it is."""
+    """Whether the id holds two addresses, or is a list with an address in it, in any script."""
+    parted = subject if subject.isascii() else with_commas(visible(subject))
+    return is_ascii_list(subject) or (parted != subject and is_ascii_list(parted))
+
+
+def is_ascii_list(subject: str) -> bool:
+    """As `names_several`, by ASCII's marks alone. No `email` tenant holds such an id, and `fold` leaves it as it is."""
     if (subject.isascii() and "@" not in subject) or address_of(subject):
         return False
     text = visible(subject).strip()
@@ -76,7 +89,7 @@ def near_forms(subject: str) -> set[str]:
     """Two ids are near if they share one of these. An id is near each address that it holds, as a list of people is."""
     if _PLAIN.fullmatch(subject):  # nearly every id, on every write
         return {subject.lower()}
-    text = caseless(subject).strip()
+    text = with_commas(caseless(subject).strip())
     held = [address] if (address := address_of(text)) else list(_addresses(text))
     forms = {_ASCII_LABEL.sub(_in_unicode, _unwrapped(address)) for address in held}
     return forms or {_ZERO_DECIMALS.sub("", _unwrapped(text))}

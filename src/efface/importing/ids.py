@@ -8,6 +8,7 @@ from itertools import pairwise
 
 from efface.api import limits
 from efface.base import spellings
+from efface.base.text import visible
 
 _MONTH = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
 _AS_TEXT = "format the column as text and fill it in again"
@@ -53,9 +54,11 @@ def damage(name: str) -> str | None:
 
 def may_be_a_list(value: str) -> bool:
     """A display name may hold a comma, as in `Lee, Ann`. Any other mark in it must be in quotes."""
+    if spellings.names_several(value):
+        return True
     if spellings.address_of(value):
         return bool(_LIST_BEFORE_NAME.search(re.sub(_KEPT_WHOLE, "", value.strip())))
-    return spellings.names_several(value) or bool(_LIST.search(value))
+    return bool(_LIST.search(spellings.with_commas(visible(value))))
 
 
 def split(value: str, separator: str) -> list[str]:

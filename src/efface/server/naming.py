@@ -2,7 +2,7 @@
 
 from efface.base.digests import Digests, Named
 from efface.base.errors import Refused
-from efface.base.spellings import SEVERAL, SubjectMatch, fold, names_several
+from efface.base.spellings import SEVERAL, SubjectMatch, fold, is_ascii_list
 from efface.cluster.control.state import ClusterState
 
 DEFAULT_MATCH: SubjectMatch = "email"
@@ -28,8 +28,8 @@ class Names:
         return self._digests.of(tenant, kind, self.spelling(tenant, name) if kind == "subject" else name)
 
     def check_asked(self, tenant: bytes, subject: str | None, place: str) -> None:
-        """For reads. An `exact` tenant may hold a list of people as one subject, from an earlier release."""
-        if subject and self.match(tenant) != "exact" and names_several(subject):
+        """For reads. From an earlier release, an `exact` tenant may hold any list as one subject, and others some."""
+        if subject and self.match(tenant) != "exact" and is_ascii_list(subject):
             raise several_people(place)
 
 
