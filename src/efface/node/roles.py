@@ -97,7 +97,7 @@ async def run_steward(
     signer = signer_of(mirror)
     health, keeper = Health(mirror), Keeper(mirror)
     vault = Vault(mirror, lambda: health.leads)
-    overseer, lost = Overseer(mirror, health, ledger, vault), LostShards(mirror, health, ledger)
+    overseer, lost = Overseer(mirror, health, ledger, vault), LostShards(mirror, health, ledger, vault)
     inquiries = StatusQueries(mirror, ledger, signer, health.is_away, lost.has)
     supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
 

@@ -1,6 +1,7 @@
 """Regroups a lost shard whose writes are all on nodes that are up, and gives up any other when an operator asks."""
 
 import logging
+from collections.abc import Collection
 
 from efface.api import schemas as s
 from efface.api.limits import PROBE_TENANT
@@ -13,6 +14,7 @@ from efface.cluster.control.placement import REPLICAS, Pool
 from efface.cluster.control.refills import is_emptied, is_lost
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import LOSSES_KEPT, Refill, Snapshot
+from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import plan
@@ -37,9 +39,9 @@ class GiveUpShard(Call[s.GivenUp]):
 
 
 class LostShards:
-    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger) -> None:
+    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._health, self._ledger = health, ledger
+        self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
         self._env.net.handle(GiveUpShard, self._give_up)
 
@@ -70,18 +72,17 @@ class LostShards:
             if not refill.unemptied and not snapshots.is_ready(refill.snapshot):
                 await self._mirror.propose(c.Refilled(number, refill.position))
 
+    async def _probe(self, number: int, node: str) -> str:
+        """A replica that answers has been loaded, and has told the log of any damage."""
+        await self._env.net.call(self._env.store_of(node, number), Probe(number, self._state.position), PROBE_S)
+        return node
+
     async def _regroup(self, number: int) -> None:
-        """A replica that answers a probe has been loaded, and has told the log of any damage."""
-        state, env, epoch = self._state, self._env, self._state.shards[number].epoch
-
-        async def probe(node: str) -> str:
-            await env.net.call(env.store_of(node, number), Probe(number, state.position), PROBE_S)
-            return node
-
+        state, epoch = self._state, self._state.shards[number].epoch
         if is_emptied(state, number) or not have_all_writes(state, number, copies := self._copies(number)):
             return
         others = [name for name in self._homes() if name not in copies][: max(state.min_disks - len(copies), 0)]
-        nodes = tuple(filter(None, await attempt_all(map(probe, [*copies, *others]))))
+        nodes = tuple(filter(None, await attempt_all(self._probe(number, name) for name in [*copies, *others])))
         if len(nodes) >= state.min_disks and have_all_writes(state, number, nodes):
             log.warning("the replicas in sync of shard %d are away, and it is made whole from the others", number)
             await attempt(self._mirror.propose(c.Regroup(number, epoch, nodes)))
@@ -96,14 +97,15 @@ class LostShards:
     async def _give_up(self, call: GiveUpShard) -> s.GivenUp:
         await self._mirror.reach(call.position)
         state, number = self._state, call.shard
+        keyless = await self._keyless(number) if self.has(number) else []
         if not self._health.in_touch or state.snapshots.restoring:
             raise Unavailable("this node cannot tell now which nodes are up")
         if self.has(number):
-            if len(homes := self._homes()) < state.min_disks:
+            if len(homes := self._homes(keyless)) < state.min_disks:
                 problem = f"a shard needs {state.min_disks} sound nodes; add or start one first"
                 raise Refused(409, "too_few_nodes", problem)
-            epoch = state.shards[number].epoch
-            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, self._copies(number))
+            epoch, copies = state.shards[number].epoch, tuple(n for n in self._copies(number) if n not in keyless)
+            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, copies)
             position = await self._mirror.propose(command)
             if state.losses.reloaded_at.get(number) != position:
                 raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
@@ -115,9 +117,27 @@ class LostShards:
         up = [name for name in state.shards[number].in_sync if name not in self._down()]
         raise Refused(409, "replica_up", f"shard {number} is not lost: it has a replica up, on {', '.join(up)}")
 
-    def _homes(self) -> tuple[str, ...]:
+    async def _keyless(self, number: int) -> list[str]:
+        """The nodes that can open no replica until they are revoked, which waits for this shard to be whole."""
+        state, down = self._state, self._down()
+
+        async def is_keyless(name: str) -> bool:
+            is_open = await attempt(self._probe(number, name))
+            return not is_open and await self._vault.is_beyond_recall(state.nodes[name].secret)
+
+        in_doubt = [
+            name
+            for name in state.members
+            if name not in down
+            and any(len(state.sound_keepers(one)) < one.threshold for one in state.living(state.nodes[name].secret))
+        ]
+        return [
+            name for name, is_so in zip(in_doubt, await attempt_all(map(is_keyless, in_doubt)), strict=True) if is_so
+        ]
+
+    def _homes(self, but: Collection[str] = ()) -> tuple[str, ...]:
         state = self._state
-        present = [state.nodes[name].member for name in plan.staying(state, self._health.away_s)]
+        present = [state.nodes[name].member for name in plan.staying(state, {*self._health.away_s, *but})]
         pool, homes = Pool(present, node_loads(state, [1.0] * len(state.shards))), present[:0]
         while len(homes) < REPLICAS and (best := pool.best(homes)):
             homes.append(best)
