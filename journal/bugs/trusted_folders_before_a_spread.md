@@ -4,7 +4,8 @@
 
 **How it showed.** Folders were backed up, a tenant was spread, and the backups were started with `--trust-disk`. A search found the
 moved records and a get did not. If such an id was written again, the old text was found too, and only the erasure of one of its own
-people took it. An erasure left those records out of a count that it called exact.
+people took it. An erasure left those records out of a count that it called exact. Another tester (a model) showed
+with `03_trusted_strays_free_erased_ids.py` that their erased ids could be written again, and that a rewritten one outlived its first person.
 
 **Cause.** The bundle gave back the new ranges, and the folders had the records on the old shard.
 

@@ -125,7 +125,7 @@ class Store:
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
                         slice_.erase(unpack(debt.tombstones(command.tenant)))
                     self._hiding.follow(slice_)
-        elif isinstance(command, c.Restarted) and command.trusted:
+        elif isinstance(command, c.Restarted | c.LogSubjects) and self.state.losses.trusted_at == self.state.position:
             for replica in self.replicas.values():
                 replica.doubt_subjects(replica.slices())
         elif isinstance(command, c.FlipMove) and command.move.source in self.replicas:

@@ -500,6 +500,7 @@ class LogSubjects(Base):
     tenant: bytes
     subjects: dict[bytes, bytes]  # by record
     is_backdated: bool = False  # a restore found them in the snapshots, so no tombstone had refused them
+    is_rescued: bool = False  # from a log that has forked from this one
 
 
 class RetractSubjects(Base):
@@ -515,6 +516,7 @@ class LogReached(Base):
 
     tenant: bytes
     records: bytes
+    is_rescued: bool = False
 
 
 class Uncompared(Base):

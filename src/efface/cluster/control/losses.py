@@ -25,7 +25,7 @@ class TrustedStart(Struct, array_like=True):
 class Losses(Struct):
     latest_at: int = 0  # a position
     unsaved_at: int = 0  # the same, while every loss was only of what no snapshot had
-    trusted_at: int = 0  # the same, of the last start on the operator's word
+    trusted_at: int = 0  # the same, of the last start on the operator's word, or `rescue` since
     trusted_starts: list[TrustedStart] = []
     restoring: list[int] = []  # the shards that have not been whole since the restore
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
@@ -49,6 +49,11 @@ class Losses(Struct):
     def trust(self, position: int, proven_through: int) -> None:
         self.trusted_starts.append(TrustedStart(max(self.latest_at, self.trusted_at), position, proven_through))
         self.trusted_at = position
+
+    def rescue(self, position: int) -> None:
+        """What a fork had logged comes in only here. Trusted folders may lack those writes, so it counts as earlier."""
+        if self.trusted_at:
+            self.latest_at = self.trusted_at = position
 
     def restore(self, shards: Iterable[int], position: int, is_newest: bool) -> None:
         """No record is ever deleted, so the newest snapshot has the ids of all earlier ones, unless it is damaged."""

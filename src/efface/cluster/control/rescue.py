@@ -28,6 +28,8 @@ def rescued(forked: Iterable[c.Entry]) -> Iterator[c.Entry]:
                 taken = [pair for pair in _pairs(command.subjects) if logged_at.get(pair, 0) <= command.seen]
                 retracted_at |= dict.fromkeys(taken, entry.position)
                 commands.append(replace(command, seen=min(command.seen, before)))
+            elif isinstance(command, c.LogSubjects | c.LogReached):
+                commands.append(replace(command, is_rescued=True))
             elif isinstance(command, c.Irrevocable):
                 commands.append(command)
         if commands:

@@ -167,6 +167,8 @@ class ClusterState(Keyring, Struct):
                     restored = self.snapshots.by_id.get(self.snapshots.restoring)
                     is_newest = restored is not None and restored.number == self.snapshots.taken
                     self.losses.restore(range(len(self.shards)), self.position, is_newest)
+            case c.LogSubjects() | c.LogReached() if command.is_rescued:
+                self.losses.rescue(self.position)
             case c.Uncompared():
                 self.losses.owe_merge(command.shard, self.shards[command.shard], command.peers)
             case c.Outdated():
@@ -322,6 +324,10 @@ class ClusterState(Keyring, Struct):
         for key, tenant in self.tenants.items():
             if tenant.flipped_at and not tenant.gone:
                 tenant.handing_over, self.spreading[key] = tenant.shards, None
+        if len(self.nodes) > REPLICAS:  # so a replica may have come to the node since, and would pass for an empty one
+            used = {number for tenant in self.tenants.values() if not tenant.gone for number in tenant.shards}
+            self._unsettle(command.node, lacking := sorted(used.intersection(command.lacks)), suspect=True)
+            regrouping.strike(self, command.node, lacking)
 
     def _handed_over(self, command: c.HandedOver) -> None:
         tenant = self.tenants[command.tenant]

@@ -1,0 +1,19 @@
+# After a trusted start, a replica that had moved since the backup passed for whole though it was empty
+
+**Found by** a tester (a model), on real nodes, with `02_trusted_empty_replica_wipes_shard.py`.
+
+**How it showed.** Six nodes were backed up, and one was removed. The backups were started with `--trust-disk`, two of them 30 s late.
+Half of the tenants lost every record, in a cluster that said `healthy`.
+
+**Cause.** The log had given a shard to a node whose backup had nothing of it. That node stayed trusted, and copied its emptiness to
+spares. The late nodes then found two trusted replicas, and destroyed their keys before they were merged.
+
+**Fix.** A trusted node becomes suspect in each shard that has a tenant and of which it has no folder. The shard then waits for its other
+members, and merges them. A cluster that has never had more than three nodes is left as it was, since no replica moves there.
+
+**Test.** `test_a_replica_that_has_come_to_a_node_since_its_backup_does_not_pass_for_an_empty_one`
+
+**Cost.** If such a shard was truly empty and another member never returns, it now needs a `give-up`.
+
+**Left, by reading.** A folder that was copied while its replica was still being filled passes for whole. And a node on an old disk
+destroys its key as soon as two others are trusted, though a merge is owed to it. Making it wait for that merge was not tried.
