@@ -1,13 +1,42 @@
-"""Nodes whose data keys were dealt after the backup from which a cluster starts."""
+"""The data keys of nodes that come after others have started from a backup, and so are not trusted."""
 
 import asyncio
 
 from efface.cluster.control.refills import is_emptied
 from efface.cluster.etcd.calls import Standing
+from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import trust_old_folders
+
+
+async def start_from(shop, backup, late, delay_s):
+    trust_old_folders(shop, backup)
+    machines = [shop.world.machines[name] for name in late]
+    for machine in machines:
+        machine.kill()
+        machine.standing, machine.disk_is_current = Standing(), False
+    await asyncio.sleep(delay_s)
+    for machine in machines:
+        machine.start()
+
+
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_a_backup_that_starts_late_keeps_its_key_until_its_writes_are_merged(shop):
+    await shop.store(record("early", "text"))
+    behind, *ahead = sorted(shop.shards[0].members)
+    shop.world.machines[behind].kill()
+    await shop.store(record("late", "text"))
+    backup = Backup(shop.world)
+    shop.world.machines[behind].start()
+    await shop.settle()
+    await shop.erase("nobody")  # so that the bundle has it in sync again
+    await start_from(shop, backup, ahead, 30)
+    need(behind in shop.shards[0].trusted and len(shop.shards[0].trusted) > 1, "a spare to copy the old replica")
+    await shop.certificate(await shop.erase("nobody else"))
+    await shop.settle()
+    assert await shop.found("text") == ["early", "late"]
 
 
 @simulated(shards=6, evict_after_s=20.0)
@@ -23,14 +52,7 @@ async def test_a_shard_that_is_given_up_waits_for_no_node_whose_key_is_beyond_re
     await reach("two shards to move", lambda: sum({"n4", "n5"} < set(one.holders) for one in shards(shop)) == 2)
     await shop.settle()
     await shop.erase("nobody")  # so that the bundle has the moves
-    trust_old_folders(shop, backup)
-    late = [shop.world.machines[name] for name in ("n3", "n4", "n5")]
-    for machine in late:  # the others run by then, so these are not trusted
-        machine.kill()
-        machine.standing, machine.disk_is_current = Standing(), False
-    await asyncio.sleep(1)
-    for machine in late:
-        machine.start()
+    await start_from(shop, backup, ("n3", "n4", "n5"), 1)
     await reach("two shards to be lost", lambda: len(lost(shop)) == 2)
     await asyncio.sleep(5)
     for number in lost(shop):
