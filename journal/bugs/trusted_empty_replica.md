@@ -15,5 +15,5 @@ members, and merges them. A cluster that has never had more than three nodes is 
 
 **Cost.** If such a shard was truly empty and another member never returns, it now needs a `give-up`.
 
-**Left, by reading.** A folder that was copied while its replica was still being filled passes for whole. And a node on an old disk
-destroys its key as soon as two others are trusted, though a merge is owed to it. Making it wait for that merge was not tried.
+**Left, by reading.** A folder that was copied while its replica was still being filled passes for whole. The keys that went before the
+merge are a bug of their own.

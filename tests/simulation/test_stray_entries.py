@@ -115,3 +115,11 @@ async def test_old_folders_with_a_stray_entry_wait_unless_they_are_trusted(shop)
     *_, log = await start_from_copies(shop, ())
     assert not await within(60, lambda: shop.is_stored(record("c", "word")))
     assert (await bundled_log(shop.world))[: len(log)] == log
+
+
+@simulated()
+async def test_two_trusted_folders_that_leave_a_stray_entry_do_not_wait_for_the_third(shop):
+    await start_from_copies(shop, ("n1", "n3"))
+    shop.lose("n2")
+    assert await within(60, lambda: shop.has_text("a", "word"))
+    assert await shop.found("word") == ["a"]

@@ -386,8 +386,8 @@ class Log:
         for erase in c.decode(rescued).commands if rescued else ():
             await insist(partial(self.propose, [erase], here=True))
         replaced = not self._disk_is_current
-        old_disk, stray_key = replaced or bool(rescued), replaced and env.settings.encrypt
         trusted = standing.trusted or standing.was_trusted
+        old_disk, stray_key = replaced or (bool(rescued) and not trusted), replaced and env.settings.encrypt
         doubted = standing.unvouched or trusted
         is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
         lacks = replica_keys.missing_replicas(env.disk, config.shards)
