@@ -6,6 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
 from tests.damage import DAMAGES, deleted, flipped, zeroed
 from tests.set_up import need
 from tests.simulation.plain import record, summary
@@ -130,6 +131,28 @@ async def test_a_sound_replica_that_had_fallen_behind_is_not_overwritten(shop, d
         await shop.give_up_first_shard()
     await shop.settle()
     assert await shop.found("words") == NAMES
+
+
+@pytest.mark.parametrize("step", [c.GiveUp, c.Emptied, c.Refilled])
+@simulated()
+async def test_a_shard_that_is_given_up_comes_back_though_all_nodes_restart_meanwhile(shop, step):
+    def is_logged():
+        return any(isinstance(each, step) for raw in shop.world.etcd.entries.raw for each in c.decode(raw).commands)
+
+    await fill(shop)
+    await shop.snapshot()
+    await shop.other("neighbour").store(record("late", "text"))
+    restart_all(shop, deleted)
+    await reach("the shard to be lost", lambda: is_lost(shop))
+    giving_up = asyncio.create_task(shop.give_up_first_shard())
+    await reach(step.__name__, is_logged, 0.001)
+    giving_up.cancel()
+    restart_all(shop)
+    await asyncio.sleep(30)
+    assert not await is_lost(shop)
+    await shop.settle()
+    assert await shop.found("words") == NAMES
+    assert await shop.other("neighbour").found("text") == ["late", "r"]
 
 
 @simulated()

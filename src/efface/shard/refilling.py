@@ -41,6 +41,11 @@ async def admit_again(replica: Replica) -> None:
                 del keys[:used]
             await asyncio.sleep(0)
         await replica.sync({slice_: False})
+    for slice_ in list(replica.damaged):  # what they lack is given up, and a restart must not report it as a new loss
+        await replica.forget_damage(slice_)
+    replica.require_open()
+    if replica.is_listed_incomplete:
+        await replica.report_damage()
 
 
 def _outdated(slice_: Slice, bucket: int) -> list[bytes]:

@@ -51,7 +51,7 @@ class Replica:
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
-        self.damaged: list[Slice] = []  # until it is whole again, their files must go on showing that
+        self.damaged: list[Slice] = []  # until it is whole again or given up, their files must go on showing that
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
@@ -212,6 +212,12 @@ class Replica:
 
     async def report_damage(self) -> None:
         await self._declare_suspect(synced=True, lacks_items=self.lacks_items)
+
+    async def forget_damage(self, slice_: Slice) -> None:
+        """Afterwards its files no longer show it."""
+        if not slice_.closed:
+            await purge(slice_)
+        self.damaged = [each for each in self.damaged if each is not slice_]
 
     def _tenants_on_disk(self) -> list[bytes]:
         found = [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]

@@ -5,7 +5,7 @@ from typing import NoReturn
 
 from efface.base.tasks import attempt, every, together
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.purge import compact, is_sparse, needs_purge, purge
+from efface.engine.purge import compact, is_sparse, needs_purge
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
@@ -63,9 +63,7 @@ async def sweep(store: Store) -> NoReturn:
         """As soon as a replica is whole again, or its next start would report it anew."""
         for replica in store.replicas.values():
             while replica.damaged and replica.open and store.env.node in replica.shard.trusted:
-                if not (slice_ := replica.damaged[0]).closed:
-                    await purge(slice_)
-                replica.damaged = [each for each in replica.damaged if each is not slice_]
+                await replica.forget_damage(replica.damaged[0])
 
     positions = [store.state.position]
     await asyncio.sleep(1.0)
