@@ -12,8 +12,10 @@ from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.archive_faults import flip
+from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_bystanders import trust_old_folders
 from tests.simulation.test_given_up_moves import NAMES, give_up, held_by
 from tests.simulation.test_stray_records import rebuild_as_an_earlier_release
 from tests.simulation.test_unlogged_subjects import earlier_release, gain_after_a_snapshot
@@ -43,6 +45,18 @@ async def test_a_give_up_keeps_a_person_whom_a_record_gained_under_an_earlier_re
     shop.lose(*shop.shards[0].members)
     await shop.give_up_first_shard()
     await reach("the shard to serve", lambda: shop.has_text("other", "text"))
+    await shop.certificate(await shop.erase("lin"))
+    assert not await shop.found("secret")
+
+
+@known_bug("unlogged_subjects_on_trusted_folders")
+@simulated()
+async def test_trusted_folders_keep_a_person_whom_a_record_gained_just_before_the_upgrade(shop):
+    with earlier_release():
+        await shop.store(record("r", "secret", who="bob"))
+        backup = Backup(shop.world)
+        await shop.store(record("r", "secret", who="lin"))
+    trust_old_folders(shop, backup)
     await shop.certificate(await shop.erase("lin"))
     assert not await shop.found("secret")
 

@@ -13,6 +13,12 @@ from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 
+UNLOGGED = (
+    "--trust-disk cannot accept these data folders. The release that wrote them ran on afterwards, and did not log"
+    " which people their records gained, so erased records could come back. Put later folders back, or restore from"
+    " a snapshot"
+)
+
 
 class Contradicted(ArchiveError):
     """The bundle was read, and shows that this node must not act. No word of its peers outweighs that."""
@@ -88,11 +94,13 @@ class Site:
         log = self._log
         if tail.position > log.tip.position:
             await log.fetch(tail.position)
-        if tail.position > log.tip.position:
-            async for page in bundle.pages(tail, log.tip.position):
+        if tail.position > (own := log.tip.position):
+            async for page in bundle.pages(tail, own):
                 first = c.decode(page[0])
                 if first.previous != log.archive.link(first.position - 1):
                     return False
+                if trusted and own and first.format == 1:  # with no log of its own, the folder may be of any age
+                    raise Behind(UNLOGGED)
                 if trusted:
                     log.take(page)
                 elif tail.position > log.tip.position:
