@@ -159,6 +159,40 @@ def test_reembed_embeds_an_artifact_whose_rebuild_keeps_failing(rebuild):
     script()
 
 
+@pytest.mark.parametrize("event", ["it has no vector", "a record is edited", "a parent is built"])
+def test_reembed_embeds_the_text_whatever_has_queued_the_build_that_fails(event):
+    @alone
+    async def script(clients):
+        plain, above = Plain(clients), s.Parent(record="r")
+        await plain.store(record("r", BAD if event == "a parent is built" else "card number"))
+        if event == "a parent is built":
+            await plain.store(s.Artifact("p", "summary", [above], "daily", "card number", vector_of("p")))
+            above = await parent(plain, "p")
+        vector = None if event == "it has no vector" else vector_of("old model")
+        await plain.store(s.Artifact("s", "summary", [above], "summary", "posted", vector))
+        if vector:
+            await plain.reembed()
+        if event == "a parent is built":
+            await plain.store(record("r", BAD, meta={"is": "changed"}))
+            await plain.store(s.Artifact("p", "summary", [s.Parent(record="r")], "daily"))
+            await plain.complete(*(job for job in await plain.lease("embed") if job.inputs[0].text == BAD))
+            await asyncio.sleep(1)
+            assert await plain.complete(*await plain.lease("daily")) == ["stored"]
+        else:
+            await plain.store(record("r", BAD))
+            await plain.ask("condense")
+        if not vector:
+            await plain.reembed()
+        await plain.work(90, lambda jobs: all(job.recipe == "embed" or job.inputs[0].text != BAD for job in jobs))
+        new = np.array(vector_of("posted"))
+        assert (await plain.ask("get_artifact", id="s")).vector == pytest.approx(new / np.linalg.norm(new), abs=1e-5)
+        assert "s" in await plain.set_aside()
+        await plain.ask("retry_jobs", s.RetryJobs())
+        await plain.serve()
+
+    script()
+
+
 @pytest.mark.parametrize("event", ["reembed", "post"])
 @pytest.mark.parametrize("is_mended", [False, True])
 def test_a_build_that_waits_to_be_set_aside_is_tried_again(event, is_mended):

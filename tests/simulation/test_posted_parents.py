@@ -40,6 +40,20 @@ async def test_a_post_in_place_of_a_build_rebuilds_the_roll_up_that_went_on_with
 
 
 @simulated()
+async def test_a_posted_vector_rebuilds_the_roll_up_that_went_on_when_its_embedding_was_set_aside(shop):
+    await shop.store(record("r", "text"))
+    await shop.store(s.Artifact("day", "summary", [s.Parent(record="r")], "daily", "hard"))
+    await shop.reembed()  # which queues its embedding
+    await shop.serve(refuses="hard")
+    await shop.store(summary("month", [], None, s.Parent(artifact="day", version=1)))
+    [first] = await reach("the roll-up's build", lambda: shop.lease("summary"))
+    assert await shop.complete(first) == ["stored"] and not first.inputs[0].vector
+    await post_day(shop, "hard")
+    [second] = await shop.work(10)
+    assert second.inputs[0].vector
+
+
+@simulated()
 async def test_a_post_over_a_summary_that_is_up_to_date_leaves_its_roll_up(shop):
     await post_day_and_month(shop)
     await post_day(shop, "in other words")

@@ -45,8 +45,14 @@ def _marked(artifact: Item, **marks: bool) -> Item:
 
 def left_to_build(artifact: Item) -> Item:
     """After reembed. It is marked if its new vector depends on a build."""
-    is_served = any(chunk.text and chunk.vector for chunk in body_of(artifact).chunks)
-    return _marked(artifact, outdated=True) if is_served and artifact.head.job != EMBED else artifact
+    return _marked(artifact, outdated=True) if has_text(artifact) and artifact.head.job != EMBED else artifact
+
+
+def _to_build(artifact: Item, recipe: str) -> Item:
+    """In place of any embedding. One that was to replace a vector is reembed's, and is left to the build."""
+    is_reembedded = artifact.head.job == EMBED and any(chunk.vector for chunk in body_of(artifact).chunks)
+    queued = _with_job(artifact, recipe)
+    return left_to_build(queued) if is_reembedded else queued
 
 
 def early(artifact: Item) -> Item:
@@ -65,10 +71,10 @@ def _is_early(artifact: Item) -> bool:
     return artifact_detail(body_of(artifact).detail).early
 
 
-def _lacks_build(artifact: Item) -> bool:
-    """Whether one is due or set aside, or will be when its embedding has ended."""
+def _is_unfinished(artifact: Item) -> bool:
+    """Whether its job is set aside, or a build is due or follows its embedding."""
     own = artifact_detail(body_of(artifact).detail)
-    return artifact.head.job.removeprefix(SET_ASIDE) not in ("", EMBED) or own.behind or own.outdated
+    return artifact.head.job not in ("", EMBED) or own.behind or own.outdated
 
 
 def places_to_embed(item: Item) -> list[int]:
@@ -172,19 +178,19 @@ def can_refresh(catalog: Catalog, artifact: bytes) -> bool:
 def to_refresh(slice_: Slice, artifact: Item) -> Item | None:
     """With a build queued, since an input has changed. Its content is served until that is done."""
     key, catalog = artifact.head.key, slice_.catalog
-    return _with_job(artifact, catalog.recipes[key]) if can_refresh(catalog, key) else None
+    return _to_build(artifact, catalog.recipes[key]) if can_refresh(catalog, key) else None
 
 
 def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool, embeds_first: bool = False) -> list[Item]:
     """Of an artifact that is about to get new content. Any of them may have gone on without it, if it has none now.
 
     A child that was made from the content that a post replaces stays as it is, unless it lacked its vector, or the post
-    takes the place of a build.
+    takes the place of a build or of an embedding that is set aside.
     With `embeds_first`, one that waits for its embedding is built when that has ended.
     """
     catalog = slice_.catalog
     children = [child for child in catalog.children.get(artifact, ()) if can_refresh(catalog, child)]
-    if children and is_posted and catalog.readable(artifact) and not _lacks_build(slice_.stored(artifact)):
+    if children and is_posted and catalog.readable(artifact) and not _is_unfinished(slice_.stored(artifact)):
         children = [
             child
             for child in children
@@ -193,6 +199,6 @@ def children_to_refresh(slice_: Slice, artifact: bytes, is_posted: bool, embeds_
     return [
         _marked(slice_.stored(child), behind=True)
         if embeds_first and catalog.waiting.get(child) == EMBED
-        else _with_job(slice_.stored(child), catalog.recipes[child])
+        else _to_build(slice_.stored(child), catalog.recipes[child])
         for child in children
     ]
