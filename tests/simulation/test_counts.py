@@ -19,7 +19,7 @@ from efface.erasure.custodian import NodeCustodian
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
 from tests.set_up import need
-from tests.simulation.plain import record
+from tests.simulation.plain import record, summary
 from tests.simulation.scripted import SlowLog, Tenant, reach, simulated
 
 ADAS = [record(f"r{n}", "text", who="ada") for n in range(40)]
@@ -295,3 +295,21 @@ async def test_a_preview_tells_a_blocked_typo_from_a_person_and_is_never_wrong_d
     await reach("both erasures to be complete", are_complete, 0.001)
     assert said <= {(True, False), (True, None), (None, False), (None, None)}
     assert await found() == (True, False)
+
+
+@simulated(nodes=1)
+async def test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again(shop):
+    await shop.store(*(record(name, "text", who=name) for name in ("ada", "ben", "cy")))
+    await shop.store(summary("s", ["ada", "ben", "cy"], "text"))
+    for name, copies in ("ada", 1), ("ben", 0):
+        removed = (await shop.certificate(await shop.erase(name)))["removed"]
+        assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (copies, copies)
+
+
+@simulated(nodes=1)
+async def test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data(shop):
+    await shop.store(record("r", "text", who="ada"))
+    await shop.store(summary("profile", ["r"], "text"))
+    await shop.certificate(erasure := await shop.erase("ada"))
+    page = await shop.ask("report", id=erasure)
+    assert "drew on nothing else does not come back" in page and "drew on other data" not in page

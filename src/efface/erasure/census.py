@@ -219,6 +219,6 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
                         jobs + lost[1],
                     )
     reached |= catalog.ancestry.reached(numbers) if numbers else set()
-    built = [key for key in reached if (head := catalog.heads.get(key)) and head.version]
+    built = [key for key in reached if (head := catalog.heads.get(key)) and head.chunks and not head.purged]
     copies = [records, chunks, phrases, jobs, len(built), sum(key in catalog.recipes for key in built), 0]
     yield _Count(asked.position, copies, is_shared)
