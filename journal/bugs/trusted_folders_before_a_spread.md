@@ -10,7 +10,7 @@ with `03_trusted_strays_free_erased_ids.py` that their erased ids could be writt
 **Cause.** The bundle gave back the new ranges, and the folders had the records on the old shard.
 
 **Fix.** A trusted start marks every tenant that has ever moved a range. Each primary of its shards gives what it has of other shards'
-ranges to their owners, which keep the records that they lack. It then leaves remote records as a move does, and logs `HandedOver`.
+ranges to their owners, which keep the records that they lack or have in an older version. It then leaves remote records as a move does, and logs `HandedOver`.
 Until all have, the tenant's gate is closed, its records take no write, its ranges stand still, and no erasure's count of it is exact.
 
 | Rejected | Why |
@@ -19,6 +19,10 @@ Until all have, the tenant's gate is closed, its records take no write, its rang
 | Put the ranges back, as a restore does | The log does not say how old each folder is |
 | Refuse the start | One tenant's spread would shut out an operator who has no snapshot |
 | Hand them over while the tenant is served | A get would miss them meanwhile, and a search could give them twice |
+
+**A bug of the fix.** At first an owner took only the records that it lacked. A tester (a model) showed with `01_hand_over_drops_newer_version.py`
+that an owner which was given up then kept its snapshot's older versions, and the only newer copies were destroyed. Versions are now
+compared, unless the owner's record is erased. The first shard never takes a range, so no lineage holds the number that is replaced.
 
 **Tests.** `tests/simulation/test_trusted_spreads.py`
 

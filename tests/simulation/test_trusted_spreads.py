@@ -144,6 +144,26 @@ async def test_a_give_up_of_the_owner_ends_the_wait(shop):
     await check_only_hers_are_gone(shop)
 
 
+@simulated(nodes=9, shards=2, evict_after_s=5.0)
+async def test_an_owner_that_is_given_up_gets_the_edits_that_its_snapshot_lacks(shop):
+    await back_up(shop)
+    await shop.store(*(record(name, "edited", who="cy") for name in OTHERS))
+    backup = Backup(shop.world)
+    await shop.spread(2)
+    with mock.patch("efface.shard.spread.taking._take", side_effect=Unavailable("held up")):
+        await trust(shop, backup)
+        await shop.status_after(5, await shop.erase("ann"))
+        shop.lose(*shop.shards[1].holders)
+    await give_up(shop, 1)
+    await reach("the hand-over", lambda: not shop.world.etcd.state.spreading)
+    await shop.settle()
+    assert (await shop.found("plain secret"), await shop.found("edited")) == ([], OTHERS)
+    await shop.certificate(await shop.erase("cy"))
+    assert await shop.found("plain edited digest") == []
+    running = (machine for machine in shop.world.machines.values() if machine.name in shop.shards[1].holders)
+    assert not any(inspection.remains(machine, ["plain", "edited"]) for machine in running)
+
+
 @simulated(**REGROUPING)
 async def test_a_regrouping_long_after_a_trusted_start_brings_no_record_of_a_range_that_has_moved(shop):
     await trust(shop, Backup(shop.world))

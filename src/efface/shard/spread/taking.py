@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, Kind
+from efface.base.items import Head, Item, Kind
 from efface.engine.catalog import SUMMARISED
 from efface.engine.slice import steps
 from efface.shard import calls
@@ -51,11 +51,17 @@ async def take_moved(primary: Primary, call: TakeMoved) -> None:
 
 
 async def take_strays(primary: Primary, call: TakeStrays) -> None:
-    """Only those that it lacks: what it has was copied here from them, or written since."""
+    """Those that it lacks, or has in an older version, as from a snapshot. What has died here stays dead."""
+
+    def is_lacking(head: Head) -> bool:
+        if (known := slice_.catalog.heads.get(head.key)) and known.kind is Kind.RECORD:
+            return known.version < head.version and not slice_.is_erased(known)
+        return True
+
     await primary.writable()
-    state, heads = primary.state, primary.slice(call.tenant).catalog.heads
+    state, slice_ = primary.state, primary.slice(call.tenant)
     tenant = state.tenants[call.tenant]
-    lacking = [item for item in call.items if not (known := heads.get(item.head.key)) or known.kind is not Kind.RECORD]
+    lacking = [item for item in call.items if is_lacking(item.head)]
     if lacking and not primary.may_grow:
         raise Unavailable(f"shard {call.shard} has no room for more records")
     call = replace(call, items=lacking)
