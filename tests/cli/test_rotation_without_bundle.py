@@ -7,6 +7,7 @@ from efface.cli.exits import Exit
 from efface.cli.main import main
 from efface.client import Client, Record
 from efface.node.local import LocalCluster
+from tests.snapshots.living import mount_again
 
 
 def test_rotating_the_token_in_use_says_that_a_restore_could_undo_it_and_how_to_finish(tmp_path, monkeypatch):
@@ -32,5 +33,5 @@ def test_rotating_the_token_in_use_says_that_a_restore_could_undo_it_and_how_to_
         assert rotation.exit_code == Exit.UNAVAILABLE
         assert "recovery bundle" in rotation.output or "a restore could undo" in rotation.output
         assert f"efface token revoke {old}" in rotation.output
-        away.rename(cluster.folder / "recovery")
+        mount_again(away, cluster.folder / "recovery")
         assert efface("token", "revoke", old, "--yes", "--retry", "120").exit_code == 0

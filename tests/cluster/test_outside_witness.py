@@ -10,7 +10,7 @@ from efface import Client
 from efface.base.errors import Unavailable
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster
-from tests.snapshots.living import QUICK, erase, ticket, until
+from tests.snapshots.living import QUICK, erase, mount_again, ticket, until
 from tests.snapshots.test_restore import restored
 
 NODES = range(3)
@@ -88,7 +88,7 @@ def test_a_restore_keeps_every_acknowledged_erasure_and_shuts_out_a_cluster_that
             client.erase("acme", "unlucky")
         assert not client.get_record("acme", "id-unlucky-end") and client.get_record("acme", "id-kept-end")
         until(lambda: not client.cluster().healthy)
-        (tmp_path / "away").rename(bundle)
+        mount_again(tmp_path / "away", bundle)
         erasures = [client.erase("acme", name).ids[0] for name in names]
         for node in NODES:
             cluster.signal(node, signal.SIGSTOP)

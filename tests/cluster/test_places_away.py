@@ -6,6 +6,7 @@ import sys
 from efface.api import limits
 from tests.cluster.live import once, own_cluster, ticket, within
 from tests.set_up import need
+from tests.snapshots.living import mount_again
 
 
 def test_the_command_hides_whom_it_was_told_to_though_it_gets_no_preview(tmp_path):
@@ -30,6 +31,6 @@ def test_the_command_hides_whom_it_was_told_to_though_it_gets_no_preview(tmp_pat
         assert "nothing was erased" in erase("Eve")  # a preview would have stopped it, for `eve`
         erase("--list", str(people), "--ignore-near")
         for place in places:
-            place.with_suffix(".away").rename(place)
+            mount_again(place.with_suffix(".away"), place)
         assert within(30, lambda: status() != 503)
         assert [status(record) for record in "azeE"] == [404, 404, 200, 200]

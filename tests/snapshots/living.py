@@ -46,6 +46,12 @@ def copy_of(folder, target):
     return shutil.copytree(folder, target, ignore=shutil.ignore_patterns("swaps", "drafts"))
 
 
+def mount_again(aside, place):
+    """As a mount does, it covers the folders that a task under way has made since the place went."""
+    shutil.rmtree(place, ignore_errors=True)
+    aside.rename(place)
+
+
 def checked(certificate, folder):
     """The certificate's custodians, by name, once it has been found valid."""
     parsed = parse(json.dumps(certificate).encode(), Certificate)

@@ -37,9 +37,10 @@ async def write(site: Site, marker: str, pulse: Pulse, is_first: bool) -> None:
     """The first of a turn replaces any, since the head that the turn began with may have been an old one."""
 
     async def write_to(store: ObjectStore) -> None:
+        # Before the marker, so that the swap fails if the place goes meanwhile. A pulse would vouch for a mount point.
+        stored = await store.get(name_of(site.cluster))
         if await store.get(marker) is None:
             raise ArchiveError(f"{store.place} is empty, or no longer the same storage")
-        stored = await store.get(name_of(site.cluster))
         if not is_first and (last := _decode(stored)) and last.turn > pulse.turn:
             raise TakenOver(store.place)
         await store.swap(name_of(site.cluster), msgspec.json.encode(pulse), stored.tag if stored else None)
