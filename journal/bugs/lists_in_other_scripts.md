@@ -21,5 +21,12 @@ begins with a preview, could not erase one.
 
 **Cost.** An import of an id that truly holds such a comma needs `--subject-separator ''`.
 
-**Not mended.** A stored `a@x.org/b@x.org` is near only its first address, since `/` may be part of a mailbox's name. An address
-and a name with no comma between them, as in `ann@x.jp・佐藤`, read as one international address.
+**Two gaps**, which another tester (a model) found in that fix:
+
+| Script | How it showed | Cause and fix | Test |
+| --- | --- | --- | --- |
+| `01_id_before_a_mailbox_is_dropped.py` | `u17、Ann <ann@x.jp>` was imported as Ann alone | The check of a display name read the raw cell. It now reads those marks as ASCII's, so a name that holds `｜` or `؛` needs quotes | `test_a_bad_csv_row_is_reported_by_line_and_the_next_is_read` |
+| `02_address_beside_cjk_marks_is_not_near.py` | `「ann@x.jp」`, `ann@x.jp。` and `ann@x.jp・佐藤` were not near `ann@x.jp` | They read as international addresses. `near_forms` now also takes the addresses between CJK brackets, full stops, and middle dots beside ASCII | `test_an_address_beside_a_cjk_bracket_or_mark_is_near` |
+
+**Not mended.** A stored `a@x.org/b@x.org` is near only its first address, since `/` may be part of a mailbox's name.
+`ann@x.jp・ベン@x.jp` is near both its addresses, but is not refused. A letter beside an address, as in `ann@x.jp様`, reads as part of it.

@@ -63,6 +63,23 @@ def test_an_international_address_is_no_list(address: str) -> None:
     assert near_forms(address) == {address}
 
 
+@pytest.mark.parametrize(
+    "shape",
+    [
+        "\u300c{}\u300d",
+        "\uff62{}\uff63",
+        "\u4f50\u85e4\u3010{}\u3011",
+        "\u3008{}\u3009",
+        "{}\u3002",
+        "{}\u30fb\u4f50\u85e4",
+        "ben@\u4f8b\u3048.jp\u30fb{}",
+        "{}\u30fb\u30d9\u30f3@x.jp",
+    ],
+)
+def test_an_address_beside_a_cjk_bracket_or_mark_is_near(shape: str) -> None:
+    assert near_forms("ann@x.jp") <= near_forms(shape.format("Ann@x.jp"))
+
+
 def test_case_is_folded_in_every_script() -> None:
     assert fold("\u0130nci@x.org") == "inci@x.org"
     assert fold("\u039d\u0399\u039a\u039f\u03a3@x.gr") == fold("\u03bd\u03b9\u03ba\u03bf\u03c2@x.gr")

@@ -101,6 +101,8 @@ def test_a_tickets_subject_line_is_never_taken_for_a_person():
         ("1,ada;ben,x", "may name several people"),
         *((f"1,ada{mark}ben,x", "may name several people") for mark in "\uff0c\uff1b\u3001\u060c"),
         ("1,a@x.jp\u3001,x", "may name several people"),
+        *((f"1,u17{mark}Ann <a@x.jp>,x", "may name several people") for mark in "\uff0c\u3001\u060c\uff5c"),
+        ("1,ben\u061b Ann <a@x.jp>,x", "may name several people"),
         ("1,1.2E+11,x", "spreadsheet"),
         ("1,ada,hello, world", "4 cells for 3 headings"),
         ("1,ada", "2 of the 3 cells"),

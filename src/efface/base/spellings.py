@@ -24,6 +24,8 @@ _PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@(?!.*--)[\w.-]+[A-Za-z]", re.ASCII)
 _LIST_MARK = re.compile(r"[,;\r\n]")
 _OTHER_COMMA = re.compile("[\N{IDEOGRAPHIC COMMA}\N{ARABIC COMMA}\N{ARABIC SEMICOLON}]")
 _BETWEEN_ADDRESSES = re.compile(r"(@[\w.-]+\.[A-Za-z]+)[^\x00-\x7f]+(?=[\w.+-]+@)", re.ASCII)
+# The full stop and the brackets. The middle dot counts only beside ASCII, since names and domains may hold it.
+_CJK_MARK = re.compile(r"[\u3002\u3008-\u3011\u3014-\u301b\u301d-\u301f]|(?<=[!-~])\u30fb|\u30fb(?=[!-~])")
 _WRAPPED = re.compile(
     r"""(?:b(?=['"])|=(?="))?['"`*(<\[{\u00ab\u2018-\u201e]*(.*[^\s'"`*)>\]}\u00bb\u2018-\u201e]).*""", re.S
 )
@@ -90,9 +92,13 @@ def near_forms(subject: str) -> set[str]:
     if _PLAIN.fullmatch(subject):  # nearly every id, on every write
         return {subject.lower()}
     text = with_commas(caseless(subject).strip())
+    forms = _address_forms(text) or {_ZERO_DECIMALS.sub("", _unwrapped(text))}
+    return forms if (spaced := _CJK_MARK.sub(" ", text)) == text else forms | _address_forms(spaced)
+
+
+def _address_forms(text: str) -> set[str]:
     held = [address] if (address := address_of(text)) else list(_addresses(text))
-    forms = {_ASCII_LABEL.sub(_in_unicode, _unwrapped(address)) for address in held}
-    return forms or {_ZERO_DECIMALS.sub("", _unwrapped(text))}
+    return {_ASCII_LABEL.sub(_in_unicode, _unwrapped(address)) for address in held}
 
 
 def _unwrapped(text: str) -> str:

@@ -56,9 +56,10 @@ def may_be_a_list(value: str) -> bool:
     """A display name may hold a comma, as in `Lee, Ann`. Any other mark in it must be in quotes."""
     if spellings.names_several(value):
         return True
+    text = spellings.with_commas(visible(value).replace("\N{ARABIC SEMICOLON}", ";"))
     if spellings.address_of(value):
-        return bool(_LIST_BEFORE_NAME.search(re.sub(_KEPT_WHOLE, "", value.strip())))
-    return bool(_LIST.search(spellings.with_commas(visible(value))))
+        return bool(_LIST_BEFORE_NAME.search(re.sub(_KEPT_WHOLE, "", text.strip())))
+    return bool(_LIST.search(text))
 
 
 def split(value: str, separator: str) -> list[str]:
