@@ -122,6 +122,7 @@ class Slice:
         self.condensing = asyncio.Lock()
         self._confirming = asyncio.Lock()
         self._unhidden: list[bytes] = []
+        self.lacked_subjects = False  # at its load, some that the log knows. shard/regaining.py gives them back
         self.closed = self._failed = False
 
     @property
@@ -152,11 +153,10 @@ class Slice:
             if self.closed:
                 break
             items = [item for item, _ in stored]
-            screened, state = self.context.door.screen(self, items), self.context.state
-            # Subjects, until shard/refilling.py or shard/regaining.py has run.
-            may_lack = self.shard in state.snapshots.refills or state.losses.trusted_at
-            changed = (kept.head for item, kept in zip(items, screened, strict=True) if kept is not item)
-            refused = {head.key: None for head in changed if head.purged or not may_lack}
+            screened = self.context.door.screen(self, items)
+            changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
+            refused = {head.key: None for head in changed if head.purged}
+            self.lacked_subjects |= not all(head.purged for head in changed)
             self._enter(stored, refused, loading=True)
             unsourced |= {item.head.key: at for item, at in stored if self._missing_source(item) is not None}
             if (building is None or building.done()) and self.index.due:

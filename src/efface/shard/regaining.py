@@ -1,4 +1,4 @@
-"""After a start on the operator's word, gives each stored record the subjects that the log knows and its files lack.
+"""Gives each stored record the subjects that the log knows, and that trusted files or those from before a give-up lack.
 
 Every replica does so by itself and keeps the seqnos. So no newer version loses to an old one, and no comparison would
 repair a replica that had left it out. Until it is done, the replica neither answers nor signs.

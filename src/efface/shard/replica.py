@@ -96,8 +96,9 @@ class Replica:
         self.changed.notify()
 
     def doubt_subjects(self, slices: Sequence[Slice]) -> None:
-        if trusted_at := self.state.losses.trusted_at:
-            self.unregained |= dict.fromkeys(slices, trusted_at)
+        trusted_at = self.state.losses.trusted_at
+        if doubted := [slice_ for slice_ in slices if trusted_at or slice_.lacked_subjects]:
+            self.unregained |= dict.fromkeys(doubted, trusted_at)
             self.publish()
 
     def vouch(self) -> None:
