@@ -29,4 +29,5 @@ begins with a preview, could not erase one.
 | `02_address_beside_cjk_marks_is_not_near.py` | `「ann@x.jp」`, `ann@x.jp。` and `ann@x.jp・佐藤` were not near `ann@x.jp` | They read as international addresses. `near_forms` now also takes the addresses between CJK brackets, full stops, and middle dots beside ASCII | `test_an_address_beside_a_cjk_bracket_or_mark_is_near` |
 
 **Not mended.** A stored `a@x.org/b@x.org` is near only its first address, since `/` may be part of a mailbox's name.
-`ann@x.jp・ベン@x.jp` is near both its addresses, but is not refused. A letter beside an address, as in `ann@x.jp様`, reads as part of it.
+`ann@x.jp・ベン@x.jp` is near both its addresses, but is not refused.
+An honorific at the end, as in `ann@x.jp様`, was a lead of that tester, and is now near too. A letter before an address reads as part of it.

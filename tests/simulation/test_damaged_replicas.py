@@ -156,6 +156,19 @@ async def test_a_shard_that_is_given_up_comes_back_though_all_nodes_restart_mean
 
 
 @simulated()
+async def test_a_give_up_counts_on_no_node_that_has_just_died(shop):
+    await fill(shop)
+    await shop.snapshot()
+    restart_all(shop, deleted)
+    await reach("the shard to be lost", lambda: is_lost(shop))
+    shop.lose("n3")
+    await shop.through("n1").give_up_first_shard()
+    await asyncio.sleep(30)
+    assert not await is_lost(shop)
+    assert await shop.found("words") == NAMES
+
+
+@simulated()
 async def test_a_shard_that_is_whole_again_is_not_lost_at_the_next_start(shop):
     await fill(shop)
     await shop.snapshot()

@@ -26,6 +26,7 @@ _OTHER_COMMA = re.compile("[\N{IDEOGRAPHIC COMMA}\N{ARABIC COMMA}\N{ARABIC SEMIC
 _BETWEEN_ADDRESSES = re.compile(r"(@[\w.-]+\.[A-Za-z]+)[^\x00-\x7f]+(?=[\w.+-]+@)", re.ASCII)
 # The full stop and the brackets. The middle dot counts only beside ASCII, since names and domains may hold it.
 _CJK_MARK = re.compile(r"[\u3002\u3008-\u3011\u3014-\u301b\u301d-\u301f]|(?<=[!-~])\u30fb|\u30fb(?=[!-~])")
+_HONORIFIC = re.compile(r"(?<=[a-z])[\u3040-\ud7af]+\Z")  # no top-level domain mixes these letters with ASCII
 _WRAPPED = re.compile(
     r"""(?:b(?=['"])|=(?="))?['"`*(<\[{\u00ab\u2018-\u201e]*(.*[^\s'"`*)>\]}\u00bb\u2018-\u201e]).*""", re.S
 )
@@ -93,7 +94,8 @@ def near_forms(subject: str) -> set[str]:
         return {subject.lower()}
     text = with_commas(caseless(subject).strip())
     forms = _address_forms(text) or {_ZERO_DECIMALS.sub("", _unwrapped(text))}
-    return forms if (spaced := _CJK_MARK.sub(" ", text)) == text else forms | _address_forms(spaced)
+    spaced = _HONORIFIC.sub("", _CJK_MARK.sub(" ", text))
+    return forms if spaced == text else forms | _address_forms(spaced)
 
 
 def _address_forms(text: str) -> set[str]:

@@ -6,7 +6,8 @@ from collections.abc import Collection
 from efface.api import schemas as s
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
-from efface.base.net.rpc import Call
+from efface.base.net.rpc import Address, Call
+from efface.base.notices import Knock
 from efface.base.tasks import attempt, attempt_all, every
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -105,6 +106,7 @@ class LostShards:
                 problem = f"a shard needs {state.min_disks} sound nodes; add or start one first"
                 raise Refused(409, "too_few_nodes", problem)
             epoch, copies = state.shards[number].epoch, tuple(n for n in self._copies(number) if n not in keyless)
+            await self._require_up(sorted({*homes, *copies} - self._health.away_s.keys()))
             command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, copies)
             position = await self._mirror.propose(command)
             if state.losses.reloaded_at.get(number) != position:
@@ -116,6 +118,12 @@ class LostShards:
             return self._describe(number, refill)
         up = [name for name in state.shards[number].in_sync if name not in self._down()]
         raise Refused(409, "replica_up", f"shard {number} is not lost: it has a replica up, on {', '.join(up)}")
+
+    async def _require_up(self, nodes: list[str]) -> None:
+        """The refill waits for each, and one that has just died does not count as away yet."""
+        answers = await attempt_all(self._env.net.call(Address(name, "log"), Knock(), PROBE_S) for name in nodes)
+        if silent := [name for name, answer in zip(nodes, answers, strict=True) if not answer]:
+            raise Unavailable(f"this node cannot tell now whether these nodes are up: {', '.join(silent)}")
 
     async def _keyless(self, number: int) -> list[str]:
         """The nodes that can open no replica until they are revoked, which waits for this shard to be whole."""
