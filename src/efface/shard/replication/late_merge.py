@@ -10,15 +10,14 @@ from efface.engine.slice import Slice
 
 
 def fitting(slice_: Slice, items: list[Item], artifacts: bool) -> list[Item]:
-    """A range may have moved, and an id may have been given another number. A hand-over waits for this merge."""
+    """A range may have moved, and an id may have been given another number."""
     tenant = slice_.context.state.tenants[slice_.tenant]
 
     def fits(item: Item) -> bool:
         head = item.head
         if head.kind is Kind.ARTIFACT:
             return artifacts and slice_.catalog.knows_all(decode(head.sources))
-        is_wanted = slice_.shard in tenant.handing_over or tenant.shard_of(head.key) == slice_.shard
-        return head.kind is Kind.REMOTE_RECORD or is_wanted
+        return head.kind is Kind.REMOTE_RECORD or tenant.shard_of(head.key) == slice_.shard
 
     return list(filter(fits, items))
 

@@ -222,7 +222,7 @@ class Primary:
     @property
     def _is_merging_late(self) -> bool:
         """A holder that is away is not waited for. It gets no stub, and its living copy wins when it is merged."""
-        return any(node in self._links and not self._links[node][0].reconciled for node in self.unmerged())
+        return any(node in self._links and not self._links[node][0].reconciled for node in self._unmerged())
 
     def _to_merge(self) -> list[str]:
         return list(filter(self.state.usable, self._others(merged_from(self.replica.shard, self.state.min_disks))))
@@ -236,7 +236,7 @@ class Primary:
             self._progress.notify()
         while not self._whole:
             await self._progress.wait(1.0)
-        if link.node in (*self.unmerged(), *self.replica.uncompared) and not link.merged:
+        if link.node in (*self._unmerged(), *self.replica.uncompared) and not link.merged:
             while link.node not in self.replica.uncompared and not self.replica.is_vouched:
                 await self._progress.wait(1.0)
             for artifacts in False, True:  # an artifact is judged by its sources
@@ -267,7 +267,7 @@ class Primary:
             self.replica.apply(tenant, newer)
             self._send(slice_, calls.Change(tenant, [], []), 0)
 
-    def unmerged(self) -> list[str]:
+    def _unmerged(self) -> list[str]:
         """After a start with a bare majority, or of a replica that went on alone (cluster/control/losses.py)."""
         nodes = self.state.losses.unmerged.get(self.replica.number, ())
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
@@ -280,7 +280,7 @@ class Primary:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
             self.env.node
         ] * self._whole
-        if merged := [node for node in self.unmerged() if node in reconciled]:
+        if merged := [node for node in self._unmerged() if node in reconciled]:
             await self.committed()
             await self.mirror.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
 
@@ -289,7 +289,7 @@ class Primary:
             shard, links = self.replica.shard, [link for link, _ in self._links.values()]
             silent = [link.node for link in links if link.tick()]
             silent += [node for node in self._failing_disks() if node not in silent]
-            owed, answering = [*self._to_merge(), *self.unmerged()], len(shard.members) - len(silent)
+            owed, answering = [*self._to_merge(), *self._unmerged()], len(shard.members) - len(silent)
             available = await recruiting.available(self.replica, self._probations, owed, answering)
             reconciled = [link.node for link in links if link.reconciled] + [self.env.node] * self._whole
             me, unfit = self.env.node, self.env.notices.unfit
@@ -302,7 +302,7 @@ class Primary:
                 reconciled,
                 available,
                 unfit,
-                self.unmerged(),
+                self._unmerged(),
             )
             if heir := self._relief():
                 change = steer(self.replica.number, shard, heir, self.state.min_disks, [me], [], [])

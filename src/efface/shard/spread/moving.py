@@ -132,8 +132,6 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
 async def _hand_over(primary: Primary, key: bytes) -> None:
     tenant, trusted_at, shard = primary.state.tenants[key], primary.state.losses.trusted_at, primary.replica.number
     await primary.writable()
-    if primary.unmerged():  # folders that have yet to come may have more of those records
-        return
     if slice_ := primary.replica.find(key):
         arriving = set() if tenant.has_flipped else slice_.guests()
         keys = [record for record in misplaced(slice_) if record not in arriving]

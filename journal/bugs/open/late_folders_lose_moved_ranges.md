@@ -1,0 +1,23 @@
+# A trusted folder that comes late is merged without its records of ranges that have moved
+
+**Found by** a tester (a model), with `02_late_backups_lose_moved_ranges.py`. It is a gap in [the hand-over](../trusted_folders_before_a_spread.md).
+
+**How it showed.** One of four nodes missed some writes, all folders were backed up, and the tenants spread. Two backups were
+started with `--trust-disk`, and the two with those writes 45 s later. The writes in the moved range were gone, and the cluster was healthy.
+
+**Cause.** The shard handed over what the lagging folder had, and logged that it was done. The late merge then dropped each record
+of another shard's range.
+
+**What was tried.** A shard handed over only once no holder was left to merge, and until then a late merge took those records too.
+That cured the script, and was undone, since its tester (a model) found two new bugs in it:
+
+- A folder that had survived, and was newer than the backups, was now merged before the hand-over. Its remote records replaced the
+  moved records, whose only copies those were. That is a loss with all backups started at once.
+- With `encrypt=false` an absent node is never revoked, so with two of three folders the tenant was never served.
+
+A cure must keep a remote record from replacing a record that is yet to be handed over, and must not wait for absent nodes: each late
+merge would open the hand-over again, which needs a new command in the log. No time was left to build and test that.
+
+**Meanwhile.** Start all backups at the same time.
+
+**Test.** `tests/known_bugs/test_late_folders.py`
