@@ -1,8 +1,12 @@
 """Real nodes, of which one loses its data folder while it runs, or cannot load it."""
 
+import os
+import signal
+
 from efface import Client
 from efface.api.schemas import Chunk, Record
 from efface.node.local import LocalCluster
+from tests.cluster.test_sick_nodes import pid_of
 from tests.cluster.traffic import wait_for
 
 SETTINGS = {
@@ -43,11 +47,12 @@ def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
     ):
         nodes.wait_healthy()
         client.put_records("acme", [Record("ticket", ["ada"], [Chunk("a secret")])])
-        nodes.kill(0)
+        # Not the whole node, whose slow start would count towards its eviction before it could say anything.
+        os.kill(store := pid_of(nodes, 0, "efface-store"), signal.SIGSTOP)
         [replica] = {segment.parents[1] for segment in (nodes.data(0) / "shards").rglob("*.seg")}
         replica.rename(tmp_path / "aside")
         replica.symlink_to(replica)  # so that it cannot be listed
-        nodes.start(0)
+        os.kill(store, signal.SIGKILL)
         wait_for(lambda: "store0 process keeps ending" in " ".join(client.cluster().problems), "the node to say so")
         assert ("n2", "verified") in outcomes_of_erasing(client)
         assert any("revoking n1" in nodes.log_path(node).read_text() for node in (1, 2))
