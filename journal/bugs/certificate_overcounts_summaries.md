@@ -12,7 +12,7 @@ the purge or the build finds that no parent is left.
 
 **Not changed.** `summaries_rebuilt` still counts a summary that is queued and then dropped, so that half of the tester's script
 still fails. To tell it apart, the count would have to read the lineage of each summary, which may be megabytes, or come after the
-purge, which it must precede. The manual says what the number is.
+purge, which it must precede. The manual says what the number is, and the bug is [open](open/dropped_summary_counts_as_rebuilt.md).
 
 **Test.** `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
 `test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data`

@@ -15,5 +15,5 @@ members, and merges them. A cluster that has never had more than three nodes is 
 
 **Cost.** If such a shard was truly empty and another member never returns, it now needs a `give-up`.
 
-**Left, by reading.** A folder that was copied while its replica was still being filled passes for whole. The keys that went before the
+**Left.** A folder that was copied while its replica was still being filled [passes for whole](open/trusted_half_filled_replica.md). The keys that went before the
 merge are a bug of their own.

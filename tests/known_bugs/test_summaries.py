@@ -1,0 +1,36 @@
+"""What is counted and what is retried, of summaries that do not get built."""
+
+from efface.api import schemas as s
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import reach, simulated, within
+
+
+@known_bug("dropped_summary_counts_as_rebuilt")
+@simulated(nodes=1)
+async def test_a_summary_with_no_parent_left_does_not_count_as_rebuilt(shop):
+    await shop.store(record("r", "text", who="ada"))
+    await shop.store(summary("profile", ["r"], "text"))
+    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    need(not (await shop.ask("list_jobs", s.JobsQuery())).waiting, "the summary to go for good")
+    assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (1, 0)
+
+
+@known_bug("retry_misses_a_build_behind_its_embedding")
+@simulated(nodes=1)
+async def test_a_retry_reaches_a_failed_build_whose_text_waits_to_be_embedded(shop):
+    async def fail_until_embedding():
+        for job in await shop.lease("summary"):
+            is_probe = job.inputs[0].kind == "probe"
+            await (shop.complete(job) if is_probe else shop.ask("fail_jobs", s.FailJobs([job.token])))
+        return await shop.lease("embed", lease_s=1)
+
+    await shop.store(record("r", "edited"))
+    await shop.store(summary("s", ["r"], "posted"))
+    await shop.reembed(rebuild=True)
+    await shop.complete(*await shop.lease("embed"))
+    await reach("the build to strike out", fail_until_embedding)
+    await shop.ask("retry_jobs", s.RetryJobs())
+    shop.start_worker()
+    assert await within(30, lambda: shop.has_text("s", "edited"))
