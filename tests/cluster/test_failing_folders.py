@@ -56,3 +56,5 @@ def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
         wait_for(lambda: "store0 process keeps ending" in " ".join(client.cluster().problems), "the node to say so")
         assert ("n2", "verified") in outcomes_of_erasing(client)
         assert any("revoking n1" in nodes.log_path(node).read_text() for node in (1, 2))
+        replica.unlink(missing_ok=True)
+        nodes.wait_healthy()

@@ -35,7 +35,9 @@ class Checkups:
         self._call_backs = CallBacks(env, state, unfit)
         self._probation = Probation()
         self._sickness = ""
-        self._room, self._settled_s = room_on(env.disk), now_s() + SETTLED_S
+        self._room = room_on(env.disk)
+        # A revocation ends a boot too. So a node that is well again must say so before it is revoked once more.
+        self._settled_s = now_s() + min(SETTLED_S, env.settings.evict_after_s / 2)
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
