@@ -6,5 +6,5 @@
   the boot early, and so the next began as sick. This takes an `evict_after_s` of about 10 or less; the default is 3,600.
 - **Fix.** A boot says so for half of `evict_after_s` at most. Sickness still adds up over the boots of a real crash loop.
 - **Not chosen.** Not counting boots that end on purpose: a node that kept restarting itself would then be neither sick nor away, and hold erasures up.
-- **Test.** `test_the_first_node_is_revoked_if_its_store_ends_at_every_start` now also mends the folder and waits for health.
+- **Test.** Both tests of a store that ends at every start, in `tests/cluster/test_failing_folders.py`, now end by waiting for health.
 - **Cost.** None.

@@ -15,5 +15,10 @@ members, and merges them. A cluster that has never had more than three nodes is 
 
 **Cost.** If such a shard was truly empty and another member never returns, it now needs a `give-up`.
 
+**A bug that the fix brought.** Another tester (a model) showed it with `03_new_tenant_and_new_node_stick.py`. A shard that was truly empty at the backup
+had all its replicas doubted, and its merge waited for good for a node that was added since, whose key was gone. Now a node is not doubted in a shard that it has
+held since before the shard's first tenant: nothing was copied to it, so its backup can only lag. Revoking such a keyless node whatever it guards was not chosen,
+since newer folders with its key's shares may yet be found. `test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since` shows it.
+
 **Left.** A folder that was copied while its replica was still being filled [passes for whole](open/trusted_half_filled_replica.md). The keys that went before the
 merge are a bug of their own.

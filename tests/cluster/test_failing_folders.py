@@ -1,12 +1,8 @@
 """Real nodes, of which one loses its data folder while it runs, or cannot load it."""
 
-import os
-import signal
-
 from efface import Client
 from efface.api.schemas import Chunk, Record
 from efface.node.local import LocalCluster
-from tests.cluster.test_sick_nodes import pid_of
 from tests.cluster.traffic import wait_for
 
 SETTINGS = {
@@ -40,6 +36,12 @@ def test_a_node_whose_folder_goes_from_under_it_signs_nothing_and_says_why(tmp_p
         assert "has gone from under the running node" in nodes.log_path(2).read_text()
 
 
+def spoil_replica(nodes, aside):
+    [replica] = {segment.parents[1] for segment in (nodes.data(0) / "shards").rglob("*.seg")}
+    replica.rename(aside)
+    replica.symlink_to(replica)  # so that it cannot be listed
+
+
 def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
     with (
         LocalCluster(tmp_path / "nodes", **SETTINGS) as nodes,
@@ -47,14 +49,27 @@ def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
     ):
         nodes.wait_healthy()
         client.put_records("acme", [Record("ticket", ["ada"], [Chunk("a secret")])])
-        # Not the whole node, whose slow start would count towards its eviction before it could say anything.
-        os.kill(store := pid_of(nodes, 0, "efface-store"), signal.SIGSTOP)
-        [replica] = {segment.parents[1] for segment in (nodes.data(0) / "shards").rglob("*.seg")}
-        replica.rename(tmp_path / "aside")
-        replica.symlink_to(replica)  # so that it cannot be listed
-        os.kill(store, signal.SIGKILL)
-        wait_for(lambda: "store0 process keeps ending" in " ".join(client.cluster().problems), "the node to say so")
+        nodes.kill(0)
+        spoil_replica(nodes, tmp_path / "aside")
+        nodes.start(0)
         assert ("n2", "verified") in outcomes_of_erasing(client)
         assert any("revoking n1" in nodes.log_path(node).read_text() for node in (1, 2))
-        replica.unlink(missing_ok=True)
+        nodes.wait_healthy()  # the revocation has deleted that replica
+
+
+def test_a_node_whose_store_ends_at_every_start_says_so_and_is_well_once_it_has_been_revoked(tmp_path):
+    """The time to its eviction is short only once it has said so, or a slow start would race with that."""
+    with (
+        LocalCluster(tmp_path / "nodes", **SETTINGS | {"evict_after_s": 3600}) as nodes,
+        Client(nodes.client_toml, urls=nodes.urls[1:]) as client,
+    ):
+        nodes.wait_healthy()
+        client.put_records("acme", [Record("ticket", ["ada"], [Chunk("a secret")])])
+        nodes.kill(0)
+        spoil_replica(nodes, tmp_path / "aside")
+        nodes.start(0)
+        wait_for(lambda: "store0 process keeps ending" in " ".join(client.cluster().problems), "the node to say so")
+        client.put_settings({"evict_after_s": SETTINGS["evict_after_s"]})
+        assert ("n2", "verified") in outcomes_of_erasing(client)
+        assert any("revoking n1" in nodes.log_path(node).read_text() for node in (1, 2))
         nodes.wait_healthy()

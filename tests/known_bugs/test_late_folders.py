@@ -1,4 +1,4 @@
-"""Some trusted folders from before a spread are started long after the others."""
+"""Some trusted folders from before a spread are started long after the others, or beside a newer one."""
 
 import asyncio
 
@@ -51,3 +51,19 @@ async def test_folders_that_come_last_give_their_records_of_a_range_that_has_mov
     await reach("the merge", lambda: not shop.world.etcd.state.losses.unmerged)
     assert await served(shop) == EARLY + LATE
     assert await shop.found("text") == EARLY + LATE
+
+
+@known_bug("late_folders_lose_moved_ranges")
+@simulated(nodes=6, shards=2, encrypt=False, evict_after_s=3600.0)
+async def test_a_newer_folder_among_the_trusted_ones_takes_no_record_of_a_range_that_has_moved(shop):
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    await shop.other("neighbour").store(record("r", "text"))
+    await shop.store(*(record(name, "text") for name in EARLY))
+    await shop.snapshot()
+    backup, newer = Backup(shop.world), shop.shards[0].primary
+    await shop.spread(2)
+    await shop.erase("nobody")
+    need(newer not in shop.shards[1].members, "the newer folder to lack the moved range")
+    backup.images[newer] = Backup(shop.world).images[newer]
+    await trust_all_but(shop, backup, ())
+    assert await served(shop) == EARLY

@@ -1,5 +1,6 @@
 """What the tests on real clusters share."""
 
+import errno
 import json
 import shutil
 import time
@@ -48,8 +49,13 @@ def copy_of(folder, target):
 
 def mount_again(aside, place):
     """As a mount does, it covers the folders that a task under way has made since the place went."""
-    shutil.rmtree(place, ignore_errors=True)
-    aside.rename(place)
+    while aside.exists():
+        shutil.rmtree(place, ignore_errors=True)
+        try:
+            aside.rename(place)
+        except OSError as error:
+            if error.errno != errno.ENOTEMPTY:
+                raise
 
 
 def checked(certificate, folder):

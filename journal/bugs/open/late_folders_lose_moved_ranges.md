@@ -18,6 +18,9 @@ That cured the script, and was undone, since its tester (a model) found two new 
 A cure must keep a remote record from replacing a record that is yet to be handed over, and must not wait for absent nodes: each late
 merge would open the hand-over again, which needs a new command in the log. No time was left to build and test that.
 
-**Meanwhile.** Start all backups at the same time.
+**The same loss without that attempt.** If a folder from after the spread is started with `--trust-disk` together with the backups, its remote records
+also win. The tester's `01_newer_folder_drops_moved_records.py --together` lost about 20 of 96 records, and still fails.
+
+**Meanwhile.** Start all backups at the same time, and no newer folder until the spread tenants are served.
 
 **Test.** `tests/known_bugs/test_late_folders.py`

@@ -112,6 +112,7 @@ class _Supervisor:
         self._neighbours = max(1, sum(member.machine == config.me.machine for member in config.founders))
         self._pids: dict[Address, int] = {}
         self._pulses: dict[Address, Pulse] = {}
+        self._held_back: Address | None = None
         self._stuck: set[int] = set()  # pids that have been killed. One that waits for a frozen disk does not end
         self._started: dict[Address, tuple[float, float]] = {}  # when, and the pause that its early death costs
 
@@ -166,7 +167,11 @@ class _Supervisor:
             self._start(address, lambda: self._run(context))
 
         for address in (*self._writing, *self._serving):
-            start(address)
+            if address != self._held_back:
+                start(address)
+        if self._held_back:
+            self._pause(self._held_back)
+            start(self._held_back)
         while not (dead := list(filter(self._has_ended, (self._warden, *self._writing)))):
             missing = [address for address in self._serving if address not in self._pids]
             for address in missing:
@@ -184,7 +189,10 @@ class _Supervisor:
             inbox.close()
         self._ended = _label(dead[0])
         self._early_ends = self._early_ends + 1 if time.monotonic() < began_s + SETTLED_S else 0
-        self._pause(dead[0])
+        # A store may end before the first heartbeat, so in a crash loop the others run while it pauses, and say so.
+        self._held_back = dead[0] if dead[0].role == "store" and self._early_ends >= CRASH_LOOP else None
+        if not self._held_back:
+            self._pause(dead[0])
 
     def _has_ended(self, address: Address) -> bool:
         return address not in self._pids or self._pids[address] in self._stuck

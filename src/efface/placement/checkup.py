@@ -35,9 +35,7 @@ class Checkups:
         self._call_backs = CallBacks(env, state, unfit)
         self._probation = Probation()
         self._sickness = ""
-        self._room = room_on(env.disk)
-        # A revocation ends a boot too. So a node that is well again must say so before it is revoked once more.
-        self._settled_s = now_s() + min(SETTLED_S, env.settings.evict_after_s / 2)
+        self._room, self._began_s = room_on(env.disk), now_s()
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
@@ -49,7 +47,9 @@ class Checkups:
         found = {notice.name: notice for told in self._told.values() for notice in told if notice.name != SICK}
         if (node := self._state.nodes.get(self._env.node)) is None or node.boot != self._env.boot:
             found[STARTING.name] = STARTING  # its state may be of any age
-        if self._env.keeps_ending and now_s() < self._settled_s:  # from the first heartbeat, which may be the last
+        # A revocation ends a boot too. So a node that is well again must say so before it is revoked once more.
+        settled_s = self._began_s + min(SETTLED_S, self._env.settings.evict_after_s / 2)
+        if self._env.keeps_ending and now_s() < settled_s:  # from the first heartbeat, which may be the last
             found[SICK] = Notice(SICK, f"its {self._env.keeps_ending} process keeps ending; its log says why", True)
         elif self._probation.is_running:
             found[SICK] = Notice(SICK, self._sickness, True)

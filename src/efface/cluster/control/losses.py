@@ -36,6 +36,7 @@ class Losses(Struct):
     outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk
     stamps: dict[int, dict[str, int]] = {}  # by shard and holder: the last of the disk that it lost, until it is whole
     returned: dict[int, dict[str, int]] = {}  # the same of the disk that made way for the lost one, while that is back
+    first_holders: dict[int, tuple[str, ...]] = {}  # by shard: those that have held it since before its first tenant
 
     @property
     def has_lost_saved(self) -> bool:
@@ -86,7 +87,7 @@ class Losses(Struct):
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
         for shard in shards:
-            self.reloaded_at[shard] = position
+            self.reloaded_at[shard], self.first_holders[shard] = position, ()
             for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated, self.stamps:
                 by_shard.pop(shard, None)
             self.returned.pop(shard, None)
@@ -142,6 +143,10 @@ class Losses(Struct):
         for stamps in self.stamps, self.returned:
             if left := {node: stamp for node, stamp in stamps.pop(shard, {}).items() if node not in nodes}:
                 stamps[shard] = left
+
+    def release(self, shard: int, node: str) -> None:
+        if shard in self.first_holders:
+            self.first_holders[shard] = without(self.first_holders[shard], node)
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

@@ -93,6 +93,7 @@ class ClusterState(Keyring, Struct):
                 shard, node = self.shards[command.shard], command.receipt.custodian
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
                     self.shards[command.shard] = replace(shard, holders=without(shard.holders, node))
+                    self.losses.release(command.shard, node)
                     regrouping.strike(self, node, [command.shard])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
@@ -277,6 +278,9 @@ class ClusterState(Keyring, Struct):
                 if self.next_shard % total not in avoided:
                     chosen[self.next_shard % total] = None
                 self.next_shard += 1
+        for number in chosen.keys() - self.losses.first_holders.keys():
+            is_new = not any(number in tenant.shards for tenant in self.tenants.values())
+            self.losses.first_holders[number] = self.shards[number].holders if is_new else ()
         return tuple(chosen)
 
     def _spread(self, command: c.Spread) -> None:
@@ -326,7 +330,10 @@ class ClusterState(Keyring, Struct):
                 tenant.handing_over, self.spreading[key] = tenant.shards, None
         if len(self.nodes) > REPLICAS:  # so a replica may have come to the node since, and would pass for an empty one
             used = {number for tenant in self.tenants.values() if not tenant.gone for number in tenant.shards}
-            self._unsettle(command.node, lacking := sorted(used.intersection(command.lacks)), suspect=True)
+            lacking = [
+                n for n in command.lacks if n in used and command.node not in self.losses.first_holders.get(n, ())
+            ]
+            self._unsettle(command.node, lacking, suspect=True)
             regrouping.strike(self, command.node, lacking)
 
     def _handed_over(self, command: c.HandedOver) -> None:
