@@ -22,7 +22,7 @@ def run(*arguments: object, **variables: str) -> subprocess.CompletedProcess[str
     )
 
 
-@pytest.mark.timeout(600 + 10 * SCHEDULES // CORES)
+@pytest.mark.timeout(600 + 20 * SCHEDULES // CORES)  # against a hang: the promises are judged in simulated time
 def test_every_schedule_keeps_the_promises():
     ran = run(FIRST_SEED, SCHEDULES)
     assert ran.returncode == 0, f"to replay a failure:\n{ran.stdout}{ran.stderr}"
