@@ -1,6 +1,6 @@
-# Two tests raced with etcd, and failed now and then
+# Three tests raced with etcd, and failed now and then
 
-- **Found by** CI, which failed both in one run. They had passed every earlier run that we know of.
+- **Found by** CI, which failed the first two in one run, and by a later full run. They had passed every earlier run that we know of.
 
 ## The rotten value that was not rotten
 
@@ -19,4 +19,12 @@
   On four crowded cores the search found a process that had already ended in 1 run of 120. Three more tests of that file use the search.
 - **Fix.** It takes only a process that was given a data folder.
 
-Each test then passed 100 runs of 100, eight at a time on four cores. The product is unchanged.
+Each of the two then passed 100 runs of 100, eight at a time on four cores. The product is unchanged.
+
+## The port that a child still held
+
+- **How it showed.** `test_an_old_disk_is_found_and_stays_old_until_the_log_knows` could not listen again on the port that it had just closed.
+- **Cause,** by inference. The rig runs all its nodes in one process, where a thread may be starting `etcd --version`. Until that child runs its
+  program, it has a copy of every socket. A loop that closes and binds a port fails in that way only while another thread starts children.
+  A real node starts again as a new process.
+- **Fix.** The rig waits until the port is free.

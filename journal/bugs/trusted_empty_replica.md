@@ -20,5 +20,10 @@ had all its replicas doubted, and its merge waited for good for a node that was 
 held since before the shard's first tenant: nothing was copied to it, so its backup can only lag. Revoking such a keyless node whatever it guards was not chosen,
 since newer folders with its key's shares may yet be found. `test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since` shows it.
 
+**And a bug in that cure,** which a third tester (a model) showed with `01_upgraded_nodes_disagree_after_trusted_start.py`. The rule was applied by each node from its own state.
+A checkpoint of an earlier release lacks the first holders, while a node that is added later replays the whole log. Their terms parted for good, and writes hung.
+Now the starting node names the shards in its `Restarted`, and `apply` only follows that: `test_a_trusted_start_does_the_same_on_a_checkpoint_that_lacks_the_first_holders`.
+In an upgraded cluster a node may so be doubted in a shard that was truly empty, and the wait for a keyless node can still occur there.
+
 **Left.** A folder that was copied while its replica was still being filled [passes for whole](open/trusted_half_filled_replica.md). The keys that went before the
 merge are a bug of their own.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import os
 import shutil
@@ -43,10 +44,20 @@ class Node:
         self.task: asyncio.Task[None] | None = None
 
     async def start(self, trust: bool = False) -> None:
-        self.net = await open_network(self.config, Address(self.config.me.name, "supervisor"))
+        await eventually(self._listen)
         self.member = EtcdMember(self.config, self.net)
         self.checked = asyncio.create_task(self.member.check_disk(trust))
         self.task = asyncio.create_task(self._run())
+
+    async def _listen(self) -> bool:
+        """A child that another thread is starting has a copy of the closed listener until it runs its program."""
+        try:
+            self.net = await open_network(self.config, Address(self.config.me.name, "supervisor"))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            return False
+        return True
 
     async def _run(self) -> None:
         await self.checked

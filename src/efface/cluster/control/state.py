@@ -4,7 +4,7 @@
 old view can do no harm.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import msgspec
 from msgspec import Struct
@@ -328,13 +328,19 @@ class ClusterState(Keyring, Struct):
         for key, tenant in self.tenants.items():
             if tenant.flipped_at and not tenant.gone:
                 tenant.handing_over, self.spreading[key] = tenant.shards, None
-        if len(self.nodes) > REPLICAS:  # so a replica may have come to the node since, and would pass for an empty one
-            used = {number for tenant in self.tenants.values() if not tenant.gone for number in tenant.shards}
-            lacking = [
-                n for n in command.lacks if n in used and command.node not in self.losses.first_holders.get(n, ())
-            ]
-            self._unsettle(command.node, lacking, suspect=True)
-            regrouping.strike(self, command.node, lacking)
+        if command.doubts:
+            self._unsettle(command.node, list(command.doubts), suspect=True)
+            regrouping.strike(self, command.node, command.doubts)
+
+    def may_have_moved_to(self, node: str, shards: Iterable[int]) -> tuple[int, ...]:
+        """Those whose replica may have come to the node since a backup. No rule of `apply` may ask this.
+
+        A checkpoint of an earlier release lacks `first_holders`, so nodes may differ on it.
+        """
+        if len(self.nodes) <= REPLICAS:
+            return ()
+        used = {number for tenant in self.tenants.values() if not tenant.gone for number in tenant.shards}
+        return tuple(n for n in shards if n in used and node not in self.losses.first_holders.get(n, ()))
 
     def _handed_over(self, command: c.HandedOver) -> None:
         tenant = self.tenants[command.tenant]
