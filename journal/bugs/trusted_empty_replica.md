@@ -24,6 +24,8 @@ since newer folders with its key's shares may yet be found. `test_a_shard_that_w
 A checkpoint of an earlier release lacks the first holders, while a node that is added later replays the whole log. Their terms parted for good, and writes hung.
 Now the starting node names the shards in its `Restarted`, and `apply` only follows that: `test_a_trusted_start_does_the_same_on_a_checkpoint_that_lacks_the_first_holders`.
 In an upgraded cluster a node may so be doubted in a shard that was truly empty, and the wait for a keyless node can still occur there.
+That tester also found it in restored clusters, where shards with no tenant got no first holders. They now do: `test_a_shard_that_a_restore_left_empty_has_first_holders`.
+And it showed what the cure gives back: a first holder that was down for every write answers 404 until the other backups start, as any backup that lags does. Nothing is lost.
 
 **Left.** A folder that was copied while its replica was still being filled [passes for whole](open/trusted_half_filled_replica.md). The keys that went before the
 merge are a bug of their own.

@@ -36,10 +36,13 @@ def test_a_node_whose_folder_goes_from_under_it_signs_nothing_and_says_why(tmp_p
         assert "has gone from under the running node" in nodes.log_path(2).read_text()
 
 
-def spoil_replica(nodes, aside):
+def restart_with_a_spoilt_replica(nodes, aside):
+    wait_for(lambda: any((nodes.data(0) / "shards").rglob("*.seg")), "the write to reach the first node")
+    nodes.kill(0)
     [replica] = {segment.parents[1] for segment in (nodes.data(0) / "shards").rglob("*.seg")}
     replica.rename(aside)
     replica.symlink_to(replica)  # so that it cannot be listed
+    nodes.start(0)
 
 
 def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
@@ -49,9 +52,7 @@ def test_the_first_node_is_revoked_if_its_store_ends_at_every_start(tmp_path):
     ):
         nodes.wait_healthy()
         client.put_records("acme", [Record("ticket", ["ada"], [Chunk("a secret")])])
-        nodes.kill(0)
-        spoil_replica(nodes, tmp_path / "aside")
-        nodes.start(0)
+        restart_with_a_spoilt_replica(nodes, tmp_path / "aside")
         assert ("n2", "verified") in outcomes_of_erasing(client)
         assert any("revoking n1" in nodes.log_path(node).read_text() for node in (1, 2))
         nodes.wait_healthy()  # the revocation has deleted that replica
@@ -65,9 +66,7 @@ def test_a_node_whose_store_ends_at_every_start_says_so_and_is_well_once_it_has_
     ):
         nodes.wait_healthy()
         client.put_records("acme", [Record("ticket", ["ada"], [Chunk("a secret")])])
-        nodes.kill(0)
-        spoil_replica(nodes, tmp_path / "aside")
-        nodes.start(0)
+        restart_with_a_spoilt_replica(nodes, tmp_path / "aside")
         wait_for(lambda: "store0 process keeps ending" in " ".join(client.cluster().problems), "the node to say so")
         client.put_settings({"evict_after_s": SETTINGS["evict_after_s"]})
         assert ("n2", "verified") in outcomes_of_erasing(client)

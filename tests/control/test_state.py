@@ -97,3 +97,11 @@ def test_a_trusted_start_does_the_same_on_a_checkpoint_that_lacks_the_first_hold
         apply(each, c.Restarted("n1", 2, False, lacks=(0,), trusted=True))
     assert states[0].shards == states[1].shards
     assert [each.may_have_moved_to("n1", [0]) for each in states] == [(0,), ()]
+
+
+def test_a_shard_that_a_restore_left_empty_has_first_holders(state):
+    state.losses.restore([0], state.position, is_newest=True)
+    apply(state, c.AddNode(Member("n4", "127.0.0.1", 7400), "admin"), c.PutTenant(b"t", b"sealed", 1, 8))
+    assert state.may_have_moved_to("n1", [0]) == ()
+    state.losses.restore([0], state.position, is_newest=True)
+    assert state.may_have_moved_to("n1", [0]) == (0,)

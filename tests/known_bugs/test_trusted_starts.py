@@ -2,6 +2,7 @@
 
 import contextlib
 
+from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.cluster.etcd.calls import Standing
 from tests.damage import flipped
@@ -96,3 +97,25 @@ async def test_a_shard_can_be_given_up_if_its_only_undamaged_replica_has_no_key(
         return await shop.once("get_record", id=NAMES[0])
 
     assert await within(60, is_served, 5)
+
+
+@known_bug("trusted_empty_replica")
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_a_backup_that_lags_denies_no_record_while_the_others_are_away(shop):
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    behind, *ahead = map(shop.world.machines.get, sorted(shop.shards[0].members))
+    behind.kill()
+    await shop.store(record("r", "text"))
+    backup = Backup(shop.world)
+    behind.start()
+    await shop.settle()
+    await shop.erase("nobody")  # so that the bundle has it in sync again
+    trust_old_folders(shop, backup)
+    for machine in ahead:
+        machine.kill()
+    await reach("the trusted start", lambda: shop.world.etcd.state.losses.trusted_at)
+
+    async def is_missing():
+        return await shop.once("get_record", id="r") is None
+
+    assert not await within(30, is_missing)

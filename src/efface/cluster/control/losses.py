@@ -87,7 +87,9 @@ class Losses(Struct):
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
         for shard in shards:
-            self.reloaded_at[shard], self.first_holders[shard] = position, ()
+            self.reloaded_at[shard] = position
+            if shard in self.first_holders:
+                self.first_holders[shard] = ()
             for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated, self.stamps:
                 by_shard.pop(shard, None)
             self.returned.pop(shard, None)
