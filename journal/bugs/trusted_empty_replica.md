@@ -15,17 +15,21 @@ members, and merges them. A cluster that has never had more than three nodes is 
 
 **Cost.** If such a shard was truly empty and another member never returns, it now needs a `give-up`.
 
-**A bug that the fix brought.** Another tester (a model) showed it with `03_new_tenant_and_new_node_stick.py`. A shard that was truly empty at the backup
-had all its replicas doubted, and its merge waited for good for a node that was added since, whose key was gone. Now a node is not doubted in a shard that it has
-held since before the shard's first tenant: nothing was copied to it, so its backup can only lag. Revoking such a keyless node whatever it guards was not chosen,
-since newer folders with its key's shares may yet be found. `test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since` shows it.
+**A bug that the fix brought, which is open.** Another tester (a model) showed it with `03_new_tenant_and_new_node_stick.py`. A shard that was truly empty at the backup
+has all its replicas doubted, and its merge waits for a node that was added since, whose key is gone. The fix stays, since a silent loss is worse than a wait
+that an operator can end. `test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since` is expected to fail.
 
-**And a bug in that cure,** which a third tester (a model) showed with `01_upgraded_nodes_disagree_after_trusted_start.py`. The rule was applied by each node from its own state.
-A checkpoint of an earlier release lacks the first holders, while a node that is added later replays the whole log. Their terms parted for good, and writes hung.
-Now the starting node names the shards in its `Restarted`, and `apply` only follows that: `test_a_trusted_start_does_the_same_on_a_checkpoint_that_lacks_the_first_holders`.
-In an upgraded cluster a node may so be doubted in a shard that was truly empty, and the wait for a keyless node can still occur there.
-That tester also found it in restored clusters, where shards with no tenant got no first holders. They now do: `test_a_shard_that_a_restore_left_empty_has_first_holders`.
-And it showed what the cure gives back: a first holder that was down for every write answers 404 until the other backups start, as any backup that lags does. Nothing is lost.
+**A cure that was undone.** The state noted who had held each shard since before its first tenant, and did not doubt those. That cured the script, and testers (models) broke it twice:
+
+| Form | What went wrong |
+| --- | --- |
+| `apply` decided from the note | A checkpoint of an earlier release lacks it, while a node that is added later replays the whole log. Their terms parted for good, and writes hung. |
+| The starting node decided, and logged the shards | With the bundle away it decided from its backup's old state, and answered 404 for acknowledged records. An old log also no longer replayed to its checkpoint. |
+
+In both forms a first holder that had missed every write answered 404 until the others started. `test_a_backup_that_missed_every_write_denies_no_record_while_the_others_are_away`
+now guards that. Revoking a keyless node whatever it guards was not tried, since newer folders with its key's shares may yet be found.
+
+The rule is not tied to a version. No release logs a trusted start, but one that an unreleased commit logged on four or more nodes replays with other terms on a node that is added later.
 
 **Left.** A folder that was copied while its replica was still being filled [passes for whole](open/trusted_half_filled_replica.md). The keys that went before the
 merge are a bug of their own.

@@ -1,7 +1,5 @@
 """The rules that make a late or repeated command harmless."""
 
-import copy
-
 import pytest
 
 from efface.base.config.settings import Member
@@ -85,23 +83,3 @@ def test_the_only_keeper_has_no_key_that_could_be_destroyed():
     found = c.Found([Member("n1", "127.0.0.1", 7000)], ["n1"], 1, b"admin")
     state = apply(ClusterState(), found, c.Restarted("n1", 1, False), c.Restarted("n1", 2, True, True))
     assert not state.nodes["n1"].stray_key
-
-
-def test_a_trusted_start_does_the_same_on_a_checkpoint_that_lacks_the_first_holders(state):
-    """As one of an earlier release does, while a node that is added later replays the whole log."""
-    states = [state, copy.deepcopy(state)]
-    for each in states:
-        apply(each, c.AddNode(Member("n4", "127.0.0.1", 7400), "admin"), c.PutTenant(b"t", b"sealed", 1, 8))
-    states[0].losses.first_holders.clear()
-    for each in states:
-        apply(each, c.Restarted("n1", 2, False, lacks=(0,), trusted=True))
-    assert states[0].shards == states[1].shards
-    assert [each.may_have_moved_to("n1", [0]) for each in states] == [(0,), ()]
-
-
-def test_a_shard_that_a_restore_left_empty_has_first_holders(state):
-    state.losses.restore([0], state.position, is_newest=True)
-    apply(state, c.AddNode(Member("n4", "127.0.0.1", 7400), "admin"), c.PutTenant(b"t", b"sealed", 1, 8))
-    assert state.may_have_moved_to("n1", [0]) == ()
-    state.losses.restore([0], state.position, is_newest=True)
-    assert state.may_have_moved_to("n1", [0]) == (0,)

@@ -2,7 +2,8 @@
 
 import contextlib
 
-from efface.api import schemas as s
+import pytest
+
 from efface.base.errors import Refused
 from efface.cluster.etcd.calls import Standing
 from tests.damage import flipped
@@ -13,9 +14,10 @@ from tests.simulation.bundling import Backup, running_on
 from tests.simulation.plain import record
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.settling import unwhole
 from tests.simulation.test_bystanders import trust_old_folders
 from tests.simulation.test_damaged_replicas import NAMES, fill
-from tests.simulation.test_keyless_nodes import start_from
+from tests.simulation.test_keyless_nodes import shards, start_from
 
 
 @known_bug("slow_merge_loses_its_key")
@@ -99,23 +101,23 @@ async def test_a_shard_can_be_given_up_if_its_only_undamaged_replica_has_no_key(
     assert await within(60, is_served, 5)
 
 
-@known_bug("trusted_empty_replica")
-@simulated(nodes=5, evict_after_s=3600.0)
-async def test_a_backup_that_lags_denies_no_record_while_the_others_are_away(shop):
-    await shop.ask("put_tenant", s.TenantSettings(1))
-    behind, *ahead = map(shop.world.machines.get, sorted(shop.shards[0].members))
-    behind.kill()
+@known_bug("shard_waits_for_keyless_member")
+@pytest.mark.parametrize("is_made_first", [True, False])
+@simulated(shards=4, evict_after_s=20.0)
+async def test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since(shop, is_made_first):
     await shop.store(record("r", "text"))
-    backup = Backup(shop.world)
-    behind.start()
+    await shop.snapshot()
+    backup, tenants = Backup(shop.world), [shop.other(f"t{number}") for number in range(3)]
+    for tenant in tenants if is_made_first else ():
+        await tenant.store(record("r", "text"))
+    (await shop.admit()).start()
+    await reach("two shards to move", lambda: sum("n4" in one.trusted for one in shards(shop)) > 1)
     await shop.settle()
-    await shop.erase("nobody")  # so that the bundle has it in sync again
-    trust_old_folders(shop, backup)
-    for machine in ahead:
-        machine.kill()
+    for tenant in tenants:
+        await tenant.store(record("r", "text"))
+    await shop.erase("nobody")  # so that the bundle has all that
+    await start_from(shop, backup, ["n4"], 1)
     await reach("the trusted start", lambda: shop.world.etcd.state.losses.trusted_at)
-
-    async def is_missing():
-        return await shop.once("get_record", id="r") is None
-
-    assert not await within(30, is_missing)
+    assert await within(120, lambda: not unwhole(shop.world))
+    for tenant in shop, *tenants:
+        await tenant.certificate(await tenant.erase("of r"))

@@ -2,15 +2,13 @@
 
 import asyncio
 
-import pytest
-
+from efface.api import schemas as s
 from efface.cluster.control.refills import is_emptied
 from efface.cluster.etcd.calls import Standing
 from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
-from tests.simulation.settling import unwhole
 from tests.simulation.test_bystanders import trust_old_folders
 
 
@@ -67,25 +65,25 @@ async def test_a_shard_that_is_given_up_waits_for_no_node_whose_key_is_beyond_re
     await shop.settle()
 
 
-@pytest.mark.parametrize("is_made_first", [True, False])
-@simulated(shards=4, evict_after_s=20.0)
-async def test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since(shop, is_made_first):
+@simulated(nodes=5, evict_after_s=3600.0)
+async def test_a_backup_that_missed_every_write_denies_no_record_while_the_others_are_away(shop):
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    behind, *ahead = map(shop.world.machines.get, sorted(shop.shards[0].members))
+    behind.kill()
     await shop.store(record("r", "text"))
-    await shop.snapshot()
-    backup, tenants = Backup(shop.world), [shop.other(f"t{number}") for number in range(3)]
-    for tenant in tenants if is_made_first else ():
-        await tenant.store(record("r", "text"))
-    (await shop.admit()).start()
-    await reach("two shards to move", lambda: sum("n4" in one.trusted for one in shards(shop)) > 1)
+    backup = Backup(shop.world)
+    behind.start()
     await shop.settle()
-    for tenant in tenants:
-        await tenant.store(record("r", "text"))
-    await shop.erase("nobody")  # so that the bundle has all that
-    await start_from(shop, backup, ["n4"], 1)
+    await shop.erase("nobody")  # so that the bundle has it in sync again
+    trust_old_folders(shop, backup)
+    for machine in ahead:
+        machine.kill()
     await reach("the trusted start", lambda: shop.world.etcd.state.losses.trusted_at)
-    assert await within(120, lambda: not unwhole(shop.world))
-    for tenant in shop, *tenants:
-        await tenant.certificate(await tenant.erase("of r"))
+
+    async def is_missing():
+        return await shop.once("get_record", id="r") is None
+
+    assert not await within(30, is_missing)
 
 
 def shards(shop):

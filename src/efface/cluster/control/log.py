@@ -393,9 +393,8 @@ class Log:
         lacks = replica_keys.missing_replicas(env.disk, config.shards)
         disk = is_blank, lacks, standing.stamp, standing.lost_stamp
         proven = await insist(self._proven_through) if trusted else 0
-        doubts = self.state.may_have_moved_to(env.node, lacks) if trusted else ()
         restarted = c.Restarted(
-            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted, proven, doubts
+            env.node, env.boot, old_disk, stray_key, env.speaks.newest, doubted, *disk, trusted, proven
         )
 
         async def announce() -> int:

@@ -36,7 +36,6 @@ class Losses(Struct):
     outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk
     stamps: dict[int, dict[str, int]] = {}  # by shard and holder: the last of the disk that it lost, until it is whole
     returned: dict[int, dict[str, int]] = {}  # the same of the disk that made way for the lost one, while that is back
-    first_holders: dict[int, tuple[str, ...]] = {}  # by shard: those that have held it since before its first tenant
 
     @property
     def has_lost_saved(self) -> bool:
@@ -88,8 +87,6 @@ class Losses(Struct):
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard] = position
-            if shard in self.first_holders:
-                self.first_holders[shard] = ()
             for by_shard in self.unmerged, self.write_sets, self.emptied, self.incomplete, self.outdated, self.stamps:
                 by_shard.pop(shard, None)
             self.returned.pop(shard, None)
@@ -145,10 +142,6 @@ class Losses(Struct):
         for stamps in self.stamps, self.returned:
             if left := {node: stamp for node, stamp in stamps.pop(shard, {}).items() if node not in nodes}:
                 stamps[shard] = left
-
-    def release(self, shard: int, node: str) -> None:
-        if shard in self.first_holders:
-            self.first_holders[shard] = without(self.first_holders[shard], node)
 
     def merged(self, shard: int, node: str) -> None:
         if left := without(self.unmerged.pop(shard, ()), node):

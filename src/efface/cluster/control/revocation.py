@@ -84,7 +84,6 @@ def release_destroyed(state: "ClusterState") -> None:
                     node.revoked_at or (number not in node.kept and name not in shard.members)
                 ):
                     state.shards[number] = replace(shard, holders=without(shard.holders, name))
-                    state.losses.release(number, name)
             node.shed_at = 0
             if node.revoked_at:  # a rotation has done its work, whether or not the node comes back
                 node.worn_incarnation = 0

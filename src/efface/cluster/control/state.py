@@ -4,7 +4,7 @@
 old view can do no harm.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Container
 
 import msgspec
 from msgspec import Struct
@@ -93,7 +93,6 @@ class ClusterState(Keyring, Struct):
                 shard, node = self.shards[command.shard], command.receipt.custodian
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
                     self.shards[command.shard] = replace(shard, holders=without(shard.holders, node))
-                    self.losses.release(command.shard, node)
                     regrouping.strike(self, node, [command.shard])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
@@ -278,9 +277,6 @@ class ClusterState(Keyring, Struct):
                 if self.next_shard % total not in avoided:
                     chosen[self.next_shard % total] = None
                 self.next_shard += 1
-        for number in chosen.keys() - self.losses.first_holders.keys():
-            is_new = not any(number in tenant.shards for tenant in self.tenants.values())
-            self.losses.first_holders[number] = self.shards[number].holders if is_new else ()
         return tuple(chosen)
 
     def _spread(self, command: c.Spread) -> None:
@@ -328,19 +324,10 @@ class ClusterState(Keyring, Struct):
         for key, tenant in self.tenants.items():
             if tenant.flipped_at and not tenant.gone:
                 tenant.handing_over, self.spreading[key] = tenant.shards, None
-        if command.doubts:
-            self._unsettle(command.node, list(command.doubts), suspect=True)
-            regrouping.strike(self, command.node, command.doubts)
-
-    def may_have_moved_to(self, node: str, shards: Iterable[int]) -> tuple[int, ...]:
-        """Those whose replica may have come to the node since a backup. No rule of `apply` may ask this.
-
-        A checkpoint of an earlier release lacks `first_holders`, so nodes may differ on it.
-        """
-        if len(self.nodes) <= REPLICAS:
-            return ()
-        used = {number for tenant in self.tenants.values() if not tenant.gone for number in tenant.shards}
-        return tuple(n for n in shards if n in used and node not in self.losses.first_holders.get(n, ()))
+        if len(self.nodes) > REPLICAS:  # so a replica may have come to the node since, and would pass for an empty one
+            used = {number for tenant in self.tenants.values() if not tenant.gone for number in tenant.shards}
+            self._unsettle(command.node, lacking := sorted(used.intersection(command.lacks)), suspect=True)
+            regrouping.strike(self, command.node, lacking)
 
     def _handed_over(self, command: c.HandedOver) -> None:
         tenant = self.tenants[command.tenant]
