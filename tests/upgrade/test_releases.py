@@ -19,7 +19,7 @@ from tests.upgrade import sample
 from tests.upgrade.sample import record
 
 EARLY_RELEASES = ["0.1.0", "e2178d0"]  # with one signing key for all nodes, unsealed slots, and only `exact` tenants
-RELEASES = [*EARLY_RELEASES, "1d888f0"]
+RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a"]
 
 
 @pytest.fixture(params=RELEASES)
@@ -122,7 +122,8 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         (job,) = until(lambda: client.lease_jobs(["outside"]))
         assert len(job.inputs) == 2
         [stranger] = client.erase(old.tenant, "stranger").wait()
-        assert stranger.found is None  # that release did not say whose records its erasures took
+        # Releases before e656f5a did not log whose records their erasures took.
+        assert stranger.found is (False if release == "e656f5a" else None)
 
         for tenant in ("plain", "spread"):
             version = client.get_record(tenant, "r4").version
