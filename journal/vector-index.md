@@ -209,3 +209,22 @@ all its rows. Subtracting a mean might cure that, and was not tried, since a mea
 - Rehearsing with centroids that were the mean of all rows flattered the real ones, which lack the rows that came since. Now 12% are left
   out, and each calibration averages the real ones again.
 - At 384 dimensions, 1.5, 2.2 and 3 times the root of the rows as lists gave 1.02, 0.93 and 0.94 of the old search, and 0.83, 0.99 and 1.22 of its training.
+
+## A recall target above 1
+
+At the reference size, `efface bench --dim 384 --rate 45000` was invalid in three runs of three, and up to a third of its searches
+timed out. The second rehearsal holds out every n-th row, and counted the items in its sample by their first chunks. If n is a
+multiple of the chunks in a record, the sample may hold no first chunk. It then counted as one item, the allowance for sampling
+error raised the target from 0.975 to 1.016, and the stopping rule was allowed to miss nothing. Every test still passed, because
+they all bounded recall from below, and the only bound on work used records of one chunk.
+
+Items are now counted by their lots. Rows scanned for a search, in 16,800 to 25,200 rows of 64 dimensions in overlapping clusters:
+
+| Chunks a record | Before | Now |
+| --- | --- | --- |
+| 1, 2, 5 and 7 | 939 to 2,256 | 939 to 2,256 |
+| 3 and 6 | 1,225 to 13,473 | 1,225 to 2,303 |
+| 4 and 8 | 1,150 to 16,524 | 1,150 to 1,985 |
+
+`test_the_rows_scanned_do_not_depend_on_the_chunks_a_record` bounds them at 3,500. Its first draft used well-separated clusters, and
+passed without the fix (448 rows against 425): a target of 1 is cheap where every neighbour is in the nearest list.

@@ -85,6 +85,19 @@ async def test_a_large_slice_is_not_scanned_whole(node, rng):
     assert node.reader.work.scanned / 50 < 2000
 
 
+@pytest.mark.parametrize("chunks", range(1, 9))
+async def test_the_rows_scanned_do_not_depend_on_the_chunks_a_record(make_node, rng, chunks):
+    """Calibration samples every n-th row, so its sample may hold no record's first chunk."""
+    for size in 16_800, 21_000, 25_200:
+        node, vectors, queries = make_node(), clustered(rng, size, 64, noise=1.5), clustered(rng, 50, 64, noise=1.5)
+        by_record = vectors.reshape(-1, chunks, 64)
+        await node.load([record(str(n), *(("", row) for row in rows)) for n, rows in enumerate(by_record)], batch=size)
+        found = [{int(hit["record"]) * chunks + hit["chunk"] for hit in node.search(query)} for query in queries]
+        nearest = np.argsort(-queries @ vectors.T)[:, :10]
+        assert np.mean([len(rows & {*best}) for rows, best in zip(found, nearest, strict=True)]) >= 9.5
+        assert node.reader.work.scanned / len(queries) < 3500, size
+
+
 async def test_near_duplicates_are_told_apart(node, rng):
     centre = rng.standard_normal(64)
     vectors = np.vstack([clustered(rng, 6000, 64), unit(centre + 0.02 * rng.standard_normal((2000, 64)))])

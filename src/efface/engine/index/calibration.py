@@ -133,7 +133,8 @@ def _rehearsed(
     cosines, of_groups = cosines[:, :count], cosines[:, count:]
     least_fit = _least_fit(cosines)
     groups = _keep_nearest_groups(of_groups, cosines, found_in) if centroids.groups else 0
-    items = min(len(queries), int(np.count_nonzero(table["chunk"][held_out] == lib.HAS_VECTOR)) + 1)
+    # Items are told apart by their lots, since a sample of every n-th row may hold no item's first chunk.
+    items = min(len(queries), len(np.unique(lots(table)[numbers[held_out[numbers]]])))
     target = TARGET_RECALL + _SAMPLING_ERROR / math.sqrt(items) + flattery
     return _fit_rule(kth, cosines, found_in, sizes, target)._replace(groups=groups, least_fit=least_fit)
 
