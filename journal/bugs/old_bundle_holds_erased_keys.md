@@ -11,7 +11,7 @@ the new snapshot took. Worse, an erasure that the snapshots had signed for, and 
 releases replay as they did. The leader purges the complete ones again from the ledger, 5,000 at a time and the newest first.
 
 An old head may list files that are gone. The purge then takes what it can from the others. An artifact whose source has no row loses
-its text if it has a recipe. With no recipe it goes only if it is known to be dead, since the missing file may come back.
+its saved text, since nothing shows that the source is alive.
 
 **Wrong guess.** That these steps could alternate with the snapshot's. One long step of the snapshot held up all but the first.
 
@@ -20,10 +20,9 @@ its text if it has a recipe. With no recipe it goes only if it is known to be de
 **Cost.** Each shard's snapshot waits for its purge, for up to 300 s a step. A new leader begins the purge again.
 
 **Left.** The purge of complete erasures is not verified; the new snapshot ends all doubt. An erasure can complete in the seconds before
-the old head is noticed. An erased artifact with no recipe keeps its key if its id was posted again and its source's file is gone:
-`tests/known_bugs/test_backup_limits.py`.
-So does a saved row that gained its person under a release that logged no subjects, once the stub has forgotten her.
+the old head is noticed. A saved row keeps its key if it gained its person under a release that logged no subjects, once the stub has forgotten her.
 
-**Weighed, and not built.** Taking every artifact with a missing source would close the first, and lose the only saved text of living
-ones, which `test_an_older_bundle_that_lacks_a_file_loses_erased_keys_and_keeps_what_cannot_be_rebuilt` forbids. To tell the two apart,
-the purge and the verifier would each need the numbers of erased records from the replicas, which give only their keys.
+**Tried first.** An artifact with no recipe went only if it was known to be dead, since the missing file may come back. An erased
+one then kept its key if its id had been posted again. To tell the two apart, the purge and the verifier would each need the numbers of
+erased records from the replicas, which give only their keys. Taking both costs less: a living artifact whose source's file is gone
+has no backup until the new snapshot is whole, and no restore could have shown it without that file.

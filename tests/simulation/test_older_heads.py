@@ -53,7 +53,7 @@ async def test_an_older_bundle_loses_the_keys_of_every_kind_of_erasure(shop):
 
 
 @simulated()
-async def test_an_older_bundle_that_lacks_a_file_loses_erased_keys_and_keeps_what_cannot_be_rebuilt(shop):
+async def test_an_older_bundle_that_lacks_a_file_loses_erased_keys_and_keeps_those_of_living_records(shop):
     await shop.store(record("b", BOB), record("early", "text", who="ada"))
     await shop.snapshot()
     of_bob = {name: data for name, data in shop.archive.objects.items() if name.startswith("content-")}
@@ -66,9 +66,29 @@ async def test_an_older_bundle_that_lacks_a_file_loses_erased_keys_and_keeps_wha
     await shop.certificate(await shop.erase("ada"))
     for name in of_bob:
         del shop.archive.objects[name]
-    await words_after_going_back(shop, older)
-    shop.archive.objects |= of_bob
+    with patch.object(Taking, "step", lambda *_: asyncio.sleep(1)):
+        shop.bundle.objects = older.objects
+        await asyncio.sleep(300)
+        shop.archive.objects |= of_bob
+        assert await words_in_snapshots(shop.world) == {BOB}, "an artifact with no source is not known to be alive"
+    await shop.snapshot()
     assert await words_in_snapshots(shop.world) == {BOB, OF_BOB}
+
+
+@simulated()
+async def test_an_older_bundle_that_lacks_a_file_loses_an_erased_artifact_whose_id_was_posted_again(shop):
+    await shop.store(record("a", "text", who="ada"))
+    await shop.snapshot()
+    of_ada = [name for name in shop.archive.objects if name.startswith("content-")]
+    await shop.store(record("b", "text"))
+    await shop.store(replace(summary("s", ["a"], OF_ADA), recipe=None))
+    await shop.snapshot()
+    older = shop.bundle.copy()
+    await shop.certificate(await shop.erase("ada"))
+    await shop.store(replace(summary("s", ["b"], "text"), recipe=None))
+    for name in of_ada:
+        del shop.archive.objects[name]
+    assert OF_ADA not in await words_after_going_back(shop, older)
 
 
 @simulated()

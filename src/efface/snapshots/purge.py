@@ -49,7 +49,6 @@ async def purge(
                 del files[file.name]
             elif is_outdated:
                 damage = failure
-                search.lacks_records |= not file.artifacts
             else:
                 raise
             continue
@@ -93,7 +92,6 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
-        self.lacks_records = False  # they may be alive, so a source with no row condemns only what can be rebuilt
         self._tombstones = erased.tombstones
         self._by_key: dict[bytes, Sequence[bytes]] = dict.fromkeys(content.digests(erased.gone_artifacts), ())
         self._by_key |= {digest: [digest] for digest in erased.tombstones}
@@ -118,13 +116,9 @@ class _Search:
         return list(causes)
 
     @cached_property
-    def _dead(self) -> NDArray[np.uint64]:
-        return np.sort(np.fromiter(self._by_number, np.uint64))
-
-    @cached_property
     def _living(self) -> NDArray[np.uint64]:
         numbers = np.sort(np.concatenate(self._open))
-        return numbers[~content.among(numbers, self._dead)]
+        return numbers[~content.among(numbers, np.sort(np.fromiter(self._by_number, np.uint64)))]
 
     def _named(self, index: Index) -> dict[int, set[bytes]]:
         causes = {}
@@ -139,11 +133,8 @@ class _Search:
         return causes
 
     def _add_derived(self, index: Index, causes: dict[int, set[bytes]]) -> None:
-        outlines = set(index.outlines)
         for row, encoded in index.sources.items():
-            sources, has_recipe = decode(encoded), row + 1 in outlines
-            if self.lacks_records and not (has_recipe or content.among(sources, self._dead).any()):
-                continue
+            sources = decode(encoded)
             if not content.among(sources, self._living).all():
                 causes.setdefault(row, set()).update(*filter(None, map(self._by_number.get, sources.tolist())))
 
