@@ -190,7 +190,7 @@ async def test_what_holds_the_address_is_named_before_the_erasure_and_after_it(c
         record("edited", ANN),
     )
     await plain.store(record("edited", "no more"))
-    await plain.store(summary(f"profile/{ANN}", ["own", "quote"], "of both"), summary(f"only-{ANN}", ["own"], "hers"))
+    await plain.store(summary(f"profile/{ANN}", ["cc", "quote"], "of both"), summary(f"only-{ANN}", ["own"], "hers"))
     await plain.store(summary("profile/joann@x.org", ["longer"]))
     reaches = await preview(plain, "ANN@x.org", "ann's other id")
     reach, left = reaches.results[0], ["cc", "crowd", "quote"]
@@ -209,7 +209,7 @@ async def test_what_holds_the_address_is_named_before_the_erasure_and_after_it(c
 
 
 @scenario(builtin_workers=False)
-async def test_an_artifact_that_will_come_back_is_named_before_its_purge(clients):
+async def test_an_artifact_that_still_has_its_id_is_named_before_its_purge(clients):
     plain = Plain(clients)
     await plain.store(record("own", "hello", who=ANN), record("other", "hello"))
     await plain.store(summary(f"profile/{ANN}", ["own", "other"], "of both"))

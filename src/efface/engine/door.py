@@ -5,7 +5,7 @@ It runs in the same step of the event loop as the write that follows it, and so 
 a tombstone either here or in the slice, never in neither.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -28,6 +28,9 @@ class Surroundings(Protocol):
 
     def has_future(self, artifact: bytes) -> bool:
         """Whether the artifact is alive or will be rebuilt."""
+
+    def holds_erased_address(self, id_: str) -> bool:
+        """Whether the id spells out an e-mail address that has been erased."""
 
 
 class Door:
@@ -136,12 +139,18 @@ def record_stub(head: Head, erased: set[bytes]) -> Item:
 
 
 def artifact_stub(inside: Surroundings, item: Item) -> Item:
-    """A job that holds no content if there is anything to rebuild from, and else a head with no body."""
+    """A job that holds no content if it can be rebuilt, and else a head with no body."""
     head, body = item.head, item.body
-    detail = artifact_detail(body.detail) if body else None
-    if body and detail and detail.recipe:
-        records = decode(head.sources if detail.records is None else detail.records)
-        if not inside.dead_numbers.issuperset(records) or any(inside.has_future(key) for key, _ in detail.artifacts):
-            waiting = replace(head, job=detail.recipe, purged=True)
-            return Item(waiting, Body(body.id, body.label, [], body.detail))
+    if body and can_rebuild(inside, item, inside.has_future):
+        waiting = replace(head, job=artifact_detail(body.detail).recipe, purged=True)
+        return Item(waiting, Body(body.id, body.label, [], body.detail))
     return Item(replace(head, sources=b"", job="", purged=True), None)
+
+
+def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
+    """A rebuild needs a recipe and a parent. It keeps the id, so that must not give away who was erased."""
+    head, body = artifact.head, artifact.body
+    if body is None or not (detail := artifact_detail(body.detail)).recipe or inside.holds_erased_address(body.id):
+        return False
+    records = decode(head.sources if detail.records is None else detail.records)
+    return not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts)

@@ -13,6 +13,7 @@ from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.items import Head, Item, Kind, record_detail
+from efface.base.mentions import count_marks
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.model import Move
 from efface.cluster.control.state import ClusterState
@@ -451,6 +452,10 @@ class Slice:
         return self.catalog.is_dead(head) or (
             self.is_hiding and bool(self.context.door.tombstones(self.tenant, [head]))
         )
+
+    def holds_erased_address(self, id_: str) -> bool:
+        addresses = list(self.traces.addresses(id_, is_id=True)) if count_marks(id_) else []
+        return bool(addresses and self.context.door.logged.among(addresses, self.context.state.position))
 
     def hosted(self) -> Move | None:
         """The range whose records are here only for a move: their owner answers for them."""

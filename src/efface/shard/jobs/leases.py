@@ -500,11 +500,9 @@ class Jobs:
         if awaited:
             lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
             return None
-        if not draft.records and not draft.artifacts:
-            head = slice_.catalog.heads[draft.key]
-            if slice_.catalog.is_dead(head) or not head.chunks or "erased" in refusals.values():
-                changes.store(self.primary, slice_, [artifact_stub(slice_, Item(slice_.stored(draft.key).head, None))])
-                return None
+        if _goes_for_good(slice_, draft, "erased" in refusals.values()):
+            changes.store(self.primary, slice_, [artifact_stub(slice_, Item(slice_.stored(draft.key).head, None))])
+            return None
         keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
         found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
@@ -670,6 +668,15 @@ class Jobs:
         embeds_first = lease.is_hasty and self.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)
         return [*children, states.built(states.early(built) if lease.is_early else built, next_build, embeds_first)]
+
+
+def _goes_for_good(slice_: Slice, draft: ArtifactDraft, has_erased_parent: bool) -> bool:
+    """As the purge would decide, which a build may come before."""
+    head = slice_.catalog.heads[draft.key]
+    is_erased = slice_.catalog.is_dead(head) or has_erased_parent
+    if not draft.records and not draft.artifacts:
+        return is_erased or not head.chunks
+    return is_erased and slice_.holds_erased_address(draft.id)
 
 
 def _declared(item: Item) -> int:
