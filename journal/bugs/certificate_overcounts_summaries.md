@@ -10,11 +10,12 @@ the purge or the build finds that no parent is left.
 
 **Fix.** Only an artifact that holds content counts. The report no longer says that the queued summaries drew on other data.
 
-**Not changed.** `summaries_rebuilt` still counts a summary that is queued and then dropped, so that half of the tester's script
-still fails. To tell it apart, the count would have to read the lineage of each summary, which may be megabytes, or come after the
-purge, which it must precede. The manual says what the number is, and the bug is [open](open/dropped_summary_counts_as_rebuilt.md).
+**The second half.** `summaries_rebuilt` at first still counted a summary that is queued and then dropped. The wrong guess was that
+reading each summary's lineage would cost too much. The count now asks the purge's own rule, `door.can_rebuild`, parents first.
+It reads only the artifacts that still have content and their reached ancestors, so in a burst it reads each about once.
+Reading all reached artifacts was the first try: the reference burst reaches each summary about twenty times.
 
-**Test.** `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
+**Test.** `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
 `test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data`
 
 **Cost.** A summary that another erasure's purge takes just before it is counted is left out. The counts are lower bounds.

@@ -1,20 +1,9 @@
-"""What is counted and what is retried, of summaries that do not get built."""
+"""What is retried, of summaries that do not get built."""
 
 from efface.api import schemas as s
 from tests.known_bugs.marks import known_bug
-from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated, within
-
-
-@known_bug("dropped_summary_counts_as_rebuilt")
-@simulated(nodes=1)
-async def test_a_summary_with_no_parent_left_does_not_count_as_rebuilt(shop):
-    await shop.store(record("r", "text", who="ada"))
-    await shop.store(summary("profile", ["r"], "text"))
-    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
-    need(not (await shop.ask("list_jobs", s.JobsQuery())).waiting, "the summary to go for good")
-    assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (1, 0)
 
 
 @known_bug("retry_misses_a_build_behind_its_embedding")

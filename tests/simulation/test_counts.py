@@ -313,3 +313,29 @@ async def test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_da
     await shop.certificate(erasure := await shop.erase("ada"))
     page = await shop.ask("report", id=erasure)
     assert "drew on nothing else does not come back" in page and "drew on other data" not in page
+
+
+@simulated(nodes=1)
+async def test_a_summary_with_no_parent_left_does_not_count_as_rebuilt(shop):
+    await shop.store(record("r", "text", who="ada"))
+    await shop.store(summary("profile", ["r"], "text"))
+    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    need(not (await shop.ask("list_jobs", s.JobsQuery())).waiting, "the summary to go for good")
+    assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (1, 0)
+
+
+@simulated(nodes=1)
+async def test_a_roll_up_counts_as_rebuilt_only_if_one_of_its_parents_comes_back(shop):
+    async def over(name, parent):
+        version = (await shop.ask("get_artifact", id=parent)).version
+        await shop.store(summary(name, [], "text", s.Parent(artifact=parent, version=version)))
+
+    await shop.store(*(record(name, "text", who=name) for name in ("ada", "ben", "cy")))
+    await shop.store(summary("hers", ["ada"], "text"), summary("shared", ["ada", "ben", "cy"], "text"))
+    await shop.store(replace(summary("posted", ["ada", "ben"], "text"), recipe=None))
+    for parent in "hers", "shared", "posted":
+        await over(f"over {parent}", parent)
+        await over(f"top of {parent}", f"over {parent}")
+    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (9, 3)
+    assert (await shop.ask("list_jobs", s.JobsQuery())).waiting == 3

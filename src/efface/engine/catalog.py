@@ -178,10 +178,10 @@ class Catalog:
             queue += fresh
         return found
 
-    def parents_first(self, artifacts: Iterable[bytes]) -> list[bytes]:
-        """The artifacts, each after those of them that are its parents."""
-        unseen, ordered = dict.fromkeys(artifacts, True), list[bytes]()
-        path = [(b"", iter(list(unseen)))]
+    def parents_first(self, artifacts: Iterable[bytes], along: Iterable[bytes] = ()) -> list[bytes]:
+        """The artifacts, each after those of them that are its parents. With their ancestors among `along`."""
+        wanted, ordered = list(artifacts), list[bytes]()
+        unseen, path = dict.fromkeys([*wanted, *along], True), [(b"", iter(wanted))]
         while path:
             if key := next((key for key in path[-1][1] if unseen.pop(key, False)), None):
                 path.append((key, iter(self.parents.get(key, ()))))

@@ -22,6 +22,7 @@ from efface.base.tasks import Signal, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
+from efface.engine.rebuilds import count_rebuilt
 from efface.engine.slice import STEP_HIDDEN, Slice
 from efface.erasure.driver import Counts, log_counts
 from efface.proof.custody import Asked, Debt
@@ -220,5 +221,5 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
                     )
     reached |= catalog.ancestry.reached(numbers) if numbers else set()
     built = [key for key in reached if (head := catalog.heads.get(key)) and head.chunks and not head.purged]
-    copies = [records, chunks, phrases, jobs, len(built), sum(key in catalog.recipes for key in built), 0]
-    yield _Count(asked.position, copies, is_shared)
+    rebuilt = yield from count_rebuilt(slice_, built, reached)
+    yield _Count(asked.position, [records, chunks, phrases, jobs, len(built), rebuilt, 0], is_shared)
