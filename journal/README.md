@@ -23,6 +23,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [What bounds each message](messages.md)
 - [The control log with ten years of tombstones](control-log-size.md)
 - [etcd: reaching it, running it, changing its members](etcd.md)
+- [An outside etcd that is restored cannot fork the log](outside-etcd.md)
 - [Who votes](voters.md)
 - [Keys that a majority can destroy](keys.md)
 - [Making the control store anew](recovery.md)

@@ -9,18 +9,10 @@ an outside etcd is restored. The node thaws, reads the old answers and appends. 
 
 **Fix.** Answers that are read later than the limit do not count (`control/tips.py`).
 
-**A later pause.** One that began between the last answer and the append still forked the log. The first guess was that no
-check could close that, since a restored etcd holds exactly what it held. A lease, a revision or a token in etcd is in the
-backup too. But a restore starts etcd again, which ends its connections. So an append to an outside etcd now goes only on a
-connection that was open before the voters were asked (`etcd/gateway.py`). Either the restore came before the question, and the
-voters answer for it, or the connection is dead. The tests are `test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`, and on
-a real etcd `test_an_append_that_was_decided_before_etcd_started_again_does_not_land`. The first append on a new connection
-takes 50 ms longer.
-
-**Behind a proxy.** One that speaks HTTP to both sides keeps the connection open through a restore. So an append is also not sent later than
-2 s after the question (`test_an_append_that_was_decided_before_a_pause_is_not_sent_on_a_connection_that_stayed_open`). A pause after
-that check, or a request that the proxy holds, is beyond any fix: etcd is then just as it was when the append was right.
-The rescue of tombstones is still there.
+**A later pause.** One that began between the last answer and the append still forked the log. For a while an append went only on a
+connection that was open before the voters were asked, and within 2 s of the question, which failed behind an HTTP proxy. Both rules
+have given way to [votes on each entry](../outside-etcd.md). The test is
+`test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd`.
 
 **Test.** `test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_on_top_of_the_loss`.
 

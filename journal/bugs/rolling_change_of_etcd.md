@@ -17,7 +17,7 @@ since it follows from the peer URLs, and a copy has the same contents.
 has been trimmed past compares its log with that of a peer which has the store's first entry.
 
 **Not changed.** The tester also read that two nodes on a lost branch can fetch it from each other again. That needs a minority's
-branch to win, which now takes [a proxy and a pause](paused_node_forks_log.md).
+branch to win, which [the votes on each entry](../outside-etcd.md) now prevent.
 
 **Tests.** `tests/simulation/test_changed_etcd.py`. The script holds in three runs of three, one with a copy of the old etcd.
 

@@ -1,7 +1,6 @@
 """A ControlStore in memory that is as unhelpful as its contract allows."""
 
 import asyncio
-import math
 import random
 from collections.abc import Callable
 
@@ -20,7 +19,6 @@ class Entries:
         self.tip = Tip(0, b"")
         self.trimmed = 0
         self.nonces: dict[str, bytes] = {}
-        self.restored_s = -math.inf  # which ended every connection
         self.watchers: dict[asyncio.Event, None] = {}
         self.on_append: Callable[[bytes], None] = lambda _: None
 
@@ -71,12 +69,8 @@ class MemoryControlStore:
             await asyncio.sleep(TIMEOUT_S / 10)
         raise Unavailable("no quorum")
 
-    async def append(
-        self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False, since_s: float = math.inf
-    ) -> Tip:
+    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         await self._reach_quorum()
-        if self._entries.restored_s >= since_s:
-            raise Unavailable("the connection is new")
         if is_first:
             self._entries.begin(after)
         if self._troubled():

@@ -45,7 +45,6 @@ class Etcd:
         """As an operator might, from a backup of etcd."""
         entries = self.entries
         del entries.raw[position:]
-        entries.restored_s = self.world.loop.now_s
         entries.tip, entries.trimmed = Tip(position, commands.link_of(entries.raw[-1])), min(entries.trimmed, position)
         self._state = ClusterState()
 

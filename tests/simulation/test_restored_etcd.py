@@ -9,6 +9,7 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import log as control_log
+from efface.cluster.control.ballots import Proposer
 from efface.cluster.control.calls import Beyond
 from tests.set_up import need
 from tests.simulation.faults import Faults
@@ -35,6 +36,7 @@ async def test_the_lost_entries_are_appended_again(clients):
 def ask_no_voter() -> None:
     """As when they have all forgotten. It lasts for the simulation's process."""
     control_log.entries_beyond = lambda *_: asyncio.sleep(0, [])
+    Proposer.choose = lambda _, voters, after, entry: asyncio.sleep(0, entry)
 
 
 async def lose_an_erasure_while_a_node_lags(clients) -> bool:

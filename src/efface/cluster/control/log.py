@@ -24,6 +24,7 @@ from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s
 from efface.cluster.control import calls, local_log, rescue
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
+from efface.cluster.control.ballots import Acceptor, Poll, Proposer
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.images import Images
@@ -69,6 +70,7 @@ class Log:
         self._durable = self.state.position
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
         self._introductions = Introductions(env, store, self._know_the_end)
+        self._acceptor, self._proposer = Acceptor(env, self._stand_at, self._may_forget_vote), Proposer(env)
         self._may_have_forked = self._has_kept = False
         self.has_seceded = False  # from its era's control store (cluster/recovery.py)
         while page := self.archive.read(self.state.position):
@@ -99,6 +101,7 @@ class Log:
         net.handle(calls.GetState, Images(self.state).part)
         net.handle(calls.Follow, self._follow)
         net.handle(calls.Beyond, self._beyond)
+        net.handle(Poll, self._acceptor.answer)
         net.handle(calls.Chase, lambda call: self._chase(call.position))
         net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s))
         net.handle(calls.Forward, self._forwarded)
@@ -147,7 +150,7 @@ class Log:
                 tip = Tip(entry.position, c.link_of(raw))
         if taken:
             # Before 3.4.21, an etcd of one member answers before it has synced, so this may be the only copy.
-            # So it may if an outside etcd is restored after a power cut.
+            # With an outside etcd, a vote on the next entry says that this one is on disk.
             # And a node that starts with no majority judges tokens by its own copy.
             revokes = any(isinstance(command, c.RemoveToken) for entry, _ in taken for command in entry.commands)
             self.archive.append(taken, sync=revokes or self._is_store_outside or len(self.state.control) <= 1)
@@ -244,8 +247,21 @@ class Log:
     def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
         if call.position < self.tip.position and self.archive.link(call.position) == call.link:
             return self.archive.read(call.position)
-        can_vote = self._remembers and self._admitted and not self.has_seceded
-        return [] if can_vote and self._introductions.shares_store(call.boot) else None
+        return [] if self._can_vote and self._introductions.shares_store(call.boot) else None
+
+    @property
+    def _can_vote(self) -> bool:
+        return self._remembers and self._admitted and not self.has_seceded
+
+    async def _stand_at(self, tip: Tip) -> None:
+        """A vote takes the place of the one before, so the entry which that chose must be on this disk first."""
+        await self.reach(tip.position)
+        if self.tip != tip or not self._can_vote:
+            raise Unavailable("this node cannot vote on that entry")
+
+    def _may_forget_vote(self) -> bool:
+        """All that it voted on before its start is decided once that is logged. A lone voter has nobody to log it."""
+        return self.booted or len(self._know_the_end()) == 1
 
     @property
     def _remembers(self) -> bool:
@@ -351,14 +367,19 @@ class Log:
             raise Unavailable("this node waits for a new control store")
         commands = [command for proposal in batch for command in proposal.commands]
         after, raw = self.tip, self.next_entry(commands, tuple(proposal.id for proposal in batch))
+        voters = self._know_the_end()
         # An outside etcd may be restored at any time, and the nodes' own only while they are stopped.
-        asked_s = now_s() if self._is_store_outside else math.inf
         if self._is_store_outside or not self.booted:
-            self.take(lacking := await entries_beyond(self._env, self._know_the_end(), after, self._introductions.ask))
+            self.take(lacking := await entries_beyond(self._env, voters, after, self._introductions.ask))
             if lacking or self.tip != after:
                 return
+        if self._is_store_outside:
+            # The last entry of a release that took no votes may be in the store alone.
+            if not self.booted and self.take(await self._read_store()):
+                return
+            raw = await self._proposer.choose(voters, after, raw)
         ours = Tip(after.position + 1, c.link_of(raw))
-        tip = await self._store.append(after, raw, ours.link, since_s=asked_s)
+        tip = await self._store.append(after, raw, ours.link)
         if tip == ours:
             self.take([raw])
         elif tip.position > after.position:
@@ -551,6 +572,7 @@ class Log:
         striking = [link for tenant, links in tenants for link in links.striking_again(tenant)]
         pending = [link for tenant, links in tenants for link in links.pending_again(tenant)]
         self._env.disk.write_file(RESCUED, c.encode(c.Entry(c.FORMAT, 0, b"", 0, 0, [*striking, *erasures, *pending])))
+        self._acceptor.forget()
         raise Reboot("the control store has forked", forget_log=True)
 
     # Keeping etcd small

@@ -3,7 +3,6 @@
 Safety rests on `append` alone. Reads may be stale, and a wait may miss a change.
 """
 
-import math
 from typing import NamedTuple, Protocol
 
 
@@ -17,15 +16,10 @@ class Tip(NamedTuple):
 class ControlStore(Protocol):
     """Every method raises Unavailable when it has no answer. An append may then have happened."""
 
-    async def append(
-        self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False, since_s: float = math.inf
-    ) -> Tip:
+    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         """Stores `entry` (at most 1 MiB) at `after.position + 1` if the tip is `after`.
 
         With `is_first` the store must be empty instead, and what came before the entry counts as trimmed.
-
-        With `since_s` it fails if the store may have been restored from a backup since that time. Nothing in a restored
-        store shows that, but a restore ends every connection.
 
         Returns the tip afterwards: `(after.position + 1, link)` when the entry is stored.
         """

@@ -5,7 +5,6 @@ Entries never change, so any member's copy is right, and reads need no leader.
 """
 
 import asyncio
-import math
 import ssl
 from typing import Any, NamedTuple, TypeVar
 
@@ -85,16 +84,14 @@ class EtcdStore(ControlStore):
         self._members = [client_url(member) for member in nearest_first]
         self._former = [url for url in known if url not in self._members]
 
-    async def append(
-        self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False, since_s: float = math.inf
-    ) -> Tip:
+    async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         is_empty = is_first or not after.position
-        return await self._put(None if is_empty else after, Tip(after.position + 1, link), entry, since_s)
+        return await self._put(None if is_empty else after, Tip(after.position + 1, link), entry)
 
     async def replace_last(self, last: Tip, entry: bytes, link: bytes) -> None:
-        await self._put(last, Tip(last.position, link), entry, math.inf)
+        await self._put(last, Tip(last.position, link), entry)
 
-    async def _put(self, before: Tip | None, tip: Tip, entry: bytes, since_s: float) -> Tip:
+    async def _put(self, before: Tip | None, tip: Tip, entry: bytes) -> Tip:
         if len(entry) > ENTRY_BYTES_MAX:
             raise ValueError(f"an entry of {len(entry)} bytes is over the limit of {ENTRY_BYTES_MAX}")
         key = self._keys.entry(tip.position)
@@ -109,7 +106,7 @@ class EtcdStore(ControlStore):
         }
 
         async def swap(url: str) -> Tip:
-            answer = await self._gateway.post(url, "kv/txn", request, _Transacted, TIMEOUT_S, since_s)
+            answer = await self._gateway.post(url, "kv/txn", request, _Transacted, TIMEOUT_S)
             if answer.succeeded:
                 return tip
             ranges = [response.response_range for response in answer.responses if response.response_range]

@@ -4,13 +4,10 @@ On that wire bytes are base64, 64-bit numbers are strings, and a field that hold
 """
 
 import asyncio
-import math
 import ssl
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
-from contextvars import ContextVar
 from typing import Any, TypeVar
-from weakref import WeakKeyDictionary
 
 import aiohttp
 import msgspec
@@ -22,9 +19,6 @@ T = TypeVar("T")
 
 CONNECTIONS_PER_MEMBER = 32
 DIAL_S = 5.0
-DECISION_S = 2.0  # after this, etcd may have started again behind a proxy that keeps the connection open
-
-_open_since_s = ContextVar("open_since_s", default=math.inf)  # what this task asks of its connection
 
 
 class Header(Struct):
@@ -49,19 +43,10 @@ class _Dialler(aiohttp.TCPConnector):
     def __init__(self, tls: ssl.SSLContext) -> None:
         super().__init__(ssl=tls, limit=0, limit_per_host=CONNECTIONS_PER_MEMBER, keepalive_timeout=120)
         self._turns: defaultdict[tuple[str, int | None], asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._opened_s: WeakKeyDictionary[Any, float] = WeakKeyDictionary()  # by protocol; at the latest
 
     async def connect(
         self, req: aiohttp.ClientRequest, traces: list[Any], timeout: aiohttp.ClientTimeout
     ) -> aiohttp.connector.Connection:
-        connection = await self._dial(req, traces)
-        now_s, since_s = asyncio.get_running_loop().time(), _open_since_s.get()
-        if self._opened_s.setdefault(connection.protocol, now_s) >= since_s or now_s >= since_s + DECISION_S:
-            connection.release()  # it serves the next try
-            raise aiohttp.ClientConnectionError("it may have started again since this was decided")
-        return connection
-
-    async def _dial(self, req: aiohttp.ClientRequest, traces: list[Any]) -> aiohttp.connector.Connection:
         turn = self._turns[req.host, req.port]
         await turn.acquire()
         dialling = asyncio.ensure_future(super().connect(req, traces, aiohttp.ClientTimeout(connect=DIAL_S)))
@@ -87,15 +72,9 @@ class Gateway:
             skip_auto_headers=("Accept-Encoding", "User-Agent"),
         )
 
-    async def post(
-        self, url: str, path: str, request: dict[str, Any], kind: type[T], timeout_s: float, since_s: float = math.inf
-    ) -> T:
-        """Asks one member, on a connection that has been open since that recent time. Every failure is Unavailable."""
-        before = _open_since_s.set(since_s)
-        try:
-            return await self._ask("POST", url, f"v3/{path}", msgspec.json.encode(request), kind, timeout_s)
-        finally:
-            _open_since_s.reset(before)
+    async def post(self, url: str, path: str, request: dict[str, Any], kind: type[T], timeout_s: float) -> T:
+        """Asks one member. Every failure is Unavailable."""
+        return await self._ask("POST", url, f"v3/{path}", msgspec.json.encode(request), kind, timeout_s)
 
     async def get(self, url: str, path: str, kind: type[T], timeout_s: float) -> T:
         return await self._ask("GET", url, path, None, kind, timeout_s)
