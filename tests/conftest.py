@@ -1,8 +1,8 @@
 """Fixtures that tests of several packages share."""
 
 import shutil
-from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import pytest
@@ -10,13 +10,34 @@ import pytest
 if TYPE_CHECKING:
     from efface.node.local import LocalCluster
 
-LONG_AND_IDLE = ("test_damaged_folders.py",)
+HERE = Path(__file__).parent
+# These use only the CPU and simulated time, so a crowded machine cannot fail them. All other tests are marked `real`.
+COMPUTED = {"base", "columns", "control", "engine", "erasure", "gate", "index", "jobs", "lineage", "placement", "proof"}
+COMPUTED |= {"shard", "simulation", "storage", "test_models.py"}
+# These files take minutes, and their tests share no fixture. They go first, and each test goes to any free worker.
+LONG = (
+    "cluster/test_damaged_folders.py",
+    "chaos/test_runs.py",
+    "cluster/test_membership.py",
+    "cluster/test_identity.py",
+    "simulation/test_schedules.py",
+    "simulation/test_writes_at_the_limits.py",
+    "simulation/test_planted.py",
+)
 
 
+@pytest.hookimpl(tryfirst=True)  # before `-m` selects, and before xdist reads the groups
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Files that mostly wait go first, and then those with the most tests. So the schedules' load comes late."""
-    counts = Counter(item.path for item in items)
-    items.sort(key=lambda item: (item.path.name not in LONG_AND_IDLE, -counts[item.path]))
+    """Marks the `real` tests, keeps a file's tests on one worker, and puts what takes longest first."""
+    ranks = {}
+    for item in items:
+        file = item.path.relative_to(HERE)
+        if file.parts[0] not in COMPUTED or "cluster" in getattr(item, "fixturenames", ()):
+            item.add_marker(pytest.mark.real)
+        if str(file) not in LONG:
+            item.add_marker(pytest.mark.xdist_group(file.stem))
+        ranks[item] = str(file) not in LONG, file.parts[0] not in ("cluster", "chaos", "bench", "snapshots", "upgrade")
+    items.sort(key=ranks.__getitem__)
 
 
 @pytest.fixture(scope="session")

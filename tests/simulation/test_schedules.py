@@ -1,4 +1,8 @@
-"""Random schedules of faults. EFFACE_SCHEDULES sets how many, and EFFACE_FIRST_SEED where they begin."""
+"""Random schedules of faults. EFFACE_SCHEDULES sets how many, and EFFACE_FIRST_SEED where they begin.
+
+`./dev soak` runs 2,048 of them. When a seed fails there, keep its story as a test of its own: any change to the
+schedules gives each seed another story.
+"""
 
 import os
 import subprocess
@@ -8,7 +12,7 @@ from pathlib import Path
 import pytest
 
 CORES = len(os.sched_getaffinity(0))
-SCHEDULES = int(os.environ.get("EFFACE_SCHEDULES", max(32, min(2 * CORES, 64) * CORES)))
+SCHEDULES = int(os.environ.get("EFFACE_SCHEDULES", min(max(32, 8 * CORES), 256)))
 FIRST_SEED = int(os.environ.get("EFFACE_FIRST_SEED", 0))
 
 
